@@ -1,0 +1,181 @@
+"""The configuration file: places, nodes, stores and kinds of key.
+
+A node's name is its identity. Its address is only how the reader of this file reaches it, so machines in different
+places may have files that differ in addresses and in nothing else.
+"""
+
+import os
+import tomllib
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta, Struct, field
+
+Role = Literal["keeper", "scribe", "auditor", "controller"]
+BodyStore = Literal["content", "blobs"]
+Address = Annotated[str, Meta(pattern=r"^.+:\d{1,5}$")]
+
+
+class ConfigError(Exception):
+    """The configuration cannot be used. The message names the key and the fix."""
+
+
+class Secret:
+    """A value given as `env:NAME`, `file:PATH` or literally. It is read when needed and never printed."""
+
+    def __init__(self, source: str, folder: Path = Path()) -> None:
+        self._source = source
+        self._folder = folder
+
+    def reveal(self) -> str:
+        scheme, _, name = self._source.partition(":")
+        try:
+            if scheme == "env":
+                return os.environ[name]
+            if scheme == "file":
+                return (self._folder / name).read_text(encoding="utf-8-sig").strip()
+        except (KeyError, OSError) as error:
+            raise ConfigError(f"The secret {self._source} cannot be read: {error!r}") from error
+        return self._source
+
+
+class Section(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    pass
+
+
+class Node(Section):
+    address: Address
+    """Where other harness processes call it."""
+    http: Address | None = None
+    """Where it serves /metrics and, on a controller, the API and the console."""
+
+
+class RowsConfig(Section):
+    """One shard. Each value is a libpq URL without a password; `primary` may list every node that can lead."""
+
+    primary: str
+    password: Secret
+    replica: str | None = None
+
+
+class ContentConfig(Section):
+    hosts: list[Address]
+    datacenter: str
+    keyspace: str
+    user: str
+    password: Secret
+
+
+class BlobsConfig(Section):
+    endpoints: list[str]
+    bucket: str
+    region: str
+    access_key: Secret
+    secret_key: Secret
+
+
+class CacheConfig(Section):
+    nodes: list[Address]
+    password: Secret
+
+
+class Place(Section):
+    """A site has everything here. The witness has only keepers."""
+
+    keepers: dict[str, Node]
+    url: str = ""
+    """The website's address at this site, for redirects."""
+    scribes: dict[str, Node] = field(default_factory=dict)
+    auditors: dict[str, Node] = field(default_factory=dict)
+    controllers: dict[str, Node] = field(default_factory=dict)
+    rows: list[RowsConfig] = field(default_factory=list)
+    content: ContentConfig | None = None
+    blobs: BlobsConfig | None = None
+    cache: CacheConfig | None = None
+
+    def nodes(self) -> dict[Role, dict[str, Node]]:
+        return {"keeper": self.keepers, "scribe": self.scribes, "auditor": self.auditors, "controller": self.controllers}
+
+
+class Kind(Section):
+    body: BodyStore | None = None
+    """The store that holds this kind's bodies."""
+    render: str | None = None
+    """`module:function` that makes a body again from its row's data, bytes to bytes."""
+
+
+class Tls(Section):
+    ca_file: Path
+    cert_file: Path | None = None
+    """With `key_file`, a node's proof that it belongs. It names the host `siteswitch`. Operators need neither."""
+    key_file: Path | None = None
+
+
+class Token(Section):
+    role: Literal["viewer", "operator"]
+    secret: Secret
+
+
+class Retention(Section):
+    revisions: Annotated[int, Meta(ge=1)] = 3
+    """Revisions kept for each key, the current one included."""
+    journal_records: Annotated[int, Meta(ge=0)] = 1_000_000
+    """Records kept after both sites have verified them, so that a restored store can catch up without a full copy."""
+
+
+class Config(Section):
+    format: Literal[1]
+    first_writer: str
+    places: dict[str, Place]
+    kinds: dict[str, Kind]
+    tls: Tls
+    tokens: dict[str, Token] = field(default_factory=dict)
+    """Who may use the controllers, by the name that history records."""
+    token: Secret | None = None
+    """What the commands present to the controllers."""
+    slices: Annotated[int, Meta(ge=1)] = 2
+    """How many parts each shard's keys are split into for the auditors. Fixed once the stores hold data."""
+    retention: Retention = Retention()
+
+    def __post_init__(self) -> None:
+        if len(self.sites) != 2 or len(self.places) > 3:
+            raise ValueError("`places` needs exactly two sites (places with `rows`) and at most one witness")
+        if self.first_writer not in self.sites:
+            raise ValueError(f"`first_writer` must be one of {', '.join(self.sites)}")
+        if len({len(self.places[site].rows) for site in self.sites}) != 1:
+            raise ValueError("both sites need the same number of `rows` shards")
+
+    @property
+    def sites(self) -> list[str]:
+        return sorted(name for name, place in self.places.items() if place.rows)
+
+    def peer_of(self, site: str) -> str:
+        return next(name for name in self.sites if name != site)
+
+    def keepers(self) -> dict[str, tuple[str, ...]]:
+        """The keepers' names, by place."""
+        return {name: tuple(place.keepers) for name, place in self.places.items()}
+
+    def find(self, name: str) -> tuple[str, Role, Node]:
+        """The place, role and addresses of a node."""
+        for place_name, place in self.places.items():
+            for role, nodes in place.nodes().items():
+                if name in nodes:
+                    return place_name, role, nodes[name]
+        raise ConfigError(f"No node is named {name!r}.")
+
+
+def load(path: Path) -> Config:
+    """Read a configuration file. Paths in it are relative to its folder."""
+    folder = path.resolve().parent
+
+    def convert(kind: type, value: Any) -> Any:
+        if not isinstance(value, str):
+            raise TypeError("Expected `str`")
+        return Secret(value, folder) if kind is Secret else folder / value
+
+    try:
+        return msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8-sig")), Config, dec_hook=convert)
+    except (OSError, ValueError, msgspec.ValidationError) as error:
+        raise ConfigError(f"{path}: {error}") from error

@@ -1,0 +1,1 @@
+"""What controllers do: each operation is a procedure that is safe to run again."""

@@ -1,0 +1,51 @@
+"""What the HTTP API, and through it the commands and the console, may ask of a controller."""
+
+from collections.abc import Sequence
+from typing import Any, Protocol
+
+from siteswitch.payload import Payload
+from siteswitch.protocol.cases import AnyOrder, Finding, FindingState, Operation, Problem, Status
+from siteswitch.protocol.keys import Key
+from siteswitch.protocol.versions import Version
+
+
+class Desk(Protocol):
+    """Any method but `status`, `start` and `check` raises `StoreError` while this site's database is away."""
+
+    site: str
+
+    async def status(self) -> Status: ...
+
+    async def start(self, id_: str, order: AnyOrder, who: str) -> Operation:
+        """Begin an operation, at whichever site must run it, and return at once. Repeating an id starts nothing."""
+
+    async def watch(self, id_: str, revision: int, wait_s: float) -> Operation | None:
+        """The operation, as soon as it has passed `revision` or ended, or after the wait. None if it is not known."""
+
+    async def history(self, limit: int) -> list[Operation]: ...
+
+    async def report(self, operation: str | None) -> tuple[Operation, dict[tuple[str, FindingState], int]] | None:
+        """The named operation, or the latest failover or audit, with its lines counted by (finding, state)."""
+
+    async def findings(
+        self,
+        operation: str | None,
+        states: Sequence[FindingState] = (),
+        *,
+        search: str = "",
+        after: tuple[Key, str] | None = None,
+        limit: int = 10_000,
+    ) -> list[Finding]:
+        """One page. The conflicts are the findings of all operations whose state is `conflict`."""
+
+    async def conflict(self, key: Key, version: Version | None) -> tuple[Version, Payload, Payload | None]:
+        """A conflict's version and bytes, and the key's current bytes unless it is deleted.
+
+        The bytes are the row's data for a kind that is rendered from it, and otherwise the body. Raises `LookupError`,
+        with a message for the operator, if there is no such conflict or `version` is needed to choose one.
+        """
+
+    async def explain(self, key: Key) -> dict[str, Any]:
+        """The key's versions in every store of both sites, and why each site serves it as it does."""
+
+    async def check(self) -> list[Problem]: ...

@@ -1,0 +1,51 @@
+"""A body in transit: bytes of known size and digest, in memory while small and in a temporary file when large."""
+
+import hashlib
+import os
+import tempfile
+from collections.abc import AsyncIterable, Iterator
+from typing import IO, Self
+
+from siteswitch.protocol.keys import Body
+
+CHUNK_BYTES = 1 << 20
+
+
+class Payload:
+    """Any number of readers may use it at once. Its file goes when the last reference does."""
+
+    __slots__ = ("_file", "_held", "digest", "size")
+
+    def __init__(self, data: bytes = b"") -> None:
+        self._held = data
+        self._file: IO[bytes] | None = None
+        self.size = len(data)
+        self.digest = hashlib.sha256(data).digest()
+
+    @classmethod
+    async def gather(cls, chunks: AsyncIterable[bytes]) -> Self:
+        payload, digest, held = cls(), hashlib.sha256(), bytearray()
+        async for chunk in chunks:
+            digest.update(chunk)
+            held += chunk
+            payload.size += len(chunk)
+            if payload.size > CHUNK_BYTES:
+                payload._file = payload._file or tempfile.TemporaryFile()  # noqa: SIM115 - closed with the payload
+                payload._file.write(held)
+                payload._file.flush()
+                held.clear()
+        payload._held, payload.digest = bytes(held), digest.digest()
+        return payload
+
+    def matches(self, body: Body) -> bool:
+        return self.digest == body.digest
+
+    def chunks(self) -> Iterator[bytes]:
+        if self._file is None:
+            yield self._held
+            return
+        for offset in range(0, self.size, CHUNK_BYTES):
+            yield os.pread(self._file.fileno(), CHUNK_BYTES, offset)
+
+    def read(self) -> bytes:
+        return self._held if self._file is None else b"".join(self.chunks())

@@ -1,0 +1,140 @@
+"""Operations, their findings and the status, as controllers store them and operators see them."""
+
+from typing import Literal
+
+from msgspec import Struct, field
+
+from siteswitch.protocol.journal import Store
+from siteswitch.protocol.keys import Key
+from siteswitch.protocol.versions import Version
+
+FindingName = Literal["lost", "maybe_lost", "stale", "dangling", "resurrected", "orphan"]
+FindingState = Literal["open", "restored", "conflict", "removed", "given_up"]
+Outcome = Literal["done", "refused", "aborted", "needs_attention", "unknown"]
+
+DAMAGE = "damage"
+"""The `operation` of findings that auditors make in passing: a committed write of which no site has a good copy."""
+
+
+class Finding(Struct, frozen=True, array_like=True, gc=False):
+    operation: str
+    key: Key
+    version: Version
+    finding: FindingName
+    stores: tuple[Store, ...]
+    state: FindingState = "open"
+    note: str = ""
+    """How it ended, such as the earlier revision that the key was left at."""
+
+    @property
+    def rank(self) -> tuple[Version, int]:
+        """A line only moves forward: to a newer version, or from open to conflict to an end."""
+        return self.version, {"open": 0, "conflict": 1}.get(self.state, 2)
+
+
+class Order(Struct, frozen=True, tag_field="type", tag=str.lower, kw_only=True, forbid_unknown_fields=True):
+    """What an operator asked for."""
+
+    why: str = ""
+    dry_run: bool = False
+
+
+class Switch(Order):
+    to: str
+    max_pause_s: float = 60
+    drain_timeout_s: float = 300
+    expect_epoch: int | None = None
+
+
+class Failover(Order):
+    to: str
+    confirm_down: tuple[str, ...] = ()
+    expect_epoch: int | None = None
+
+
+class Rejoin(Order):
+    site: str
+
+
+class Reconcile(Order):
+    give_up_on: str | None = None
+
+
+class Resolve(Order):
+    key: Key
+    keep: Literal["current", "stranded"]
+    version: Version | None = None
+
+
+class Audit(Order):
+    keys_per_s: float = 20_000
+
+
+class Abort(Order):
+    """Ends a switch that is still draining."""
+
+
+AnyOrder = Switch | Failover | Rejoin | Reconcile | Resolve | Audit | Abort
+
+
+class Step(Struct):
+    name: str
+    seconds: float = 0
+    done: int = 0
+    total: int | None = None
+
+
+class Operation(Struct):
+    id: str
+    """Chosen by the caller, so that asking twice starts it once."""
+    order: AnyOrder
+    who: str
+    started: float
+    """Unix time, for display."""
+    controller: str = ""
+    revision: int = 0
+    steps: list[Step] = field(default_factory=list)
+    outcome: Outcome | None = None
+    """None while it runs."""
+    reason: str = ""
+    """What happened, the state now and the next step."""
+    seconds: float = 0
+    epoch: int | None = None
+    writer: str | None = None
+    write_pause_seconds: float | None = None
+    """For a switch, how long neither site took new writes. In a dry run, the prediction."""
+    writes_open_seconds: float | None = None
+    """For a failover, the time from the order to open writes."""
+    complete: bool | None = None
+    counts: dict[str, int] = field(default_factory=dict)
+    """By finding for a failover or an audit, by state for a repair. In a dry run, the prediction."""
+    resume: dict[str, str] = field(default_factory=dict)
+    """Where long work had got to, for the controller that takes it over."""
+
+
+class StoreLag(Struct):
+    behind_keys: int | None = None
+    behind_seconds: float | None = None
+
+
+class SiteStatus(Struct):
+    state: Literal["writer", "standby", "fenced", "rejoining", "unreachable"]
+    stores: dict[Store, StoreLag]
+    note: str = ""
+
+
+class Status(Struct):
+    epoch: int | None
+    writer: str | None
+    at_risk_keys: int | None
+    open_findings: int | None
+    operation: Operation | None
+    sites: dict[str, SiteStatus]
+    places_answering: list[str]
+    conflicts: int | None = None
+
+
+class Problem(Struct):
+    where: str
+    problem: str
+    fix: str

@@ -1,0 +1,132 @@
+"""What the journal holds.
+
+The journal is a chain of entries. Each names the version of the one before it, and only the scribe of an epoch makes
+entries in that epoch, so two keepers that hold one version hold the same chain up to it.
+"""
+
+from enum import IntEnum
+from typing import Literal
+
+import msgspec
+from msgspec import Struct, field
+
+from siteswitch.protocol.keys import Body, Key
+from siteswitch.protocol.versions import ORIGIN, Version, epoch_of
+
+Store = Literal["rows", "content", "blobs", "cache"]
+STORES: tuple[Store, ...] = ("rows", "content", "blobs", "cache")
+
+Lane = Literal["tombstones", "rows", "content", "blobs", "cache"]
+"""A watermark's name. At a mark of M, every intent up to M is settled, and that lane's work for it is done."""
+LANES: tuple[Lane, ...] = ("tombstones", *STORES)
+
+
+class Intent(Struct, frozen=True, array_like=True, gc=False):
+    """A write's name, which leaves the site before the write happens."""
+
+    key: Key
+    version: Version = 0
+    deleted: bool = False
+    body: Body | None = None
+    request: bytes | None = None
+    expected: Version = 0
+    """For a conditional delete, the version that it expected to remove."""
+    origin: Version = 0
+    """For a replay, the version of the stranded write."""
+
+    @property
+    def covers(self) -> Version:
+        """The highest version that this delete removes."""
+        return self.expected or self.version
+
+
+class Fate(IntEnum):
+    COMMITTED = 1
+    REFUSED = 2
+    UNKNOWN = 3
+    """Its site was lost before it said. A `Loss` for it comes no later than this."""
+
+
+class Loss(Struct, frozen=True, array_like=True, gc=False):
+    """A write that the new site did not hold at a failover. From here on it counts at neither site."""
+
+    intent: Intent
+    certain: bool
+    """It is known to have committed."""
+
+
+class Records(Struct, array_like=True):
+    intents: list[Intent] = field(default_factory=list)
+    fates: list[tuple[Version, Fate]] = field(default_factory=list)
+    losses: list[Loss] = field(default_factory=list)
+
+
+class Failover(Struct, frozen=True):
+    """A failover whose report is not finished. Whoever finds it here carries it on."""
+
+    operation: str
+    opened: Version
+    doubt: str = ""
+    """What the report cannot know. Empty if it can be complete."""
+    promoted: bool = False
+
+
+class Site(Struct, frozen=True):
+    standing: Literal["member", "fenced", "rejoining", "abandoned"] = "member"
+    """A failover leaves the old site fenced. Only a member serves reads."""
+    marks: dict[Lane, Version] = field(default_factory=dict)
+    """The watermarks that its auditors last reported."""
+    floor: Version = 0
+    """Readers remember the deletes above this, and trust a store only if it has applied those up to it."""
+    required: dict[str, Version] = field(default_factory=dict)
+    """Higher marks that readers demand of `rows`, or of cache node `cache-N`, after it missed something."""
+
+
+class State(Struct, frozen=True):
+    """Everything about the journal that is not a write. It is small, so entries carry it whole."""
+
+    writer: str
+    scribe: str
+    voters: tuple[str, ...]
+    opened: Version
+    """The first entry of this epoch."""
+    cause: Literal["first", "takeover", "switch", "failover"]
+    sites: dict[str, Site]
+    operation: str = ""
+    """The operation that last moved the writer."""
+    failover: Failover | None = None
+    settled: Version = ORIGIN
+    """Every intent up to this version has a fate."""
+    intents: int = 0
+    """How many there have ever been."""
+    voids: tuple[tuple[Version, Version], ...] = ()
+    """Open ranges of versions that a site may have used alone, unknown to the failover that followed."""
+
+    @property
+    def epoch(self) -> int:
+        return epoch_of(self.opened)
+
+
+class Entry(Struct, frozen=True, array_like=True, gc=False):
+    """A batch of records. Its intents have the versions between `previous` and `version`."""
+
+    version: Version
+    previous: Version
+    intents: int
+    """How many intents the journal holds up to and including this entry."""
+    elapsed_ms: int
+    """Time since the first epoch, on its scribes' monotonic clocks. It measures lag and decides nothing."""
+    packed: bytes = b""
+    """The `Records`. Keepers never need to decode them."""
+    deletes: tuple[Intent, ...] = ()
+    delete_fates: tuple[tuple[Version, Fate], ...] = ()
+    """Copies of the records that lease holders need."""
+    state: State | None = None
+    urgent: bool = False
+    """Someone will wait until every lease holder has seen this entry."""
+
+    def records(self) -> Records:
+        return _decode_records(self.packed) if self.packed else Records()
+
+
+_decode_records = msgspec.msgpack.Decoder(Records).decode

@@ -1,0 +1,100 @@
+"""Keys, their revisions, and the conditions and verdicts of a write."""
+
+import zlib
+from enum import IntEnum
+from typing import Literal
+
+from msgspec import Struct
+
+from siteswitch.protocol.versions import Version
+
+Key = tuple[str, str]
+"""A kind, such as `page`, and a name of 1 to 255 bytes of UTF-8. A name may hold any character, NUL included."""
+
+
+def key_hash(key: Key) -> int:
+    """Spreads keys over shards, slices and cache nodes. Stored data depends on it."""
+    return zlib.crc32(f"{key[0]}/{key[1]}".encode())
+
+
+class Body(Struct, frozen=True, array_like=True, gc=False):
+    """Names the bytes of one revision. They are stored under that revision's key and version, and never change."""
+
+    store: Literal["content", "blobs"]
+    size: int
+    digest: bytes
+    """SHA-256."""
+
+
+class Link(Struct, frozen=True, array_like=True, gc=False):
+    """Another key that a revision lists."""
+
+    key: Key
+    version: Version
+    """The version that key had at the time, or 0 if it had none."""
+
+
+class Revision(Struct, frozen=True, array_like=True, gc=False):
+    """One committed write. A key's current revision, its head, is the one with the highest version."""
+
+    key: Key
+    version: Version
+    deleted: bool = False
+    data: bytes = b""
+    """The application's own row, opaque to the harness."""
+    body: Body | None = None
+    links: tuple[Link, ...] = ()
+    conditional: bool = False
+
+
+class Head(Struct, frozen=True, array_like=True, gc=False):
+    """A key's current revision, less its data."""
+
+    key: Key
+    version: Version
+    deleted: bool
+    last_delete: Version
+    """The key's newest tombstone, or 0. It outlives a re-creation."""
+    body: Body | None
+    links: tuple[Link, ...]
+
+
+class Condition(Struct, frozen=True, array_like=True, gc=False):
+    """What must be true of a key's head for a write to commit. Every part that is given must hold."""
+
+    exists: bool | None = None
+    """A key exists if it has a head that is not a tombstone."""
+    one_of: tuple[Version, ...] | None = None
+    """The key exists, at one of these versions."""
+    below: Version | None = None
+    """The key has no revision, tombstones included, at or above this version. Only repairs use it."""
+
+
+class Write(Struct, frozen=True, gc=False):
+    revision: Revision
+    condition: Condition | None = None
+    request: bytes | None = None
+    """A hash of the idempotency key."""
+    origin: Version = 0
+    """For a replay, the version that the client was told. A resend of `request` is answered with it."""
+
+
+class Result(IntEnum):
+    CREATED = 1
+    REPLACED = 2
+    """Also a delete, and a revision that was superseded as it committed."""
+    DUPLICATE = 3
+    CONDITION_FAILED = 4
+    NOT_FOUND = 5
+    OVERTAKEN = 6
+    FENCED = 7
+
+
+class Verdict(Struct, frozen=True, gc=False):
+    result: Result
+    version: Version = 0
+    """For DUPLICATE, the first success's version. Otherwise the head's version before the write, or 0."""
+
+    @property
+    def committed(self) -> bool:
+        return self.result <= Result.REPLACED

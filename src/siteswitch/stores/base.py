@@ -1,0 +1,235 @@
+"""What the harness asks of each store.
+
+Every method either does what it says, durably on a quorum of the site's nodes, or raises `StoreError`, after which it
+may or may not have taken effect. Every method is safe to repeat, takes empty and large batches, and ends within a
+bounded time. "Absent" is only ever a definite answer from the store, never a guess after a failure.
+"""
+
+from collections.abc import AsyncIterator, Sequence
+from typing import Literal, Protocol
+
+from msgspec import Struct
+
+from siteswitch.payload import Payload
+from siteswitch.protocol.cases import Finding, FindingState, Operation
+from siteswitch.protocol.journal import Intent, Lane, Loss
+from siteswitch.protocol.keys import Head, Key, Revision, Verdict, Write
+from siteswitch.protocol.versions import Version
+
+ObjectId = tuple[Key, Version]
+
+
+class StoreError(Exception):
+    """The store did not answer, or answered with an error."""
+
+
+class NotSent(StoreError):
+    """The request certainly had no effect: it never left, or the store rolled it back."""
+
+
+class Floors(Struct, frozen=True):
+    """A shard's lowest `tombstones` and `rows` marks. They travel with its data, so a restore takes them back too."""
+
+    tombstones: Version
+    rows: Version
+
+
+class Garbage(Struct, frozen=True):
+    store: Literal["content", "blobs"]
+    object: ObjectId
+
+
+class Rows(Protocol):
+    """One shard of the relational store at one site.
+
+    Revisions are only ever added, by `commit`, `copy_in`, `apply` or replication, in any order and any number of
+    times, and a key's head follows its highest one. A revision that arrives after `strand` or `void` named its version
+    goes among the stranded writes instead. Nothing else can change a revision or a head.
+    """
+
+    async def install(self, slices: int) -> None:
+        """Create what is missing. A new shard is fenced at epoch 0, and each lane's marks, one per slice, are 0."""
+
+    async def follow(self, peer: "Rows") -> None:
+        """Make sure that new revisions at the peer replicate to here. If the stream broke, start again from now."""
+
+    async def fence(self, epoch: int, *, writable: bool) -> bool:
+        """Move the fence, and return once no commit under an earlier one can still succeed.
+
+        It only moves forward: to a higher epoch, or from writable to closed. Returns whether it now stands as asked.
+        """
+
+    async def commit(self, writes: Sequence[Write], floors: Floors) -> list[Verdict]:
+        """Judge the writes in version order for each key, and commit those that pass. The first rule that fits:
+
+        FENCED: the fence is closed or at another epoch than the version's, the shard is below `floors`, or `settle`
+            or `strand` named the version.
+        DUPLICATE: its request has committed before.
+        CONDITION_FAILED: it has no `origin`, its request is that of a loss, and the key has a head, or a loss of
+            another request, above the newest such loss. Or its condition is false.
+        NOT_FOUND: it is a delete with no `below`, the key does not exist, and has no loss above its head.
+        OVERTAKEN: the head is higher, and either this write or a higher revision is conditional.
+        Otherwise it commits, below the head if that is higher, and its request is remembered with `origin or version`.
+        """
+
+    async def preview(self, write: Write, floors: Floors) -> Verdict:
+        """What `commit` would say if the write had the highest version. FENCED only if below `floors`."""
+
+    async def settle(self, versions: Sequence[Version]) -> set[Version]:
+        """Which of these are committed here. The others never will be by `commit`."""
+
+    async def heads(self, keys: Sequence[Key]) -> tuple[Floors, dict[Key, Head]]:
+        """From the primary, in one snapshot."""
+
+    async def revisions(self, versions: Sequence[Version]) -> list[Revision]:
+        """Those that are here. Revisions never change, so it asks the replica first and the primary for the rest."""
+
+    async def history(self, key: Key) -> list[Revision]:
+        """The key's revisions, newest first."""
+
+    async def holds(self, objects: Sequence[ObjectId]) -> set[Version]:
+        """Which of these revisions are here, or lie below a tombstone of their key. What it saw is then durable."""
+
+    async def copy_in(self, revisions: Sequence[Revision]) -> None:
+        """Add revisions that committed elsewhere, whatever the fence says."""
+
+    async def apply(self, committed: Sequence[Intent]) -> None:
+        """Add the tombstone of each delete, and remember each request with `origin or version`, unless it is a loss."""
+
+    async def strand(self, losses: Sequence[Loss]) -> None:
+        """In one transaction: remember the losses, forget their requests, move those of their revisions that are
+        here among the stranded writes, and give each such key the head of its highest revision left, or none."""
+
+    async def void(self, above: Version, below: Version) -> None:
+        """Treat each revision strictly between these versions, here now or arriving later, as a certain loss."""
+
+    async def losses(self, after: Version, limit: int, *, unreleased: bool = False) -> list[Loss]:
+        """In version order. They are kept for good."""
+
+    async def stranded(self, keys: Sequence[Key]) -> list[Revision]:
+        """The stranded writes of these keys."""
+
+    async def release(self, versions: Sequence[Version]) -> None:
+        """These losses are settled: drop their stranded writes, now and if they arrive later, and discard their
+        bodies."""
+
+    async def marks(self) -> dict[Lane, list[Version]]:
+        """Each lane's marks, by slice."""
+
+    async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version) -> bool:
+        """Raise a mark, or with no slice all of the lane's, to at least `to`, but only if it has reached `since`."""
+
+    async def rewind(self, lane: Lane, to: Version) -> None:
+        """Lower the lane's marks to at most `to`."""
+
+    async def retire(self, deleted_through: Version, superseded_through: Version, keep: int, limit: int) -> int:
+        """Remove about `limit` revisions at most, discard their bodies, and return how many.
+
+        A revision goes if it is below a tombstone that is at most `deleted_through`, or if its key has `keep` higher
+        revisions that are at most `superseded_through`. The cost follows the recent writes, not the number of keys.
+        It also forgets requests and `settle`'s refusals that are over two hours old.
+        """
+
+    async def discard(self, garbage: Sequence[Garbage]) -> None:
+        """Queue bodies for removal."""
+
+    async def garbage(self, limit: int) -> list[Garbage]:
+        """Bodies that are due for removal. None is named by a revision or a stranded write here."""
+
+    async def swept(self, garbage: Sequence[Garbage]) -> None:
+        """These were removed. All but superseded bodies fall due again, ever more rarely, for a day."""
+
+    async def scan(self, after: Key | None, limit: int) -> list[Head]:
+        """Heads, tombstones included, in the byte order of kind and name."""
+
+    async def close(self) -> None: ...
+
+
+class Bodies(Protocol):
+    """The content store or the blob store, as one site sees it."""
+
+    async def put(self, object_: ObjectId, payload: Payload, *, replace: bool = False) -> None:
+        """With `replace`, it also wins over a corrupt copy or an earlier removal."""
+
+    async def get(self, object_: ObjectId) -> Payload | None: ...
+
+    async def digests(self, objects: Sequence[ObjectId]) -> list[bytes | None]:
+        """The SHA-256 of the bytes that are really stored, or None where there are none."""
+
+    async def remove(self, objects: Sequence[ObjectId]) -> None: ...
+
+    def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId]]]:
+        """Every object, in pages, in no order. Each page comes with the `after` that resumes behind it."""
+
+    async def beacon(self) -> Version:
+        """The version last given to `set_beacon` at this site, or 0. It goes back when the store does."""
+
+    async def set_beacon(self, version: Version) -> None: ...
+
+    async def close(self) -> None: ...
+
+
+class Cache(Protocol):
+    """One cache node. An entry is a version and opaque bytes. A call that gets no answer fails within half a second.
+
+    A fill needs a ticket taken before the rows were read, and any eviction of the key voids the ticket. So a slow
+    reader cannot put back what a writer has just removed.
+    """
+
+    async def get(self, keys: Sequence[Key]) -> tuple[Version, list[bytes | None]]:
+        """The node's mark, or 0 if it has none, and the entries, as of one instant."""
+
+    async def tickets(self, keys: Sequence[Key]) -> list[bytes]:
+        """A ticket for each key. Readers share one that is still valid. It leaves a cached entry in place."""
+
+    async def fill(self, entries: Sequence[tuple[Key, bytes, Version, bytes]]) -> None:
+        """Store each (key, ticket, version, value) whose ticket is valid, unless a higher version is cached."""
+
+    async def evict(self, objects: Sequence[ObjectId]) -> list[Key]:
+        """Void each key's ticket and drop its entry if that is below the version. Returns the keys dropped."""
+
+    async def advance(self, since: Version, to: Version) -> bool:
+        """Raise the mark to at least `to`, but only if it has reached `since`."""
+
+    async def reset(self, mark: Version) -> None:
+        """Drop every entry and ticket and set the mark, in one step."""
+
+    async def close(self) -> None: ...
+
+
+class Casebook(Protocol):
+    """One site's copy of the operations and their findings. Copies merge, so the sites can swap them in any order."""
+
+    async def install(self) -> None: ...
+
+    async def save(self, operation: Operation) -> bool:
+        """Keep it if its `revision` is above the stored one's. Returns whether it was."""
+
+    async def operation(self, id_: str) -> Operation | None: ...
+
+    async def operations(self, limit: int) -> list[Operation]:
+        """The newest first, by `started`."""
+
+    async def record(self, findings: Sequence[Finding]) -> None:
+        """One line for each operation and key: of two, keep the one whose `rank` is higher, or else the first."""
+
+    async def findings(
+        self,
+        operation: str | None = None,
+        states: Sequence[FindingState] = (),
+        *,
+        keys: Sequence[Key] | None = None,
+        search: str = "",
+        after: tuple[Key, str] | None = None,
+        limit: int = 10_000,
+    ) -> list[Finding]:
+        """In the order of (key, operation), starting behind `after`. `search` is part of a name."""
+
+    async def counts(self, operation: str | None = None) -> dict[tuple[str, FindingState], int]:
+        """Lines by (finding, state). Quick at any size."""
+
+    async def changes(self, cursor: str, limit: int) -> tuple[str, list[Operation], list[Finding]]:
+        """What changed since the call that returned `cursor`, and the next cursor. It misses nothing: a cursor that
+        is empty, or from before a wipe or a restore, starts from the beginning."""
+
+    async def close(self) -> None: ...
