@@ -1,0 +1,310 @@
+"""Calls between the harness's processes, over mutual TLS.
+
+A caller keeps one connection to each peer. Calls are written in the order made, and the peer starts a task for each in
+that order; replies come back in any order. A call is never resent, and one that fails with `NotDelivered` never left.
+
+The wire's version is the TLS application protocol. A frame is a header (body length, type, call number) and a body.
+"""
+
+import asyncio
+import functools
+import logging
+import socket
+import ssl
+import struct
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from typing import Any, TypeVar, Union, cast
+
+from msgspec import MsgspecError, msgpack
+
+from siteswitch.calls import Handler, NotDelivered, Unreachable
+from siteswitch.config import Config, ConfigError, Node, Tls
+from siteswitch.protocol.messages import CALLS, Call, reply_type
+from siteswitch.stores.base import StoreError
+
+WIRE = "siteswitch/1"
+MAX_FRAME_BYTES = 64 << 20
+MAX_BACKLOG_BYTES = 2 * MAX_FRAME_BYTES
+MAX_OPEN_CALLS = 50_000
+RECONNECT_S = 0.05
+# Silence is counted in ticks, so a process that was itself paused does not blame its peers.
+TICK_S = 0.5
+PING_TICKS = 2
+DEAD_TICKS = 7
+
+_HEADER = struct.Struct(">IBQ")
+_CALL, _REPLY, _FAILURE, _PING, _PONG = range(5)
+_encode = msgpack.Encoder().encode
+_decode_call = msgpack.Decoder(Union[CALLS]).decode  # noqa: UP007 - built from a tuple
+
+R = TypeVar("R")
+log = logging.getLogger(__name__)
+
+
+@functools.cache
+def _reply_decoder(call_class: type[Call[Any]]) -> msgpack.Decoder[Any]:
+    return msgpack.Decoder(reply_type(call_class))
+
+
+def _frame(kind: int, number: int = 0, body: bytes = b"") -> bytes:
+    return _HEADER.pack(len(body), kind, number) + body
+
+
+def _split(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host.strip("[]"), int(port)
+
+
+def _context(tls: Tls, purpose: ssl.Purpose) -> ssl.SSLContext:
+    if tls.cert_file is None:
+        raise ConfigError("A node or a guard needs `tls.cert_file` and `tls.key_file`.")
+    try:
+        context = ssl.create_default_context(purpose, cafile=tls.ca_file)
+        context.load_cert_chain(tls.cert_file, tls.key_file)
+    except OSError as error:
+        raise ConfigError(f"The files named in `tls` cannot be used: {error}") from error
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.set_alpn_protocols([WIRE])
+    return context
+
+
+class _Framed(asyncio.Protocol):
+    """One end of a connection. Frames queued in one turn of the loop leave in one write."""
+
+    def __init__(self) -> None:
+        self.loop = asyncio.get_running_loop()
+        self.transport: asyncio.Transport | None = None
+        self.closed = False
+        self._inbox = bytearray()
+        self._outbox: dict[int, bytes] = {}
+        self._outbox_bytes = 0
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        if transport.get_extra_info("ssl_object").selected_alpn_protocol() != WIRE:
+            reason = f"it does not speak {WIRE}; run the same release of siteswitch on every node"
+            log.error("Refused the peer at %s: %s", transport.get_extra_info("peername"), reason)
+            self.close(reason)
+            return
+        link = transport.get_extra_info("socket")
+        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        self._flush()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close(f"the connection was lost ({exc or 'closed by the peer'})")
+
+    def close(self, reason: str) -> None:
+        self.closed = True
+        if self.transport:
+            self.transport.abort()
+
+    def data_received(self, data: bytes) -> None:
+        inbox, start = self._inbox, 0
+        inbox += data
+        while len(inbox) - start >= _HEADER.size and not self.closed:
+            size, kind, number = _HEADER.unpack_from(inbox, start)
+            end = start + _HEADER.size + size
+            if size > MAX_FRAME_BYTES:
+                self.close(f"it sent a frame of {size} bytes")
+            if end > len(inbox):
+                break
+            self.frame_received(kind, number, inbox[end - size : end])
+            start = end
+        del inbox[:start]
+
+    def frame_received(self, kind: int, number: int, body: bytearray) -> None:
+        raise NotImplementedError
+
+    def why_no_room(self, body: bytes) -> str | None:
+        if len(body) > MAX_FRAME_BYTES:
+            return f"a message of {len(body)} bytes is over the limit of {MAX_FRAME_BYTES}"
+        unsent = self._outbox_bytes + (self.transport.get_write_buffer_size() if self.transport else 0)
+        return f"{unsent} bytes are already waiting for the link" if unsent + len(body) > MAX_BACKLOG_BYTES else None
+
+    def queue(self, kind: int, number: int = 0, body: bytes = b"") -> None:
+        if not self._outbox and self.transport:
+            self.loop.call_soon(self._flush)
+        self._outbox[number] = _frame(kind, number, body)
+        self._outbox_bytes += _HEADER.size + len(body)
+
+    def withdraw(self, number: int) -> bool:
+        """Take a frame back. False if it has been written."""
+        frame = self._outbox.pop(number, b"")
+        self._outbox_bytes -= len(frame)
+        return bool(frame)
+
+    def _flush(self) -> None:
+        if self._outbox and self.transport and not self.closed and not self.transport.is_closing():
+            frames, self._outbox, self._outbox_bytes = self._outbox, {}, 0
+            self.transport.write(b"".join(frames.values()))
+
+
+class _Caller(_Framed):
+    def __init__(self, node: str, address: str, context: ssl.SSLContext) -> None:
+        super().__init__()
+        self.node = node
+        self.reason = ""
+        self.retry_at = self.loop.time() + RECONNECT_S
+        self._open: dict[int, asyncio.Future[bytearray]] = {}
+        self._last_number = 0
+        self._owed = False  # Something was asked, and nothing has been heard since.
+        self._silent_ticks = 0
+        self._watchdog = self.loop.call_later(TICK_S, self._tick)
+        self.connecting = self.loop.create_task(self._connect(address, context))
+
+    async def _connect(self, address: str, context: ssl.SSLContext) -> None:
+        try:
+            await self.loop.create_connection(
+                lambda: self, *_split(address), ssl=context, server_hostname="siteswitch"
+            )
+        except OSError as error:
+            self.close(f"no connection to {address} ({error!r})")
+
+    async def call(self, message: Call[R], timeout_s: float) -> R:
+        body = _encode(message)
+        if refusal := "too many calls are open" if len(self._open) >= MAX_OPEN_CALLS else self.why_no_room(body):
+            raise NotDelivered(f"{self.node}: {refusal}")
+        number = self._last_number = self._last_number + 1
+        answer = self._open[number] = self.loop.create_future()
+        self._owed = True
+        self.queue(_CALL, number, body)
+        timer = self.loop.call_later(timeout_s, self._fail, number, "no answer in time")
+        try:
+            return cast(R, _reply_decoder(type(message)).decode(await answer))
+        except MsgspecError as error:
+            raise Unreachable(f"{self.node}: its reply cannot be read ({error})") from error
+        finally:
+            timer.cancel()
+            if self._open.pop(number, None):
+                self.withdraw(number)
+
+    def _fail(self, number: int, reason: str) -> None:
+        error = NotDelivered if self.withdraw(number) else Unreachable
+        answer = self._open.pop(number, None)
+        if answer and not answer.done():
+            answer.set_exception(error(f"{self.node}: {reason}"))
+
+    def data_received(self, data: bytes) -> None:
+        self._owed, self._silent_ticks = False, 0
+        super().data_received(data)
+
+    def frame_received(self, kind: int, number: int, body: bytearray) -> None:
+        if kind == _FAILURE:
+            self._fail(number, body.decode(errors="replace"))
+        elif kind == _REPLY and (answer := self._open.pop(number, None)) and not answer.done():
+            answer.set_result(body)
+
+    def _tick(self) -> None:
+        self._watchdog = self.loop.call_later(TICK_S, self._tick)
+        if self._owed or self._open:
+            self._owed = True
+            self._silent_ticks += 1
+            if self._silent_ticks == PING_TICKS:
+                self.queue(_PING)
+            elif self._silent_ticks >= DEAD_TICKS:
+                self.close("it has gone silent")
+
+    def close(self, reason: str) -> None:
+        if not self.closed:
+            super().close(reason)
+            self.reason = reason
+            self._watchdog.cancel()
+            self.connecting.cancel()
+            for number in list(self._open):
+                self._fail(number, reason)
+
+
+class TlsNetwork:
+    def __init__(self, config: Config) -> None:
+        self._config = config
+        self._context = _context(config.tls, ssl.Purpose.SERVER_AUTH)
+        self._peers: dict[str, _Caller] = {}
+        self._closed = False
+
+    async def call(self, node: str, message: Call[R], timeout_s: float) -> R:
+        peer = self._peers.get(node)
+        if peer is None or peer.closed:
+            if self._closed or (peer and peer.loop.time() < peer.retry_at):
+                # Yield once, so that a caller which retries in a loop cannot starve the process.
+                await asyncio.sleep(0)
+                raise NotDelivered(f"{node}: {peer.reason if peer else 'this process is stopping'}")
+            peer = self._peers[node] = _Caller(node, self._config.find(node)[2].address, self._context)
+        return await peer.call(message, timeout_s)
+
+    async def close(self) -> None:
+        self._closed = True
+        for peer in self._peers.values():
+            peer.close("this process is stopping")
+        await asyncio.gather(*(peer.connecting for peer in self._peers.values()), return_exceptions=True)
+
+
+class _Answerer(_Framed):
+    """A handler runs to its end even if its caller has gone."""
+
+    def __init__(self, handler: Handler, peers: set["_Answerer"], tasks: set[asyncio.Task[None]]) -> None:
+        super().__init__()
+        self._handler, self._peers, self._tasks = handler, peers, tasks
+        self._next_pong_at = 0.0
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._peers.add(self)
+        super().connection_made(transport)
+
+    def close(self, reason: str) -> None:
+        self._peers.discard(self)
+        super().close(reason)
+
+    def data_received(self, data: bytes) -> None:
+        super().data_received(data)
+        # A ping would wait behind a large call on a slow link, so answer it before it arrives.
+        if self._inbox and self.loop.time() >= self._next_pong_at:
+            self._next_pong_at = self.loop.time() + TICK_S
+            self.queue(_PONG)
+
+    def frame_received(self, kind: int, number: int, body: bytearray) -> None:
+        if kind == _PING:
+            self.queue(_PONG)
+        elif len(self._tasks) >= MAX_OPEN_CALLS:
+            self.queue(_FAILURE, number, b"it is overloaded")
+        else:
+            task = self.loop.create_task(self._answer(number, body))
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
+
+    async def _answer(self, number: int, body: bytearray) -> None:
+        try:
+            reply = _encode(await self._handler(_decode_call(body)))
+            if not self.closed:
+                if refusal := self.why_no_room(reply):
+                    raise Unreachable(refusal)
+                self.queue(_REPLY, number, reply)
+        except Exception as error:
+            if not isinstance(error, Unreachable | StoreError):
+                log.exception("A call failed")
+            self.queue(_FAILURE, number, repr(error)[:1000].encode(errors="replace"))
+
+
+@asynccontextmanager
+async def serve(config: Config, node: Node, handler: Handler) -> AsyncIterator[None]:
+    """Answer calls at the node's address, from peers whose certificate the configured authority signed."""
+    peers: set[_Answerer] = set()
+    tasks: set[asyncio.Task[None]] = set()
+    server = await asyncio.get_running_loop().create_server(
+        lambda: _Answerer(handler, peers, tasks),
+        *_split(node.address),
+        ssl=_context(config.tls, ssl.Purpose.CLIENT_AUTH),
+        ssl_handshake_timeout=10,
+        backlog=2048,
+    )
+    try:
+        yield
+    finally:
+        server.close()
+        for peer in list(peers):
+            peer.close("this process is stopping")
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
