@@ -1,0 +1,115 @@
+"""The pinned servers, fetched once into a per-user cache. A filled cache needs no network."""
+
+import asyncio
+import hashlib
+import os
+import shutil
+import ssl
+import subprocess
+import tempfile
+from pathlib import Path
+
+from siteswitch_lab.errors import LabError
+from siteswitch_lab.locks import locked
+from siteswitch_lab.progress import step
+
+CACHE_VARIABLE = "SITESWITCH_LAB_CACHE"
+
+_PACKAGES = (
+    "postgresql=18.6",
+    "valkey-server=9.1",
+    "garage=2.2",
+    "openjdk=17",
+    "maven=3.9",
+    "etcd=3.4",
+    "rclone=1.73",
+)
+_POM = Path(__file__).with_name("cassandra.pom.xml")
+_COPY_JARS = "org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies"
+
+
+def prefix() -> Path:
+    """Where the servers are. Other pins give another folder, so two versions of the lab can share a cache."""
+    default = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "siteswitch"
+    pins = hashlib.sha256(" ".join(_PACKAGES).encode() + _POM.read_bytes()).hexdigest()[:8]
+    return Path(os.environ.get(CACHE_VARIABLE) or default).absolute() / f"servers-{pins}"
+
+
+def program(name: str) -> str:
+    return str(prefix() / "bin" / name)
+
+
+def cassandra_jars() -> Path:
+    return prefix() / "cassandra"
+
+
+def fetch() -> Path:
+    """Install the servers unless they are there. Any number of processes may call this at once."""
+    folder = prefix()
+    complete = folder / "complete"
+    if complete.exists():
+        return folder
+    folder.parent.mkdir(parents=True, exist_ok=True)
+    with locked(folder.with_suffix(".lock")):
+        if not complete.exists():
+            shutil.rmtree(folder, ignore_errors=True)
+            with tempfile.TemporaryDirectory(dir=folder.parent) as downloads:
+                asyncio.run(_install_packages(folder, Path(downloads)))
+                with step("Fetching Cassandra"):
+                    _install_cassandra(folder, Path(downloads))
+            os.sync()
+            complete.touch()
+    return folder
+
+
+async def _install_packages(folder: Path, downloads: Path) -> None:
+    import rattler
+
+    try:
+        with step("Choosing the servers' packages"):
+            records = await rattler.solve(
+                ["conda-forge"],
+                _PACKAGES,
+                gateway=rattler.Gateway(cache_dir=downloads / "index"),
+                virtual_packages=rattler.VirtualPackage.detect(),
+            )
+        with step(f"Fetching {', '.join(_PACKAGES)}"):
+            await rattler.install(records, folder, cache_dir=downloads / "packages", execute_link_scripts=False)
+    except Exception as error:  # rattler's errors share no base class
+        raise LabError(f"The servers could not be fetched from conda-forge: {error}") from error
+
+
+def _install_cassandra(folder: Path, downloads: Path) -> None:
+    trust = downloads / "trust.p12"
+    trust.write_bytes(_system_trust_for_java())
+    environment = {
+        "JAVA_HOME": str(folder / "lib/jvm"),
+        "MAVEN_OPTS": f"-Djavax.net.ssl.trustStore={trust.name} -Djavax.net.ssl.trustStorePassword=public",
+    }
+    shutil.copy(_POM, downloads / "pom.xml")
+    options = [
+        f"-Dmaven.repo.local={downloads}/maven",
+        f"-DoutputDirectory={cassandra_jars()}",
+        "-DincludeScope=runtime",
+    ]
+    maven = subprocess.run(
+        [program("mvn"), "--batch-mode", "--quiet", *options, _COPY_JARS],
+        cwd=downloads,
+        env=os.environ | environment,
+        capture_output=True,
+        text=True,
+    )
+    if maven.returncode:
+        raise LabError(f"Cassandra could not be fetched from Maven Central:\n{(maven.stdout + maven.stderr)[-2000:]}")
+
+
+def _system_trust_for_java() -> bytes:
+    """This Java brings its own list of authorities, which lacks any that the machine's owner has added."""
+    from cryptography import x509
+    from cryptography.hazmat.primitives.serialization import BestAvailableEncryption, pkcs12
+
+    certificates = [
+        pkcs12.PKCS12Certificate(x509.load_der_x509_certificate(der), str(number).encode())
+        for number, der in enumerate(ssl.create_default_context().get_ca_certs(binary_form=True))
+    ]
+    return pkcs12.serialize_java_truststore(certificates, BestAvailableEncryption(b"public"))

@@ -1,0 +1,38 @@
+"""The preloaded pages and files. Each is a pure function of its number, so a checker can tell them from any other."""
+
+import hashlib
+import random
+
+from siteswitch.protocol.versions import Version, pack
+
+_VOCABULARY = """
+    amber anvil archive ash banner barrow beacon bridge canal castle cedar charter citadel coast compass copper crown
+    delta dragon dune ember empire envoy falcon ferry fjord forest forge garden glacier granite guild harbor harvest
+    herald island ivory keep lantern ledger legend library lighthouse market meadow monastery moon oracle orchard
+    pilgrim prince quarry queen raven realm relic river saga scholar scroll silver spire storm temple tide tower treaty
+    valley voyage warden willow winter the of and in under beyond from with was built ruled lost found crossed named
+"""
+_WORDS = _VOCABULARY.split()
+
+
+def page_text(i: int) -> str:
+    """About 2 KB of Markdown."""
+    choose = random.Random(i).choices
+    sections = (
+        f"## {' '.join(choose(_WORDS, k=2)).title()}\n\n{' '.join(choose(_WORDS, k=100)).capitalize()}.\n"
+        for _ in range(3)
+    )
+    return f"# Page {i}\n\n" + "\n".join(sections)
+
+
+def file_bytes(i: int) -> bytes:
+    """1 KiB that does not compress."""
+    return hashlib.shake_128(f"File-{i}".encode()).digest(1024)
+
+
+def page_version(i: int) -> Version:
+    return pack(0, 2 * i + 1)
+
+
+def file_version(i: int) -> Version:
+    return pack(0, 2 * i + 2)
