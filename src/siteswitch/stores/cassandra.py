@@ -1,0 +1,229 @@
+"""Content in one Cassandra cluster that spans both sites, read and written at LOCAL_QUORUM.
+
+Each configured host gets a session that may use that host alone. The driver would otherwise dial the peers that it
+discovers, going around whatever route the configuration names.
+
+A body is a partition of parts, and exists once part 0 does, which is written last. Write timestamps are logical:
+
+    a plain put    1, so that it loses to everything else, however late it arrives
+    a removal      the next power of two above what is stored, and at least 1024
+    a replacement  one above what is stored, or above the removal that it finds in its way
+"""
+
+import asyncio
+import hashlib
+import socket
+import uuid
+from collections.abc import AsyncIterator, Callable, Sequence
+from functools import partial
+from typing import Any
+
+import acsylla  # type: ignore[import-untyped]
+from acsylla.errors import CassException  # type: ignore[import-untyped]
+
+from siteswitch.config import ContentConfig
+from siteswitch.payload import Payload
+from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.versions import Version
+from siteswitch.stores.base import ObjectId, StoreError
+from siteswitch.stores.endpoints import DEADLINE_SECONDS, Connection, Endpoints, batches, each
+from siteswitch.stores.object_names import name_of, object_of
+
+_PART_BYTES = 256 << 10
+_PARTS_AT_ONCE = 8
+_NAMES_PER_READ = 50
+_READS_AT_ONCE = 16
+_WRITES_AT_ONCE = 128
+_PAGE = 1000
+_PLAIN = 1
+_FIRST_REMOVAL = 1 << 10
+_LOWEST_TOKEN = -(1 << 63)
+
+_TABLES = {
+    "bodies_v1": "name text, part int, parts int, bytes blob, PRIMARY KEY (name, part)",
+    "beacons_v1": "datacenter text PRIMARY KEY, version bigint",
+}
+
+
+def _removal_above(timestamp: int) -> int:
+    return max(_FIRST_REMOVAL, 1 << timestamp.bit_length())
+
+
+class _Host:
+    def __init__(self, address: str, config: ContentConfig) -> None:
+        self._address = address
+        self._config = config
+        self._session = Connection(self._open, lambda session: session.close())
+        self._prepared: dict[str, Any] = {}
+
+    async def _open(self) -> Any:
+        host, _, port = self._address.rpartition(":")
+        found = await asyncio.get_running_loop().getaddrinfo(host.strip("[]"), port, type=socket.SOCK_STREAM)
+        ip = str(found[0][4][0])
+        cluster = acsylla.create_cluster(
+            [ip],
+            int(port),
+            whitelist_hosts=ip,
+            load_balance_round_robin=True,
+            token_aware_routing=False,
+            use_schema=False,
+            username=self._config.user,
+            password=self._config.password.reveal(),
+            protocol_version=4,
+            consistency="LOCAL_QUORUM",
+            connect_timeout=3,
+            request_timeout=DEADLINE_SECONDS,
+            constant_reconnect_delay_ms=500,
+            exponential_reconnect_base_delay_ms=None,
+            exponential_reconnect_max_delay_ms=None,
+            heartbeat_interval_sec=2,
+            idle_timeout_sec=15,
+            max_schema_wait_time_ms=3000,
+            log_level="disabled",
+        )
+        session = await cluster.create_session()
+        # LOCAL_QUORUM means the coordinator's datacenter, so a host of the other site would verify the wrong copy.
+        local = await session.execute(acsylla.create_statement("SELECT data_center FROM system.local"))
+        if (datacenter := local.first().as_tuple()[0]) != self._config.datacenter:
+            await session.close()
+            raise StoreError(f"{self._address} is in datacenter {datacenter!r}, not {self._config.datacenter!r}")
+        return session
+
+    async def execute(self, query: str, values: Sequence[Any]) -> list[tuple[Any, ...]]:
+        session = await self._session.get()
+        if query not in self._prepared:
+            self._prepared[query] = await session.create_prepared(query.format(keyspace=f'"{self._config.keyspace}"'))
+        result = await session.execute(self._prepared[query].bind(list(values)))
+        return [row.as_tuple() for row in result]
+
+    async def close(self) -> None:
+        await self._session.close()
+
+
+class CassandraBodies:
+    def __init__(self, config: ContentConfig) -> None:
+        self._config = config
+        self._name = f"keyspace {config.keyspace} in {config.datacenter}"
+        self._hosts = [_Host(address, config) for address in config.hosts]
+        self._nodes = Endpoints(self._name, self._hosts, (CassException, OSError, StoreError))
+
+    async def install(self) -> None:
+        """The keyspace is the operator's to create, since its replication depends on the cluster."""
+        for table, columns in _TABLES.items():
+            # Two nodes that create one table at once would each pick an id, and then disagree for good.
+            table_id = uuid.uuid5(uuid.NAMESPACE_OID, f"siteswitch.{self._config.keyspace}.{table}")
+            await self._execute(
+                f"CREATE TABLE IF NOT EXISTS {{keyspace}}.{table} ({columns})"
+                f" WITH ID = '{table_id}' AND speculative_retry = 'MIN(99p,50ms)'",
+                sent_bytes=4 << 20,
+            )
+
+    async def problems(self) -> list[Problem]:
+        try:
+            keyspaces = await self._execute(
+                "SELECT replication, durable_writes FROM system_schema.keyspaces WHERE keyspace_name = ?",
+                self._config.keyspace,
+            )
+            syncs = await self._execute("SELECT value FROM system_views.settings WHERE name = 'commitlog_sync'")
+        except StoreError as error:
+            return [Problem(self._name, str(error), "Start the nodes, and check their addresses and the password.")]
+        found = []
+        if not any(self._config.datacenter in replication and durable for replication, durable in keyspaces):
+            fix = "Create it with NetworkTopologyStrategy, replicas in both sites, and durable writes."
+            found.append(Problem(self._name, "The keyspace has no durable replicas in this datacenter.", fix))
+        if syncs == [("periodic",)]:
+            problem = "Writes are acknowledged before they are on disk."
+            found.append(Problem(self._name, problem, "Set `commitlog_sync` to `group` or `batch` on every node."))
+        return found
+
+    async def put(self, object_: ObjectId, payload: Payload, *, replace: bool = False) -> None:
+        name, data = name_of(object_), payload.read()
+        if not replace:
+            await self._write(name, data, _PLAIN)
+            return
+        # A tombstone's timestamp cannot be read, so climb until the write shows.
+        timestamp = (await self._timestamps([name])).get(name, _PLAIN) + 1
+        while timestamp < 1 << 62:
+            await self._write(name, data, timestamp)
+            if await self._read([name]) == [data]:
+                return
+            timestamp = _removal_above(timestamp) + 1
+        raise StoreError(f"{self._name}: {name} cannot be replaced, because something wrote it at the last timestamp")
+
+    async def get(self, object_: ObjectId) -> Payload | None:
+        [data] = await self._read([name_of(object_)])
+        return None if data is None else Payload(data)
+
+    async def digests(self, objects: Sequence[ObjectId]) -> list[bytes | None]:
+        async def digest_batch(batch: Sequence[ObjectId]) -> list[bytes | None]:
+            return await self._read([name_of(object_) for object_ in batch], lambda data: hashlib.sha256(data).digest())
+
+        found = await each(batches(objects, _NAMES_PER_READ), digest_batch, _READS_AT_ONCE)
+        return [digest for batch in found for digest in batch]
+
+    async def remove(self, objects: Sequence[ObjectId]) -> None:
+        names = [name_of(object_) for object_ in objects]
+        stored = await self._timestamps(names)
+
+        async def remove_one(name: str) -> None:
+            timestamp = _removal_above(stored.get(name, 0))
+            await self._execute("DELETE FROM {keyspace}.bodies_v1 USING TIMESTAMP ? WHERE name = ?", timestamp, name)
+
+        await each(names, remove_one, _WRITES_AT_ONCE)
+
+    async def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId]]]:
+        query = f"SELECT DISTINCT token(name), name FROM {{keyspace}}.bodies_v1 WHERE token(name) > ? LIMIT {_PAGE}"
+        while rows := await self._execute(query, int(after or _LOWEST_TOKEN), sent_bytes=_PAGE * 1000):
+            after = str(rows[-1][0])
+            yield after, [object_ for _, name in rows if (object_ := object_of(name))]
+
+    async def beacon(self) -> Version:
+        return (await self._beacon())[0]
+
+    async def set_beacon(self, version: Version) -> None:
+        timestamp = max(version, (await self._beacon())[1] + 1)
+        query = "UPDATE {keyspace}.beacons_v1 USING TIMESTAMP ? SET version = ? WHERE datacenter = ?"
+        await self._execute(query, timestamp, version, self._config.datacenter)
+
+    async def close(self) -> None:
+        await asyncio.gather(*(host.close() for host in self._hosts))
+
+    async def _execute(self, query: str, *values: Any, sent_bytes: int = 0) -> list[tuple[Any, ...]]:
+        return await self._nodes.call(lambda host: host.execute(query, values), sent_bytes)
+
+    async def _beacon(self) -> tuple[Version, int]:
+        query = "SELECT version, writetime(version) FROM {keyspace}.beacons_v1 WHERE datacenter = ?"
+        rows = await self._execute(query, self._config.datacenter)
+        return rows[0] if rows else (0, 0)
+
+    async def _write(self, name: str, data: bytes, timestamp: int) -> None:
+        parts = max(1, -(-len(data) // _PART_BYTES))
+
+        async def write_part(part: int) -> None:
+            piece = data[part * _PART_BYTES : (part + 1) * _PART_BYTES]
+            query = "INSERT INTO {keyspace}.bodies_v1 (name, part, parts, bytes) VALUES (?, ?, ?, ?) USING TIMESTAMP ?"
+            await self._execute(query, name, part, parts, piece, timestamp, sent_bytes=len(piece))
+
+        if parts > 1:
+            await each(range(1, parts), write_part, _PARTS_AT_ONCE)
+        await write_part(0)
+
+    async def _read(self, names: list[str], keep: Callable[[bytes], bytes] = bytes) -> list[bytes | None]:
+        """What `keep` makes of each body. Only one large body is held at a time."""
+        query = "SELECT name, parts, bytes FROM {keyspace}.bodies_v1 WHERE name IN ? AND part = 0"
+        found = {}
+        for name, parts, first in await self._execute(query, names):
+            rest = await each(range(1, parts), partial(self._part, name), _PARTS_AT_ONCE) if (parts or 0) > 1 else []
+            found[name] = keep(b"".join([first or b"", *rest]))
+        return [found.get(name) for name in names]
+
+    async def _part(self, name: str, part: int) -> bytes:
+        """A part that is missing leaves the body short, so that it fails its digest like any other damage."""
+        rows = await self._execute("SELECT bytes FROM {keyspace}.bodies_v1 WHERE name = ? AND part = ?", name, part)
+        return b"".join(piece or b"" for (piece,) in rows)
+
+    async def _timestamps(self, names: list[str]) -> dict[str, int]:
+        """The highest write timestamp of each body that has any part stored."""
+        query = "SELECT name, max(writetime(bytes)) FROM {keyspace}.bodies_v1 WHERE name IN ? GROUP BY name"
+        found = await each(batches(names, _NAMES_PER_READ), partial(self._execute, query), _READS_AT_ONCE)
+        return {name: timestamp or 0 for rows in found for name, timestamp in rows}

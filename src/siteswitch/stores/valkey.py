@@ -1,0 +1,175 @@
+"""One cache node, on Valkey or Redis. The harness owns the node's database 0.
+
+Entries and tickets expire, so a server that runs `volatile-lru` may evict them but never the mark. Versions are stored
+as fixed-width decimal strings, because Lua's numbers cannot hold them.
+"""
+
+import asyncio
+import os
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any, TypeVar
+
+import glide
+
+from siteswitch.config import Secret
+from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.keys import Key
+from siteswitch.protocol.versions import Version
+from siteswitch.stores.base import ObjectId, StoreError
+from siteswitch.stores.endpoints import Connection, batches, failed
+
+Answer = TypeVar("Answer")
+
+_TIMEOUT_SECONDS = 0.45
+_RECONNECT_AFTER_SECONDS = 2.0
+_ENTRY_SECONDS = 86_400
+_TICKET_SECONDS = 30
+_BATCH = 500
+_WIDTH = 19
+_MARK = b"v1:mark"
+
+glide.Logger.set_logger_config(glide.LogLevel.OFF)  # It writes to the standard output. Failures reach callers anyway.
+_script: Callable[[str], glide.Script] = glide.Script
+
+_TICKETS = _script(f"""
+local tickets = {{}}
+for i, ticket in ipairs(KEYS) do
+    tickets[i] = redis.call('SET', ticket, ARGV[1], 'NX', 'GET', 'EX', {_TICKET_SECONDS}) or ARGV[1]
+end
+return tickets
+""")
+
+# KEYS are pairs of entry and ticket. ARGV are pairs of the reader's ticket and the stamped value.
+_FILL = _script(f"""
+for i = 1, #KEYS, 2 do
+    if redis.call('GET', KEYS[i + 1]) == ARGV[i]
+        and redis.call('GETRANGE', KEYS[i], 0, {_WIDTH - 1}) <= string.sub(ARGV[i + 1], 1, {_WIDTH}) then
+        redis.call('SET', KEYS[i], ARGV[i + 1], 'EX', {_ENTRY_SECONDS})
+    end
+end
+""")
+
+_EVICT = _script(f"""
+local dropped = {{}}
+for i, version in ipairs(ARGV) do
+    redis.call('DEL', KEYS[2 * i])
+    local cached = redis.call('GETRANGE', KEYS[2 * i - 1], 0, {_WIDTH - 1})
+    if cached ~= '' and cached < version then
+        redis.call('DEL', KEYS[2 * i - 1])
+        table.insert(dropped, i - 1)
+    end
+end
+return dropped
+""")
+
+_ADVANCE = _script(f"""
+local mark = redis.call('GET', KEYS[1]) or '{0:0{_WIDTH}}'
+if mark < ARGV[1] then return 0 end
+if mark < ARGV[2] then redis.call('SET', KEYS[1], ARGV[2]) end
+return 1
+""")
+
+_RESET = _script("""
+redis.call('FLUSHDB', 'ASYNC')
+redis.call('SET', KEYS[1], ARGV[1])
+""")
+
+
+def _entry(key: Key) -> bytes:
+    return f"v1:e:{key[0]}\0{key[1]}".encode()
+
+
+def _ticket(key: Key) -> bytes:
+    return f"v1:t:{key[0]}\0{key[1]}".encode()
+
+
+def _stamp(version: Version) -> bytes:
+    return b"%0*d" % (_WIDTH, version)
+
+
+class ValkeyCache:
+    def __init__(self, address: str, password: Secret) -> None:
+        self._address = address
+        self._password = password
+        self._name = f"cache {address}"
+        self._connection = Connection(self._open, glide.GlideClient.close)
+        self._failing_since: float | None = None
+
+    async def problems(self) -> list[Problem]:
+        try:
+            memory = await self._call(lambda client: client.info([glide.InfoSection.MEMORY]))
+        except StoreError as error:
+            return [Problem(self._name, str(error), "Start the node, and check its address and password.")]
+        if b"maxmemory_policy:volatile-" in memory:
+            return []
+        problem = "When its memory is full it will refuse writes, or evict its own watermark."
+        return [Problem(self._name, problem, "Set `maxmemory-policy volatile-lru`.")]
+
+    async def get(self, keys: Sequence[Key]) -> tuple[Version, list[bytes | None]]:
+        names: list[Any] = [_MARK, *map(_entry, keys)]
+        mark, *entries = await self._call(lambda client: client.mget(names))
+        return int(mark or 0), [entry and entry[_WIDTH:] for entry in entries]
+
+    async def tickets(self, keys: Sequence[Key]) -> list[bytes]:
+        tickets: list[bytes] = []
+        for batch in batches(keys, _BATCH):
+            tickets += await self._run(_TICKETS, [_ticket(key) for key in batch], [os.urandom(16)])
+        return tickets
+
+    async def fill(self, entries: Sequence[tuple[Key, bytes, Version, bytes]]) -> None:
+        for batch in batches(entries, _BATCH):
+            names = [name for key, *_ in batch for name in (_entry(key), _ticket(key))]
+            values = [item for _, ticket, version, value in batch for item in (ticket, _stamp(version) + value)]
+            await self._run(_FILL, names, values)
+
+    async def evict(self, objects: Sequence[ObjectId]) -> list[Key]:
+        dropped: list[Key] = []
+        for batch in batches(objects, _BATCH):
+            names = [name for key, _ in batch for name in (_entry(key), _ticket(key))]
+            indexes = await self._run(_EVICT, names, [_stamp(version) for _, version in batch])
+            dropped += [batch[index][0] for index in indexes]
+        return dropped
+
+    async def advance(self, since: Version, to: Version) -> bool:
+        return bool(await self._run(_ADVANCE, [_MARK], [_stamp(since), _stamp(to)]))
+
+    async def reset(self, mark: Version) -> None:
+        await self._run(_RESET, [_MARK], [_stamp(mark)])
+
+    async def close(self) -> None:
+        await self._connection.close()
+
+    async def _open(self) -> glide.GlideClient:
+        host, _, port = self._address.rpartition(":")
+        password = self._password.reveal()
+        return await glide.GlideClient.create(
+            glide.GlideClientConfiguration(
+                [glide.NodeAddress(host.strip("[]"), int(port))],
+                credentials=glide.ServerCredentials(password) if password else None,
+                request_timeout=int(_TIMEOUT_SECONDS * 1000),
+                reconnect_strategy=glide.BackoffStrategy(num_of_retries=2, factor=50, exponent_base=2),
+                inflight_requests_limit=10_000,
+            )
+        )
+
+    async def _run(self, script: glide.Script, keys: list[Any], arguments: list[Any]) -> Any:
+        return await self._call(lambda client: client.invoke_script(script, keys, arguments))
+
+    async def _call(self, request: Callable[[glide.GlideClient], Awaitable[Answer]]) -> Answer:
+        try:
+            async with asyncio.timeout(_TIMEOUT_SECONDS):
+                answer = await request(await self._connection.get())
+        except (glide.GlideError, OSError) as error:
+            self._drop_if_dead()
+            raise failed(self._name, error) from error
+        self._failing_since = None
+        return answer
+
+    def _drop_if_dead(self) -> None:
+        """The library keeps a connection whose far end vanished without a word, so replace one that only fails."""
+        now = asyncio.get_running_loop().time()
+        if self._failing_since is None:
+            self._failing_since = now
+        elif now - self._failing_since > _RECONNECT_AFTER_SECONDS:
+            self._failing_since = None
+            self._closing = asyncio.create_task(self._connection.close())
