@@ -157,9 +157,7 @@ class _Caller(_Framed):
 
     async def _connect(self, address: str, context: ssl.SSLContext) -> None:
         try:
-            await self.loop.create_connection(
-                lambda: self, *_split(address), ssl=context, server_hostname="siteswitch"
-            )
+            await self.loop.create_connection(lambda: self, *_split(address), ssl=context, server_hostname="siteswitch")
         except OSError as error:
             self.close(f"no connection to {address} ({error!r})")
 
