@@ -1,0 +1,41 @@
+# Each target does its own set-up. All it needs is Linux and Python 3.11 or later.
+PYTHON ?= python3
+BIN := .venv/bin
+INSTALLED := .venv/installed
+
+# Test files run side by side, and most start a lab, which takes about 4 cores and 5 GiB.
+WORKERS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { \
+	n = int(cores / 4); fit = int($$2 / 5 / 2^20); if (fit < n) n = fit; print (n < 1 ? 1 : n) }' /proc/meminfo)
+TESTS ?= tests
+
+.PHONY: help install demo test lint format lock
+
+help: ## List these targets
+	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-8s %s\n", $$1, $$2 }' Makefile
+
+install: $(INSTALLED) ## Install siteswitch and the locked dependencies into .venv
+
+demo: $(INSTALLED) ## Move a live site, lose it, and repair it, on a lab of its own
+	$(BIN)/siteswitch demo
+
+test: $(INSTALLED) ## Run the tests; TESTS=PATH picks some, WORKERS=N sets how many files run at once
+	$(BIN)/pytest -n $(WORKERS) --dist loadfile $(TESTS)
+
+lint: $(INSTALLED) ## Check style, types and the rules on imports
+	$(BIN)/ruff check
+	$(BIN)/ruff format --check
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+format: $(INSTALLED) ## Format the code
+	$(BIN)/ruff check --fix-only
+	$(BIN)/ruff format
+
+lock: $(INSTALLED) ## Bring constraints.txt in line with pyproject.toml
+	$(BIN)/uv pip compile --quiet --python $(BIN)/python --universal --python-version 3.11 --all-extras \
+		--no-annotate --custom-compile-command "make lock" --output-file constraints.txt pyproject.toml
+
+$(INSTALLED): pyproject.toml constraints.txt
+	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt --editable ".[lab,dev]"
+	touch $@
