@@ -1,0 +1,3 @@
+from siteswitch.cli import main
+
+main()

@@ -1,0 +1,64 @@
+"""Prometheus metrics. A figure that is unknown has no sample, so it can never be read as zero."""
+
+import asyncio
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import get_args, get_type_hints
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
+from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from siteswitch.operations.desk import Desk
+from siteswitch.protocol.cases import SiteStatus, Status
+
+_STATES = get_args(get_type_hints(SiteStatus)["state"])
+_STATUS_WAIT_S = 5
+
+
+def handler(desk: Desk | None) -> Handler:
+    async def handle(_: web.Request) -> web.Response:
+        body = generate_latest()
+        if desk is not None:
+            body += generate_latest(_StatusGauges(await asyncio.wait_for(desk.status(), _STATUS_WAIT_S)))
+        return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    return handle
+
+
+def _gauge(name: str, help_: str, labels: list[str], samples: dict[tuple[str, ...], float | None]) -> GaugeMetricFamily:
+    family = GaugeMetricFamily(f"siteswitch_{name}", help_, labels=labels)
+    for values, value in samples.items():
+        if value is not None:
+            family.add_metric(values, value)
+    return family
+
+
+@dataclass
+class _StatusGauges(Collector):
+    status: Status
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        status, sites = self.status, self.status.sites.items()
+        for name, help_, value in (
+            ("epoch", "The current epoch.", status.epoch),
+            ("at_risk_keys", "Keys that a failover would lose now.", status.at_risk_keys),
+            ("open_findings", "Findings that are not yet repaired.", status.open_findings),
+            ("conflicts", "Stranded writes that wait for an operator's choice.", status.conflicts),
+            ("places_answering", "Places whose keepers answer this controller.", len(status.places_answering)),
+            ("operation_running", "1 while an operation runs.", status.operation is not None),
+        ):
+            yield _gauge(name, help_, [], {(): value})
+        yield _gauge(
+            "site_state",
+            "1 for the state that the site is in.",
+            ["site", "state"],
+            {(name, state): site.state == state for name, site in sites for state in _STATES},
+        )
+        lags = {(name, store): lag for name, site in sites for store, lag in site.stores.items()}
+        for figure, help_ in (("behind_keys", "Keys that the store lacks."), ("behind_seconds", "How far it trails.")):
+            yield _gauge(f"store_{figure}", help_, ["site", "store"], {at: getattr(lags[at], figure) for at in lags})
+        known: dict[tuple[str, ...], float | None] = {at: lag.behind_seconds is not None for at, lag in lags.items()}
+        yield _gauge("store_lag_known", "0 while the store's lag cannot be measured.", ["site", "store"], known)

@@ -1,0 +1,144 @@
+"""A route declares its right, input and output once. That one declaration guards it, checks its input and documents it.
+
+Tokens travel only in the Authorization header, never in a cookie, so another site's page cannot act through a browser.
+"""
+
+import hmac
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import dataclass
+from typing import Any, Literal, get_type_hints
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from siteswitch.config import Config, ConfigError
+from siteswitch.operations.desk import Desk
+from siteswitch.protocol.keys import Key
+from siteswitch.protocol.versions import Version, parse
+
+log = logging.getLogger(__name__)
+
+Right = Literal["viewer", "operator"]
+
+
+class Refusal(Exception):
+    def __init__(self, status: int, detail: str) -> None:
+        super().__init__(detail)
+        self.status = status
+
+
+class Input(msgspec.Struct, forbid_unknown_fields=True):
+    """A GET's path and query, or a POST's body."""
+
+
+@dataclass(frozen=True)
+class Call:
+    config: Config
+    desk: Desk
+    request: web.Request
+    who: str
+    right: Right
+
+    def key(self, kind: str, name: str) -> Key:
+        if kind not in self.config.kinds:
+            raise Refusal(400, f"There is no kind {kind!r}. The kinds are {', '.join(self.config.kinds)}.")
+        if not 1 <= len(name.encode()) <= 255:
+            raise Refusal(400, "A key is 1 to 255 bytes of UTF-8.")
+        return kind, name
+
+
+def version_from(text: str | None) -> Version | None:
+    try:
+        return None if text is None else parse(text)
+    except ValueError as error:
+        raise Refusal(400, str(error)) from error
+
+
+Function = Callable[[Call, Any], Awaitable[Any]]
+
+
+@dataclass(frozen=True)
+class Route:
+    method: str
+    path: str
+    right: Right
+    summary: str
+    input: type[msgspec.Struct]
+    output: type | tuple[str, ...]
+    """What the JSON holds, or the media types of a stream."""
+    function: Function
+
+
+class Routes(list[Route]):
+    def get(self, path: str, right: Right = "viewer", streams: tuple[str, ...] = ()) -> Callable[[Function], Function]:
+        def add(function: Function) -> Function:
+            _, input_, output = get_type_hints(function).values()
+            self.append(Route("GET", path, right, function.__doc__ or "", input_, streams or output, function))
+            return function
+
+        return add
+
+
+class Gate:
+    def __init__(self, config: Config, desk: Desk) -> None:
+        self._config = config
+        self._desk = desk
+        self._secrets = {who: token.secret.reveal().encode() for who, token in config.tokens.items()}
+        for who, secret in self._secrets.items():
+            if not secret or list(self._secrets.values()).count(secret) > 1:
+                raise ConfigError(f"`tokens.{who}.secret` is empty or shared. Give each token a secret of its own.")
+
+    def handler(self, route: Route) -> Handler:
+        async def handle(request: web.Request) -> web.StreamResponse:
+            who = self._identify(request)
+            right = self._config.tokens[who].role
+            if route.right == "operator" and right != "operator":
+                raise Refusal(403, f"The token of {who} may only look. Nothing changed. Use an operator's token.")
+            call = Call(self._config, self._desk, request, who, right)
+            result = await route.function(call, await _read(request, route.input))
+            return result if isinstance(result, web.StreamResponse) else json_response(result)
+
+        return handle
+
+    def _identify(self, request: web.Request) -> str:
+        scheme, _, offered = request.headers.get("Authorization", "").partition(" ")
+        if scheme.lower() != "bearer":
+            raise Refusal(401, "This needs a token. Send it as `Authorization: Bearer TOKEN`.")
+        for who, secret in self._secrets.items():
+            if hmac.compare_digest(secret, offered.strip().encode(errors="surrogateescape")):
+                return who
+        raise Refusal(401, "The token is not among this controller's `tokens`. Nothing changed.")
+
+
+async def _read(request: web.Request, input_: type[msgspec.Struct]) -> msgspec.Struct:
+    try:
+        if request.method == "POST":
+            if request.query:
+                # A `?dry_run=1` that was ignored would move the site.
+                raise Refusal(400, "An order's options go in its JSON body, not in the query.")
+            return msgspec.json.decode(await request.read() or b"{}", type=input_)
+        return msgspec.convert({**request.query, **request.match_info}, input_, strict=False)
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise Refusal(400, f"The request cannot be read: {error}. /openapi.json describes it.") from error
+
+
+def json_response(value: object, status: int = 200, content_type: str = "application/json") -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), status=status, content_type=content_type)
+
+
+async def stream(request: web.Request, content_type: str, chunks: AsyncIterator[bytes]) -> web.StreamResponse:
+    """Send a download. If it fails part-way the connection is broken, so a part never passes for the whole."""
+    first = await anext(chunks, b"")
+    response = web.StreamResponse(headers={"Content-Type": content_type, "Content-Disposition": "attachment"})
+    try:
+        await response.prepare(request)
+        await response.write(first)
+        async for chunk in chunks:
+            await response.write(chunk)
+    except Exception as error:
+        log.warning("%s was cut short: %r", request.path, error)
+        if request.transport:
+            request.transport.abort()
+    return response

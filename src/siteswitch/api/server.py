@@ -1,0 +1,102 @@
+"""Puts the routes together, and gives every answer the same protections and every error the same form."""
+
+import logging
+import ssl
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from http import HTTPStatus
+from importlib.resources import files
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from siteswitch.api import findings, metrics, openapi, operations
+from siteswitch.api.routing import Gate, Refusal, json_response
+from siteswitch.config import Config, ConfigError, Node
+from siteswitch.operations.desk import Desk
+from siteswitch.stores.base import StoreError
+
+log = logging.getLogger(__name__)
+
+_MAX_BODY_BYTES = 16 << 10
+_CONSOLE_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript", "svg": "image/svg+xml"}
+_PROTECTIONS = {
+    "Content-Security-Policy": "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "
+    "connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+    "require-trusted-types-for 'script'",
+    "X-Content-Type-Options": "nosniff",
+    "Referrer-Policy": "no-referrer",
+    "Cache-Control": "no-store",
+    "Server": "siteswitch",
+}
+
+
+@asynccontextmanager
+async def serve(config: Config, node: Node, desk: Desk | None) -> AsyncIterator[None]:
+    """Listen on `node.http`, if it has one, for as long as the context is open."""
+    if node.http is None:
+        yield
+        return
+    if config.tls.cert_file is None:
+        raise ConfigError("A node needs `tls.cert_file` and `tls.key_file`.")
+    tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    tls.load_cert_chain(config.tls.cert_file, config.tls.key_file)
+    host, _, port = node.http.rpartition(":")
+    runner = web.AppRunner(_application(config, desk), access_log=None, shutdown_timeout=0.5)
+    await runner.setup()
+    try:
+        await web.TCPSite(runner, host.strip("[]"), int(port), ssl_context=tls).start()
+        yield
+    finally:
+        await runner.cleanup()
+
+
+def _application(config: Config, desk: Desk | None) -> web.Application:
+    app = web.Application(middlewares=[_problems], client_max_size=_MAX_BODY_BYTES)
+    app.on_response_prepare.append(_protect)
+    app.router.add_get("/metrics", metrics.handler(desk))
+    if desk is None:
+        return app
+    gate, routes = Gate(config, desk), [*operations.routes, *findings.routes]
+    for route in routes:
+        app.router.add_route(route.method, route.path, gate.handler(route))
+    app.router.add_get("/openapi.json", _fixed(msgspec.json.encode(openapi.describe(routes)), "application/json"))
+    for file in files("siteswitch.api").joinpath("console").iterdir():
+        path = "/" if file.name == "index.html" else f"/console/{file.name}"
+        app.router.add_get(path, _fixed(file.read_bytes(), _CONSOLE_TYPES[file.name.rpartition(".")[2]]))
+    return app
+
+
+def _fixed(body: bytes, content_type: str) -> Handler:
+    async def handle(_: web.Request) -> web.Response:
+        return web.Response(body=body, content_type=content_type, charset="utf-8")
+
+    return handle
+
+
+async def _protect(_: web.Request, response: web.StreamResponse) -> None:
+    response.headers.update(_PROTECTIONS)
+
+
+@web.middleware
+async def _problems(request: web.Request, handler: Handler) -> web.StreamResponse:
+    headers = {}
+    try:
+        return await handler(request)
+    except Refusal as refusal:
+        status, detail = refusal.status, str(refusal)
+    except web.HTTPError as error:
+        status, detail = error.status, error.text or error.reason
+        headers = {name: value for name, value in error.headers.items() if name == "Allow"}
+    except (StoreError, TimeoutError) as error:
+        status, detail = 503, f"This controller cannot reach what it needs ({error!r}). Ask another, or ask again."
+    except Exception:
+        log.exception("%s %s failed", request.method, request.path)
+        status, detail = 500, "The controller failed. Its log has the details."
+    if status == 401:
+        headers["WWW-Authenticate"] = "Bearer"
+    problem = {"type": "about:blank", "title": HTTPStatus(status).phrase, "status": status, "detail": detail}
+    response = json_response(problem, status, "application/problem+json")
+    response.headers.update(headers)
+    return response

@@ -1,0 +1,83 @@
+"""What the API sends. These names are public: the commands print them as they are."""
+
+from datetime import UTC, datetime
+from typing import Any, Self
+
+import msgspec
+from msgspec import Struct
+
+from siteswitch.protocol import cases
+from siteswitch.protocol.cases import FindingName, FindingState, Outcome, SiteStatus, Step
+from siteswitch.protocol.journal import Store
+from siteswitch.protocol.versions import show
+
+
+class Operation(Struct):
+    """`outcome` is null while it runs. In a dry run, `write_pause_seconds` and `counts` are predictions."""
+
+    operation: str
+    type: str
+    outcome: Outcome | None
+    reason: str
+    epoch: int | None
+    writer: str | None
+    write_pause_seconds: float | None
+    writes_open_seconds: float | None
+    complete: bool | None
+    counts: dict[str, int]
+    dry_run: bool
+    order: dict[str, Any]
+    who: str
+    why: str
+    started: datetime
+    seconds: float
+    steps: list[Step]
+    controller: str
+    revision: int
+
+    @classmethod
+    def of(cls, operation: cases.Operation) -> Self:
+        fields = msgspec.structs.asdict(operation)
+        del fields["resume"]
+        order = msgspec.to_builtins(operation.order)
+        if isinstance(operation.order, cases.Resolve):
+            order["kind"], order["key"] = operation.order.key
+            order["version"] = operation.order.version and show(operation.order.version)
+        fields |= {name: order.pop(name) for name in ("type", "why", "dry_run")}
+        fields |= {"operation": fields.pop("id"), "order": order}
+        fields["started"] = datetime.fromtimestamp(operation.started, UTC)
+        return cls(**{name: fields[name] for name in cls.__struct_fields__})
+
+
+class Status(Struct):
+    """Null means unknown, except that `operation` is null when idle."""
+
+    epoch: int | None
+    writer: str | None
+    at_risk_keys: int | None
+    open_findings: int | None
+    conflicts: int | None
+    operation: Operation | None
+    sites: dict[str, SiteStatus]
+    places_answering: list[str]
+    seen_from: str
+
+    @classmethod
+    def of(cls, status: cases.Status, site: str) -> Self:
+        fields = msgspec.structs.asdict(status)
+        fields |= {"operation": status.operation and Operation.of(status.operation), "seen_from": site}
+        return cls(**{name: fields[name] for name in cls.__struct_fields__})
+
+
+class Finding(Struct):
+    kind: str
+    key: str
+    version: str
+    stores: tuple[Store, ...]
+    finding: FindingName
+    state: FindingState
+    note: str
+
+    @classmethod
+    def of(cls, line: cases.Finding) -> Self:
+        return cls(*line.key, show(line.version), line.stores, line.finding, line.state, line.note)

@@ -1,0 +1,108 @@
+"""The command tree, and the one place where failures become messages and exit codes."""
+
+import io
+import sys
+from itertools import takewhile
+from typing import NoReturn
+
+import click
+
+from siteswitch import escaping
+from siteswitch.cli import findings, install, look, orders
+from siteswitch.cli.outcome import USAGE_EXIT, Failure, note, print_json
+from siteswitch.cli.session import common_options, examples
+from siteswitch.config import ConfigError
+
+_PLUGINS = "siteswitch.commands"
+
+
+class _Commands(click.Group):
+    """Adds other packages' commands. Looking for them takes time, so a built-in command never does."""
+
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        from importlib.metadata import entry_points
+
+        return [*self.commands, *sorted(entry_points(group=_PLUGINS).names - self.commands.keys())]
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name in self.commands:
+            return self.commands[cmd_name]
+        from importlib.metadata import entry_points
+
+        for plugin in entry_points(group=_PLUGINS, name=cmd_name):
+            try:
+                command: click.Command = plugin.load()
+            except ModuleNotFoundError as error:
+                return _not_installed(cmd_name, error)
+            return command
+        return None
+
+
+def _not_installed(name: str, error: ModuleNotFoundError) -> click.Command:
+    def refuse() -> None:
+        raise click.UsageError(f"`{name}` needs the module {error.name}. Install siteswitch with its `lab` extra.")
+
+    settings = {"ignore_unknown_options": True, "allow_extra_args": True}
+    return click.Command(name, settings, refuse, help="Not installed: it needs the `lab` extra.")
+
+
+@click.group(
+    "siteswitch",
+    cls=_Commands,
+    context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 110},
+    epilog=examples("status --watch", "switch --to west --dry-run", "failover --to west --why 'east lost power'"),
+)
+@click.version_option(package_name="siteswitch")
+@common_options
+def siteswitch() -> None:
+    """Move a website between two data centers, and know exactly what was lost.
+
+    Exit codes: 0 done, 2 usage or configuration, 3 refused (nothing changed), 4 aborted (the old site writes), 5 needs
+    attention, 6 unknown (contact lost; ask `status`).
+    """
+
+
+for _command in (
+    look.status,
+    orders.switch,
+    orders.abort,
+    orders.failover,
+    findings.report,
+    orders.rejoin,
+    orders.reconcile,
+    findings.conflicts,
+    orders.audit,
+    look.explain,
+    look.history,
+    look.check,
+    install.init,
+    install.serve,
+):
+    siteswitch.add_command(_command)
+
+
+def main() -> NoReturn:
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(encoding="utf-8")
+    # A usage error can come before the parser reaches `--json`.
+    as_json = "--json" in takewhile(lambda argument: argument != "--", sys.argv[1:])
+    try:
+        code = siteswitch.main(prog_name="siteswitch", standalone_mode=False)
+        sys.exit(code if isinstance(code, int) else 0)
+    except click.ClickException as error:
+        shown = io.StringIO()
+        error.show(shown)
+        note(shown.getvalue().rstrip())
+        failure = Failure("refused", error.format_message(), error.exit_code)
+    except (ConfigError, click.Abort, Failure) as error:
+        failure = _failure(error)
+        note(f"{failure.outcome.capitalize() if failure.exit_code != USAGE_EXIT else 'Error'}: {failure}")
+    if as_json:
+        print_json({**failure.fields, "outcome": failure.outcome, "reason": escaping.prose(str(failure))})
+    sys.exit(failure.exit_code)
+
+
+def _failure(error: ConfigError | click.Abort | Failure) -> Failure:
+    if isinstance(error, ConfigError):
+        return Failure("refused", str(error), USAGE_EXIT)
+    return error if isinstance(error, Failure) else Failure("unknown", "The command was interrupted.")

@@ -1,0 +1,218 @@
+"""Reaches the controllers, any of which may be dead or frozen.
+
+A request goes only down a connection whose TLS handshake has finished. A frozen controller cannot finish one, so it
+costs a moment's wait, and is never left holding an order to carry out when it wakes.
+"""
+
+import json
+import socket
+import ssl
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from http.client import HTTPConnection, HTTPException, HTTPResponse
+from queue import Empty, SimpleQueue
+from threading import Event, Thread
+from typing import TypeVar
+from urllib.parse import urlencode
+
+from siteswitch.cli.outcome import USAGE_EXIT, Failure, Json
+from siteswitch.config import Config, ConfigError
+
+_CONNECT_S = 4
+_HEDGE_S = 0.3
+"""How long a controller's handshake has to itself before the next controller is tried as well."""
+_STATUS_S = 8
+_STATUS_GRACE_S = 0.15
+_MINORITY_GRACE_S = 2
+_LOST = (OSError, HTTPException)
+
+_T = TypeVar("_T")
+
+
+class NoContact(Failure):
+    def __init__(self, seen: str) -> None:
+        super().__init__("unknown", f"No controller could answer ({seen}).")
+
+
+class NotFound(Failure):
+    pass
+
+
+@dataclass(frozen=True)
+class Controller:
+    name: str
+    site: str
+    address: str
+
+
+class Controllers:
+    def __init__(self, config: Config, sites: list[str], token: str | None) -> None:
+        self._order = [
+            Controller(name, site, node.http)
+            for site in sites
+            for name, node in config.places[site].controllers.items()
+            if node.http
+        ]
+        if not self._order:
+            raise ConfigError(f"No controller of {' or '.join(sites)} has an `http` address.")
+        try:
+            self._tls = ssl.create_default_context(cafile=config.tls.ca_file)
+        except OSError as error:
+            raise ConfigError(f"`tls.ca_file` ({config.tls.ca_file}) cannot be used: {error}") from error
+        self._places = len(config.places)
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self.order_sent = False
+        """Whether an order may have reached a controller."""
+
+    def prefer(self, site: str) -> None:
+        self._order.sort(key=lambda controller: controller.site != site)
+
+    def status(self) -> Json:
+        """Ask all at once and trust the best informed. Later requests go first to the writer's site."""
+
+        def ask(controller: Controller, _: Event) -> Json:
+            return _json(self._send(self._connect(controller), "/api/status", _STATUS_S))
+
+        def rank(status: Json) -> tuple[int, int, bool]:
+            return status["epoch"] or 0, len(status["places_answering"]), status["seen_from"] == status["writer"]
+
+        answers, _ = self._ask_all(ask)
+        statuses: dict[Controller, Json] = {}
+        troubles = dict.fromkeys(self._order, Exception("no answer in time"))
+        deadline = time.monotonic() + _STATUS_S
+        for _ in self._order:
+            try:
+                controller, answer = answers.get(timeout=max(0, deadline - time.monotonic()))
+            except Empty:
+                break
+            if isinstance(answer, Exception):
+                troubles[controller] = answer
+                continue
+            statuses[controller] = answer
+            _, places, from_writer = rank(answer)
+            majority = places * 2 > self._places
+            if majority and from_writer:
+                break
+            deadline = min(deadline, time.monotonic() + (_STATUS_GRACE_S if majority else _MINORITY_GRACE_S))
+        if not statuses:
+            raise next((error for error in troubles.values() if isinstance(error, Failure)), _no_contact(troubles))
+        best = max(statuses.values(), key=rank)
+        home = best["writer"] if best["writer"] in best["places_answering"] else best["seen_from"]
+        self._order.sort(key=lambda controller: (controller.site != home, controller not in statuses))
+        return best
+
+    def get(self, path: str, timeout_s: float = 30, **query: object) -> Json:
+        return self._first(lambda connection: _json(self._send(connection, _target(path, query), timeout_s)))
+
+    def post(self, path: str, id_: str, order: Json, timeout_s: float) -> Json:
+        def send(connection: HTTPConnection) -> Json:
+            self.order_sent = True
+            headers = {"Idempotency-Key": id_, "Prefer": "respond-async", "Content-Type": "application/json"}
+            return _json(self._send(connection, path, timeout_s, json.dumps(order), headers))
+
+        return self._first(send)
+
+    def download(self, path: str, **query: object) -> Iterator[bytes]:
+        response = self._first(lambda connection: self._send(connection, _target(path, query), 120))
+        try:
+            while chunk := response.read(1 << 16):
+                yield chunk
+        except _LOST as error:
+            reason = f"Contact was lost part-way ({type(error).__name__}), so the output is incomplete. Run it again."
+            raise Failure("unknown", reason) from error
+
+    def _first(self, exchange: Callable[[HTTPConnection], _T]) -> _T:
+        """Try the controllers, one request at a time, until one answers. It is asked first from then on."""
+
+        def connect(controller: Controller, settled: Event) -> HTTPConnection:
+            if settled.wait(_HEDGE_S * waiting.index(controller)):
+                raise ConnectionAbortedError
+            return self._connect(controller)
+
+        waiting = list(self._order)
+        connections, settled = self._ask_all(connect)
+        troubles: dict[Controller, Exception] = {}
+        try:
+            for _ in waiting:
+                controller, connection = connections.get()
+                try:
+                    if isinstance(connection, Exception):
+                        raise connection
+                    result = exchange(connection)
+                except _LOST as error:
+                    troubles[controller] = error
+                    continue
+                self._order.sort(key=lambda other: (other != controller, other in troubles))
+                return result
+        finally:
+            settled.set()
+        raise _no_contact(troubles)
+
+    def _ask_all(
+        self, ask: Callable[[Controller, Event], _T]
+    ) -> tuple[SimpleQueue[tuple[Controller, _T | Exception]], Event]:
+        answers: SimpleQueue[tuple[Controller, _T | Exception]] = SimpleQueue()
+        settled = Event()
+
+        def run(controller: Controller) -> None:
+            try:
+                answers.put((controller, ask(controller, settled)))
+            except Exception as error:
+                answers.put((controller, error))
+
+        # Daemon threads, because the command must not wait at its exit for a controller that is frozen.
+        for controller in self._order:
+            Thread(target=run, args=[controller], daemon=True).start()
+        return answers, settled
+
+    def _connect(self, controller: Controller) -> HTTPConnection:
+        connection = HTTPConnection(controller.address)
+        plain = socket.create_connection((connection.host, connection.port), _CONNECT_S)
+        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        connection.sock = self._tls.wrap_socket(plain, server_hostname="siteswitch")
+        return connection
+
+    def _send(
+        self,
+        connection: HTTPConnection,
+        target: str,
+        timeout_s: float,
+        body: str | None = None,
+        headers: dict[str, str] | None = None,
+    ) -> HTTPResponse:
+        connection.sock.settimeout(timeout_s)
+        all_headers = {**self._headers, **(headers or {}), "Connection": "close"}
+        connection.request("GET" if body is None else "POST", target, body, all_headers)
+        response = connection.getresponse()
+        if response.headers.get_content_type() == "application/problem+json":
+            raise _trouble(response.status, _json(response)["detail"])
+        if response.status not in (200, 202, 409, 504):
+            raise HTTPException(f"HTTP {response.status} {response.reason}")
+        return response
+
+
+def _no_contact(troubles: dict[Controller, Exception]) -> NoContact:
+    return NoContact("; ".join(f"{each.name} at {each.address}: {error}" for each, error in troubles.items()))
+
+
+def _trouble(status: int, detail: str) -> Exception:
+    if status >= 500:
+        return HTTPException(detail)
+    if status == 404:
+        return NotFound("refused", detail)
+    if status == 401:
+        detail = "The controller accepts no such token. Nothing changed. Set SITESWITCH_TOKEN, or `token` in the file."
+    return Failure("refused", detail, USAGE_EXIT if status in (400, 413) else None)
+
+
+def _target(path: str, query: dict[str, object]) -> str:
+    return f"{path}?{urlencode({name: value for name, value in query.items() if value is not None})}"
+
+
+def _json(response: HTTPResponse) -> Json:
+    try:
+        answer: Json = json.load(response)
+    except ValueError as error:
+        raise HTTPException("its answer is not JSON") from error
+    return answer

@@ -1,0 +1,89 @@
+"""Gives an order and follows it to its end, through whichever controller can say.
+
+The command picks the operation's id, so giving the order again after a lost answer starts nothing new.
+"""
+
+import secrets
+import sys
+import time
+
+import click
+
+from siteswitch import escaping
+from siteswitch.cli import wording
+from siteswitch.cli.client import Controllers, NoContact, NotFound
+from siteswitch.cli.outcome import Failure, Json
+
+_POLL_S = 1
+_ANSWER_S = 8
+_PATIENCE_S = 30
+"""How long to go on asking while no controller can say, which is time enough for one to be restarted."""
+_LOG_EVERY_S = 5
+
+
+def run(controllers: Controllers, type_: str, order: Json) -> Json:
+    id_ = f"{type_}-{secrets.token_hex(5)}"
+    controllers.order_sent = False
+    try:
+        return _follow(controllers, id_, type_, order)
+    except (NoContact, KeyboardInterrupt) as error:
+        cause = str(error) or "The command was interrupted."
+        if controllers.order_sent:
+            state = f"Operation {id_} may still be running, or may have ended. Ask `status` and `history`."
+        else:
+            state = "The order was never sent. Start a controller, or check the addresses, and run this again."
+        failure = Failure("unknown", f"{cause} {state}")
+        failure.fields = {"operation": id_ if controllers.order_sent else None}
+        raise failure from error
+
+
+def _follow(controllers: Controllers, id_: str, type_: str, order: Json) -> Json:
+    progress = _Progress(quiet=order.get("dry_run", False))
+    operation: Json | None = None
+    accepted, heard = False, time.monotonic()
+    while operation is None or operation["outcome"] is None:
+        try:
+            if operation is None:
+                operation = controllers.post(f"/api/{type_}", id_, order, _ANSWER_S)
+            else:
+                path = f"/api/operations/{operation['operation']}"
+                operation = controllers.get(path, _ANSWER_S, revision=operation["revision"], wait_s=_POLL_S)
+                heard = time.monotonic()
+            progress.show(operation)
+            accepted = True
+        except Failure as failure:
+            # Once the order is accepted, one controller's refusal to talk no longer means that nothing changed.
+            if not accepted and not (isinstance(failure, NoContact) and controllers.order_sent):
+                raise
+            if time.monotonic() - heard > _PATIENCE_S:
+                raise failure if isinstance(failure, NoContact) else NoContact(str(failure)) from None
+            if isinstance(failure, NotFound):
+                operation = None
+            time.sleep(0.2)
+    return operation
+
+
+class _Progress:
+    """One line for each finished step. The running step is redrawn on a terminal, and logged now and then elsewhere."""
+
+    def __init__(self, quiet: bool) -> None:
+        self._quiet = quiet
+        self._live = sys.stderr.isatty()
+        self._finished = 0
+        self._logged = time.monotonic()
+
+    def show(self, operation: Json) -> None:
+        if self._quiet:
+            return
+        steps = operation["steps"]
+        running = steps[-1:] if operation["outcome"] is None else []
+        for step in steps[self._finished : len(steps) - len(running)]:
+            self._write(wording.step(step), final=True)
+            self._finished += 1
+        for step in running:
+            if self._live or time.monotonic() - self._logged > _LOG_EVERY_S:
+                self._write(wording.step(step, running=True), final=not self._live)
+
+    def _write(self, line: str, final: bool) -> None:
+        click.echo(f"{escaping.name(line)}\x1b[K\r" if self._live else escaping.name(line), err=True, nl=final)
+        self._logged = time.monotonic()

@@ -1,0 +1,38 @@
+"""Commands that set a deployment up and run its nodes."""
+
+from pathlib import Path
+
+import click
+
+from siteswitch.cli.outcome import Failure
+from siteswitch.cli.session import Session, examples, with_session
+
+
+@click.command(epilog=examples("init", "-c /etc/siteswitch/siteswitch.toml init"))
+@with_session
+def init(session: Session) -> None:
+    """Write a commented configuration to start from."""
+    template = Path(__file__).with_name("template.toml").read_bytes()
+    try:
+        with session.path.open("xb") as file:
+            file.write(template)
+    except OSError as error:
+        raise Failure(
+            "refused", f"{session.path}: {error.strerror}. Nothing changed. Name a new file with -c."
+        ) from error
+    result = {"outcome": "done", "config": str(session.path)}
+    session.finish(result, lambda _: f"Wrote {session.path}. Fill it in, then run `siteswitch check --offline`.")
+
+
+@click.command(epilog=examples("-c /etc/siteswitch/siteswitch.toml serve east-keeper-1 --data-dir /var/lib/siteswitch"))
+@click.argument("name")
+@click.option(
+    "--data-dir", required=True, type=click.Path(file_okay=False, path_type=Path), help="The node's own folder."
+)
+@with_session
+def serve(session: Session, name: str, data_dir: Path) -> None:
+    """Run the keeper, scribe, auditor or controller called NAME."""
+    session.config.find(name)
+    from siteswitch.node import run
+
+    run(session.config, name, data_dir)

@@ -1,0 +1,66 @@
+"""Commands that only look."""
+
+import time
+from contextlib import suppress
+
+import click
+
+from siteswitch.cli import wording
+from siteswitch.cli.client import NoContact
+from siteswitch.cli.outcome import USAGE_EXIT, Failure, say
+from siteswitch.cli.session import Session, examples, with_session
+from siteswitch.config import ConfigError
+
+
+@click.command(epilog=examples("status", "status --watch", "status --via west --json"))
+@click.option("--watch", is_flag=True, help="Redraw every second, until Ctrl-C.")
+@with_session
+def status(session: Session, watch: bool) -> None:
+    """Show who writes, how far each store trails, and what is at risk."""
+    if not watch:
+        session.finish(session.controllers.status(), wording.status)
+    if session.json:
+        raise click.UsageError("--json prints one object, so it cannot be used with --watch.")
+    with suppress(KeyboardInterrupt):
+        while True:
+            try:
+                text = wording.status(session.controllers.status())
+            except NoContact as error:
+                text = str(error)
+            click.clear()
+            say(f"{time.strftime('%H:%M:%S UTC', time.gmtime())}\n{text}\n")
+            time.sleep(1)
+
+
+@click.command(epilog=examples("explain page 'Main Page'", "explain media -- -dash.png"))
+@click.argument("kind")
+@click.argument("key")
+@with_session
+def explain(session: Session, kind: str, key: str) -> None:
+    """Show one key's versions in every store, and how it is served."""
+    session.finish(session.at_writer().get("/api/explain", kind=kind, key=key), wording.outline)
+
+
+@click.command(epilog=examples("history", "history --last 1 --json"))
+@click.option("--last", type=click.IntRange(1, 100_000), default=100_000, metavar="N", help="Only the latest N.")
+@with_session
+def history(session: Session, last: int) -> None:
+    """List every operation: who, why, when, its steps and its outcome."""
+    session.finish(session.at_writer().get("/api/operations", limit=last), wording.history)
+
+
+@click.command(epilog=examples("check", "-c new.toml check --offline"))
+@click.option("--offline", is_flag=True, help="Check the file alone, and contact nothing.")
+@with_session
+def check(session: Session, offline: bool) -> None:
+    """Check the configuration and the live stores, and print each fix."""
+    try:
+        _ = session.config
+    except ConfigError as error:
+        failure = Failure("refused", str(error), USAGE_EXIT)
+        fix = "Correct the file, then run `check` again."
+        failure.fields = {"problems": [{"where": str(session.path), "problem": str(error), "fix": fix}]}
+        raise failure from error
+    if offline:
+        session.finish({"outcome": "done", "problems": []}, lambda _: "The configuration is in order.")
+    session.finish(session.at_writer().get("/api/check", 90), wording.check)

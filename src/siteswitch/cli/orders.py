@@ -1,0 +1,140 @@
+"""Commands that act. Those that move the writer or give up data show their cost and ask first."""
+
+import sys
+from typing import Any
+
+import click
+
+from siteswitch.cli import follow, wording
+from siteswitch.cli.outcome import Failure, Json, note
+from siteswitch.cli.session import Session, complete_site, examples, with_session
+
+_RESULT_FIELDS = ("operation", "epoch", "writer", "write_pause_seconds", "complete")
+_SECONDS = click.FloatRange(0, 86_400, min_open=True)
+
+why_option = click.option("--why", default="", metavar="TEXT", help="The reason, which history records.")
+_dry_run = click.option("--dry-run", is_flag=True, help="Run the real checks, predict the cost, and change nothing.")
+_to = click.option(
+    "--to", required=True, metavar="SITE", shell_complete=complete_site, help="The site that will write."
+)
+_expect_epoch = click.option("--expect-epoch", type=click.IntRange(0), metavar="N", help="Refuse in any other epoch.")
+
+
+def give(session: Session, type_: str, order: Json, confirm: str | None = None) -> None:
+    """Carry out an order. With `confirm`, the operator must first type that site's name."""
+    try:
+        if "to" in order:
+            session.controllers.prefer(session.site("--to", order["to"]))
+        else:
+            session.at_writer()
+        if confirm and not session.yes and not order["dry_run"]:
+            order = _confirmed(session, type_, order, confirm)
+        session.finish(follow.run(session.controllers, type_, order), wording.operation)
+    except Failure as failure:
+        failure.fields = dict.fromkeys(_RESULT_FIELDS) | {"counts": {}} | failure.fields
+        raise
+
+
+def _confirmed(session: Session, type_: str, order: Json, site: str) -> Json:
+    if not sys.stdin or not sys.stdin.isatty():
+        raise Failure("refused", "There is no terminal to confirm on. Nothing changed. Add --yes, or try --dry-run.")
+    rehearsal = follow.run(session.controllers, type_, order | {"dry_run": True})
+    if rehearsal["outcome"] not in ("done", "needs_attention"):
+        session.finish(rehearsal, wording.operation)
+    note(wording.operation(rehearsal))
+    click.echo(f"To go ahead, type the site's name ({site}): ", nl=False, err=True)
+    try:
+        answer = sys.stdin.readline().strip()
+    except KeyboardInterrupt:
+        answer = ""
+    if answer != site:
+        raise Failure("refused", f"The answer was not {site}. Nothing changed.")
+    # What was agreed to holds only for the epoch that it was shown in.
+    return order | {"expect_epoch": rehearsal["epoch"]} if order.get("expect_epoch", 0) is None else order
+
+
+@click.command(epilog=examples("switch --to west --dry-run", "switch --to west --why 'power work in east'"))
+@_to
+@click.option(
+    "--max-pause-s",
+    type=_SECONDS,
+    default=60,
+    metavar="S",
+    help="Abort rather than refuse writes for longer. [default: 60]",
+)
+@click.option(
+    "--drain-timeout-s",
+    type=_SECONDS,
+    default=300,
+    metavar="S",
+    help="How long SITE may take to catch up first. [default: 300]",
+)
+@_expect_epoch
+@_dry_run
+@why_option
+@with_session
+def switch(session: Session, **order: Any) -> None:
+    """Move the writer as planned. No acknowledged write is lost."""
+    give(session, "switch", order, confirm=order["to"])
+
+
+@click.command(epilog=examples("abort --why 'traffic is peaking'"))
+@why_option
+@with_session
+def abort(session: Session, **order: Any) -> None:
+    """End a switch that is still draining. The old site goes on writing."""
+    give(session, "abort", order)
+
+
+@click.command(epilog=examples("failover --to west --dry-run", "failover --to west --why 'east lost power'"))
+@_to
+@click.option(
+    "--confirm-down",
+    multiple=True,
+    metavar="PLACE",
+    help="Your word that PLACE is stopped. Needed only when too few places answer.",
+)
+@_expect_epoch
+@_dry_run
+@why_option
+@with_session
+def failover(session: Session, **order: Any) -> None:
+    """Move the writer in an emergency, and report what may be lost."""
+    if not set(order["confirm_down"]) <= set(session.config.places):
+        raise click.BadParameter(f"The places are {', '.join(session.config.places)}.", param_hint="--confirm-down")
+    give(session, "failover", order, confirm=order["to"])
+
+
+@click.command(epilog=examples("rejoin --site east"))
+@click.option("--site", required=True, metavar="SITE", shell_complete=complete_site, help="The site that has returned.")
+@why_option
+@with_session
+def rejoin(session: Session, **order: Any) -> None:
+    """Bring the old site back as the standby, then reconcile."""
+    session.site("--site", order["site"])
+    give(session, "rejoin", order)
+
+
+@click.command(epilog=examples("reconcile", "reconcile --give-up-on east --dry-run"))
+@click.option("--give-up-on", metavar="SITE", shell_complete=complete_site, help="Declare its stranded data gone.")
+@_dry_run
+@why_option
+@with_session
+def reconcile(session: Session, **order: Any) -> None:
+    """Repair what can be repaired now."""
+    lost = order["give_up_on"]
+    give(session, "reconcile", order, confirm=None if lost is None else session.site("--give-up-on", lost))
+
+
+@click.command(epilog=examples("audit", "audit --keys-per-s 2000"))
+@click.option(
+    "--keys-per-s",
+    type=click.FloatRange(0, min_open=True),
+    metavar="N",
+    help="Compare at most this many keys a second.",
+)
+@why_option
+@with_session
+def audit(session: Session, **order: Any) -> None:
+    """Compare all stores in both sites. `report` lists the findings."""
+    give(session, "audit", {name: value for name, value in order.items() if value is not None})

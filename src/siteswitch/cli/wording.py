@@ -1,0 +1,158 @@
+"""Turns the API's answers into text for people. A figure that is not known reads "unknown", never zero."""
+
+from collections.abc import Iterator, Sequence
+
+from siteswitch import escaping
+from siteswitch.cli.outcome import Json
+
+
+def count(value: int | None) -> str:
+    return "unknown" if value is None else f"{value:,}"
+
+
+def duration(seconds: float | None) -> str:
+    if seconds is None:
+        return "unknown"
+    if seconds < 120:
+        return f"{seconds:.2f} s" if seconds < 10 else f"{seconds:.0f} s"
+    return f"{seconds / 60:.0f} min" if seconds < 7200 else f"{seconds / 3600:.1f} h"
+
+
+def counts(by_name: dict[str, int]) -> str:
+    return ", ".join(f"{number:,} {name}" for name, number in by_name.items() if number) or "none"
+
+
+def table(rows: Sequence[Sequence[str]]) -> str:
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)
+
+
+def step(step: Json, running: bool = False) -> str:
+    done, total = step["done"], step["total"]
+    line = f"  {step['name']:<24} {duration(step['seconds']):>8}"
+    if total:
+        line += f"  {done:,} of {total:,}"
+    elif done:
+        line += f"  {done:,}"
+    if running and total and 0 < done < total:
+        line += f", about {duration(step['seconds'] * (total - done) / done)} left"
+    return f"{line} ..." if running else line
+
+
+def order(operation: Json) -> str:
+    given = operation["order"]
+    words = [operation["type"]]
+    if "to" in given:
+        words += ["to", given["to"]]
+    if "site" in given:
+        words.append(given["site"])
+    if "keep" in given:
+        words += [given["kind"], escaping.name(given["key"]), "keeping", given["keep"]]
+    if given.get("give_up_on"):
+        words += ["giving up on", given["give_up_on"]]
+    if given.get("confirm_down"):
+        words += ["with", " and ".join(given["confirm_down"]), "confirmed down"]
+    return " ".join(words) + (" (dry run)" if operation["dry_run"] else "")
+
+
+def operation(operation: Json) -> str:
+    expected = "Expected " if operation["dry_run"] else ""
+    rows = []
+    if operation["writer"]:
+        rows.append(("Writer", f"{operation['writer']}, epoch {count(operation['epoch'])}"))
+    if operation["write_pause_seconds"] is not None:
+        rows.append((f"{expected}write pause", duration(operation["write_pause_seconds"])))
+    if operation["writes_open_seconds"] is not None:
+        rows.append(("Writes open after", duration(operation["writes_open_seconds"])))
+    if operation["counts"] or operation["complete"] is not None:
+        doubt = " (INCOMPLETE)" if operation["complete"] is False else ""
+        rows.append((f"{expected}findings", counts(operation["counts"]) + doubt))
+    if not operation["dry_run"]:
+        rows.append(("Operation", operation["operation"]))
+    outcome = operation["outcome"].replace("_", " ").capitalize()
+    heading = "Dry run" if operation["dry_run"] and operation["outcome"] == "done" else outcome
+    figures = table([(f"  {name.capitalize()}", value) for name, value in rows])
+    return f"{heading}: {operation['reason']}\n{figures}".strip()
+
+
+def status(status: Json) -> str:
+    running = status["operation"]
+    doing = "none"
+    if running:
+        at = f": {running['steps'][-1]['name']}" if running["steps"] else ""
+        doing = f"{order(running)} by {running['who']}, for {duration(running['seconds'])}{at}"
+    at_risk = status["at_risk_keys"]
+    summary = [
+        ("Writer", f"{status['writer'] or 'unknown'}, epoch {count(status['epoch'])}"),
+        (
+            "A failover would lose",
+            "unknown" if at_risk is None else f"up to {at_risk:,} keys" if at_risk else "nothing",
+        ),
+        ("Open findings", count(status["open_findings"])),
+        ("Conflicts", count(status["conflicts"])),
+        ("Operation", doing),
+        ("Places answering", f"{', '.join(status['places_answering']) or 'none'} (seen from {status['seen_from']})"),
+    ]
+    stores = [("SITE", "STATE", "STORE", "KEYS BEHIND", "TIME BEHIND")]
+    for name, site in status["sites"].items():
+        label = name, site["state"]
+        for store, lag in (site["stores"] or {"": {}}).items():
+            stores.append((*label, store, count(lag.get("behind_keys")), duration(lag.get("behind_seconds"))))
+            label = "", ""
+    notes = "\n".join(f"{name}: {site['note']}" for name, site in status["sites"].items() if site["note"])
+    return f"{table(summary)}\n\n{table(stores)}\n\n{notes}".strip()
+
+
+def history(history: Json) -> str:
+    lines = []
+    for each in history["operations"]:
+        when = each["started"][:19].replace("T", " ")
+        outcome = f"{each['outcome'] or 'running'}, {duration(each['seconds'])}"
+        lines.append(f"{when} UTC  {order(each)}  by {each['who']}  {outcome}  [{each['operation']}]")
+        lines += [f"  Why: {escaping.name(each['why'])}"] if each["why"] else []
+        lines += [*map(step, each["steps"]), f"  {each['reason']}", ""]
+    return "\n".join(lines).strip() or "No operation has run."
+
+
+def check(check: Json) -> str:
+    problems = (f"{each['where']}: {each['problem']}\n  Fix: {each['fix']}" for each in check["problems"])
+    return "\n".join(problems) or "The configuration and the stores are in order."
+
+
+def totals(report: Json) -> str:
+    if report["operation"] is None:
+        return str(report["reason"])
+    rows = [
+        ("Report of", f"{report['type']} {report['operation']}"),
+        ("Complete", "yes" if report["complete"] else f"NO. {report['reason']}"),
+        ("Keys", count(report["total"])),
+        ("By finding", counts(report["counts"])),
+        ("By state", counts(report["states"])),
+    ]
+    return table(rows)
+
+
+def finding(line: Json) -> str:
+    """Columns have fixed widths, and the key comes last, so that lines can be printed as they arrive."""
+    note = f"  ({escaping.name(line['note'])})" if line["note"] else ""
+    columns = f"{line['finding']:<11}  {line['state']:<8}  {line['version']:<12}  {','.join(line['stores']):<18}"
+    return f"{columns}  {line['kind']:<6}  {escaping.name(line['key'])}{note}"
+
+
+FINDINGS_HEADING = finding(
+    {name: name.upper() for name in ("finding", "state", "version", "kind", "key")} | {"stores": ["STORES"], "note": ""}
+)
+
+
+def outline(value: Json) -> str:
+    def lines(value: Json, indent: str) -> Iterator[str]:
+        width = max(map(len, value), default=0)
+        for name, inner in value.items():
+            if isinstance(inner, dict):
+                yield f"{indent}{escaping.name(name)}"
+                yield from lines(inner, f"{indent}  ")
+            else:
+                text = ", ".join(map(str, inner)) if isinstance(inner, list) else "" if inner is None else str(inner)
+                yield f"{indent}{escaping.name(name):<{width}}  {escaping.name(text) or 'none'}"
+
+    return "\n".join(lines(value, ""))

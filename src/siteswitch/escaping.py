@@ -1,0 +1,36 @@
+"""Keeps other people's text from acting on a terminal or a spreadsheet. Each escape can be undone."""
+
+import json
+import re
+
+# Control characters, line separators, the marks that reorder text, and bytes that were not UTF-8.
+_ACTIVE = r"\x7f-\x9f\u061c\u200e\u200f\u2028-\u202e\u2066-\u2069\ud800-\udfff"
+_IN_NAME = re.compile(rf"[\\\x00-\x1f{_ACTIVE}]")
+_IN_PROSE = re.compile(rf"\r(?!\n)|[\x00-\x08\x0b\x0c\x0e-\x1f{_ACTIVE}]")
+_IN_JSON = re.compile(f"[{_ACTIVE}]")
+_FORMULA = re.compile(r"['\t\r\n]|[\s\x00]*[=+\-@\uff1d\uff0b\uff0d\uff20]")
+_encode = json.JSONEncoder(ensure_ascii=False).encode
+
+
+def _spell(match: re.Match[str]) -> str:
+    return match[0].encode("unicode_escape").decode()
+
+
+def name(text: str) -> str:
+    """One line for a terminal. Different names never look the same because of an escape."""
+    return _IN_NAME.sub(_spell, text)
+
+
+def prose(text: str) -> str:
+    """Text for a terminal that keeps its lines and tabs."""
+    return _IN_PROSE.sub(_spell, text)
+
+
+def json_line(value: object) -> str:
+    """JSON on one line, in which every script stays readable."""
+    return _IN_JSON.sub(lambda match: f"\\u{ord(match[0]):04x}", _encode(value))
+
+
+def cell(text: str) -> str:
+    """A CSV field that no spreadsheet runs. Removing one leading apostrophe gives the text back."""
+    return f"'{text}" if _FORMULA.match(text) else text
