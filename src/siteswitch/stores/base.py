@@ -11,7 +11,7 @@ from typing import Literal, Protocol
 from msgspec import Struct
 
 from siteswitch.payload import Payload
-from siteswitch.protocol.cases import Finding, FindingState, Operation
+from siteswitch.protocol.cases import Finding, FindingState, Operation, Problem
 from siteswitch.protocol.journal import Intent, Lane, Loss
 from siteswitch.protocol.keys import Head, Key, Revision, Verdict, Write
 from siteswitch.protocol.versions import Version
@@ -57,6 +57,7 @@ class Rows(Protocol):
         """Move the fence, and return once no commit under an earlier one can still succeed.
 
         It only moves forward: to a higher epoch, or from writable to closed. Returns whether it now stands as asked.
+        When nothing moves, it holds up no commit.
         """
 
     async def commit(self, writes: Sequence[Write], floors: Floors) -> list[Verdict]:
@@ -82,13 +83,17 @@ class Rows(Protocol):
         """From the primary, in one snapshot."""
 
     async def revisions(self, versions: Sequence[Version]) -> list[Revision]:
-        """Those that are here. Revisions never change, so it asks the replica first and the primary for the rest."""
+        """Those that are here. Revisions never change, so it asks the replica first, then the primary."""
 
     async def history(self, key: Key) -> list[Revision]:
         """The key's revisions, newest first."""
 
     async def holds(self, objects: Sequence[ObjectId]) -> set[Version]:
-        """Which of these revisions are here, or lie below a tombstone of their key. What it saw is then durable."""
+        """Which of these revisions are here, are losses, or lie below a tombstone of their key.
+
+        A tombstone that only `apply` has added is not yet here in this sense: its row has not arrived. What this call
+        saw is durable when it returns.
+        """
 
     async def copy_in(self, revisions: Sequence[Revision]) -> None:
         """Add revisions that committed elsewhere, whatever the fence says."""
@@ -97,8 +102,12 @@ class Rows(Protocol):
         """Add the tombstone of each delete, and remember each request with `origin or version`, unless it is a loss."""
 
     async def strand(self, losses: Sequence[Loss]) -> None:
-        """In one transaction: remember the losses, forget their requests, move those of their revisions that are
-        here among the stranded writes, and give each such key the head of its highest revision left, or none."""
+        """In one transaction: remember the losses, forget each request that is remembered with its loss's `origin or
+        version`, move those of their revisions that are here among the stranded writes, and give each such key the
+        head of its highest revision left, or none."""
+
+    async def requests(self, after: bytes, limit: int) -> list[tuple[bytes, Version]]:
+        """The remembered requests, in byte order."""
 
     async def void(self, above: Version, below: Version) -> None:
         """Treat each revision strictly between these versions, here now or arriving later, as a certain loss."""
@@ -142,11 +151,17 @@ class Rows(Protocol):
     async def scan(self, after: Key | None, limit: int) -> list[Head]:
         """Heads, tombstones included, in the byte order of kind and name."""
 
+    async def problems(self) -> list[Problem]:
+        """Settings of the live store that would break a promise."""
+
     async def close(self) -> None: ...
 
 
 class Bodies(Protocol):
     """The content store or the blob store, as one site sees it."""
+
+    async def install(self) -> None:
+        """Create what is missing."""
 
     async def put(self, object_: ObjectId, payload: Payload, *, replace: bool = False) -> None:
         """With `replace`, it also wins over a corrupt copy or an earlier removal."""
@@ -165,6 +180,9 @@ class Bodies(Protocol):
         """The version last given to `set_beacon` at this site, or 0. It goes back when the store does."""
 
     async def set_beacon(self, version: Version) -> None: ...
+
+    async def problems(self) -> list[Problem]:
+        """Settings of the live store that would break a promise."""
 
     async def close(self) -> None: ...
 
@@ -193,6 +211,9 @@ class Cache(Protocol):
 
     async def reset(self, mark: Version) -> None:
         """Drop every entry and ticket and set the mark, in one step."""
+
+    async def problems(self) -> list[Problem]:
+        """Settings of the live store that would break a promise."""
 
     async def close(self) -> None: ...
 

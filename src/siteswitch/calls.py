@@ -1,0 +1,21 @@
+"""How harness processes reach each other. `network` does it over TLS, and the simulator in memory."""
+
+from collections.abc import Awaitable, Callable
+from typing import Any, Protocol
+
+from siteswitch.protocol.messages import Call, Reply
+
+
+class Unreachable(Exception):
+    """No reply came. The call may or may not have been carried out."""
+
+
+class NotDelivered(Unreachable):
+    """The call was certainly never sent."""
+
+
+class Network(Protocol):
+    async def call(self, node: str, message: Call[Reply], timeout_s: float) -> Reply: ...
+
+
+Handler = Callable[[Call[Any]], Awaitable[Any]]

@@ -1,0 +1,89 @@
+"""A keeper's copy of the journal: how entries join it, and what it knows of its own end."""
+
+from collections.abc import Sequence
+
+from siteswitch.journal.log import Log
+from siteswitch.protocol.journal import Entry, State
+from siteswitch.protocol.leases import Notices
+from siteswitch.protocol.versions import ORIGIN, Version, sequence_of
+
+_NOTHING = Entry(ORIGIN, ORIGIN, intents=0, elapsed_ms=0)
+_PAGE_BYTES = 1 << 20
+_PAGE_ENTRIES = 2_000
+
+
+class Chain:
+    def __init__(self, log: Log) -> None:
+        self._log = log
+        self.facts = log.facts()
+        self.start: Version = ORIGIN
+        self.last = _NOTHING
+        self.state: State | None = None
+        self._find_ends()
+        self.notices = Notices(max(self.start, self._lowest_floor()))
+        for entry in log.entries(self.notices.since):
+            self.notices.add(entry)
+
+    def _find_ends(self) -> None:
+        self.start = next(self._log.entries(0), _NOTHING).previous
+        self.last = self._log.last() or _NOTHING
+        self.state = (self._log.last(with_state=True) or _NOTHING).state
+
+    def _lowest_floor(self) -> Version:
+        sites = self.state.sites.values() if self.state else ()
+        return min((site.floor for site in sites if site.standing == "member"), default=0)
+
+    def has(self, version: Version) -> bool:
+        return version == self.last.version or version <= self.start or self._log.has(version)
+
+    def merge(self, entries: Sequence[Entry], *, afresh: bool = False) -> bool:
+        """Add a run of entries, dropping any of ours that they contradict. False if they do not join our chain.
+
+        `afresh` says that everything before them has been collected, so they may replace a chain that falls short.
+        """
+        while entries and entries[0].previous != self.last.version and self.has(entries[0].version):
+            entries = entries[1:]
+        if not entries:
+            return True
+        joint = entries[0].previous
+        rewound = joint != self.last.version
+        if rewound:
+            joins = joint == self.start or self._log.has(joint)
+            if not joins and not afresh:
+                return False
+            self._log.truncate(joint if joins else 0)
+            self.notices.truncate(joint)
+            if not joins:
+                self.notices.forget(joint)
+            self.facts.safe = min(self.facts.safe, joint)
+        self._log.append(entries)
+        for entry in entries:
+            self.notices.add(entry)
+            self.state = entry.state or self.state
+        self.last = entries[-1]
+        if rewound:
+            self._find_ends()
+        return True
+
+    def read(self, after: Version, through: Version, limit: int) -> list[Entry]:
+        page: list[Entry] = []
+        size = 0
+        if after < through:
+            for entry in self._log.entries(after):
+                if entry.version > through:
+                    break
+                page.append(entry)
+                size += len(entry.packed)
+                span = sequence_of(entry.version) - sequence_of(page[0].previous)
+                if span >= limit or size >= _PAGE_BYTES or len(page) >= _PAGE_ENTRIES:
+                    break
+        return page
+
+    def collect(self, through: Version) -> None:
+        self.notices.forget(min(self._lowest_floor(), self.facts.safe))
+        if through > self.start:
+            self._log.collect(min(through, self.facts.safe))
+            self._find_ends()
+
+    def sync(self) -> None:
+        self._log.sync(self.facts)

@@ -1,0 +1,169 @@
+"""The journal as every other process sees it: ask the keepers, read the chain, tell the scribe."""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable, Sequence
+from typing import TypeVar
+
+from siteswitch import clock
+from siteswitch.calls import Network, Unreachable
+from siteswitch.config import Config
+from siteswitch.protocol import messages as m
+from siteswitch.protocol import quorum
+from siteswitch.protocol.journal import State
+from siteswitch.protocol.ledger import Batch, BrokenChain, Ledger
+from siteswitch.protocol.versions import Version, show
+from siteswitch.waiting import Signal, Tasks, persist, repeat
+
+R = TypeVar("R")
+_FRESH_S = 1.5
+
+
+class Collected(Exception):
+    """The journal no longer reaches back that far."""
+
+
+class Journal:
+    def __init__(self, config: Config, place: str, network: Network, tasks: Tasks) -> None:
+        self.places = config.keepers()
+        self.keepers = [name for _, names in sorted(self.places.items(), key=lambda p: p[0] != place) for name in names]
+        """The nearest first."""
+        self.network = network
+        self.changed = Signal()
+        self._tasks = tasks
+        self._failed_at: dict[str, float] = {}
+        self._tips: dict[str, tuple[float, m.Tip]] = {}
+        self.round_trip_s = 0.0
+        """The slowest keeper's, at the last `survey`."""
+
+    async def ask(
+        self,
+        call: m.Call[R],
+        timeout_s: float,
+        enough: Callable[[dict[str, R]], bool] = lambda _: False,
+        keepers: Sequence[str] | None = None,
+    ) -> dict[str, R]:
+        """Call the keepers at once. Returns the replies when they are enough, or when no more will come."""
+        waiting = set(keepers := self.keepers if keepers is None else keepers)
+        replies: dict[str, R] = {}
+        progress = Signal()
+
+        async def one(keeper: str) -> None:
+            try:
+                replies[keeper] = await self.network.call(keeper, call, timeout_s)
+            finally:
+                waiting.discard(keeper)
+                progress.notify()
+
+        for keeper in keepers:
+            self._tasks.spawn(one(keeper))
+        await progress.until(lambda: not waiting or enough(replies), timeout_s + 1)
+        return dict(replies)
+
+    # The state.
+
+    def watch(self) -> None:
+        """Keep `tips` and `state` current."""
+        for keeper in self.keepers:
+            self._tasks.spawn(repeat(f"watching {keeper}", lambda k=keeper: self._peek(k), 0.2))  # type: ignore[misc]
+
+    async def _peek(self, keeper: str) -> None:
+        self._note(keeper, await self.network.call(keeper, m.Peek(), _FRESH_S))
+
+    def _note(self, keeper: str, tip: m.Tip) -> None:
+        self._tips[keeper] = clock.now(), tip
+        self.changed.notify()
+
+    async def survey(self, timeout_s: float = 1.0) -> dict[str, m.Tip]:
+        """Fresh tips from a quorum, or from whoever answers in time."""
+        started = clock.now()
+        tips = await self.ask(m.Peek(), timeout_s, self.decisive)
+        if self.decisive(tips):
+            self.round_trip_s = clock.now() - started
+        for keeper, tip in tips.items():
+            self._note(keeper, tip)
+        return {keeper: tip for keeper, tip in tips.items() if tip.health == "voting"}
+
+    def decisive(self, tips: dict[str, m.Tip]) -> bool:
+        """Whether these come from a quorum, and so include the latest epoch that has opened."""
+        voting = {keeper: tip for keeper, tip in tips.items() if tip.health == "voting"}
+        state = newest(voting).state if voting else None
+        return quorum.is_quorum(self.places, state.voters if state else tuple(self.places), voting)
+
+    @property
+    def tips(self) -> dict[str, m.Tip]:
+        """From the keepers that have answered lately."""
+        return {keeper: tip for keeper, (at, tip) in self._tips.items() if clock.now() - at < _FRESH_S}
+
+    @property
+    def tip(self) -> m.Tip:
+        """The newest known, however long ago."""
+        tips = {keeper: tip for keeper, (_, tip) in self._tips.items() if tip.state}
+        if not tips:
+            raise Unreachable("no keeper has told of an epoch")
+        return newest(tips)
+
+    @property
+    def state(self) -> State:
+        assert (state := self.tip.state)
+        return state
+
+    async def amend(self, call: m.Amend, timeout_s: float = 5.0) -> Version:
+        """Have the scribe change the state, and return the entry that holds the change."""
+
+        async def attempt() -> Version:
+            version = await self.network.call(self.state.scribe, call, 2.0)
+            if version is None:
+                raise Unreachable("no scribe is in office")
+            return version
+
+        return await persist(attempt, timeout_s)
+
+    async def await_cleared(self, version: Version, voters: tuple[str, ...], timeout_s: float) -> None:
+        """Return once no reader anywhere can be unaware of this safe version."""
+
+        def enough(replies: dict[str, bool]) -> bool:
+            return quorum.is_quorum(self.places, voters, {keeper for keeper, cleared in replies.items() if cleared})
+
+        async def attempt() -> None:
+            if not enough(await self.ask(m.AwaitCleared(version, 2.0), 3.0, enough)):
+                raise Unreachable("too few places confirm that readers know")
+
+        await persist(attempt, timeout_s)
+
+    # The chain.
+
+    async def read(self, call: m.Read) -> m.Page:
+        """From the nearest keeper that answers. One that fails goes to the back of the line for a while."""
+        for keeper in sorted(self.keepers, key=lambda name: clock.now() - self._failed_at.get(name, -99) < 5):
+            try:
+                if page := await self.network.call(keeper, call, call.wait_s + 1.5):
+                    if call.after < page.start:
+                        raise Collected(f"the journal starts at {show(page.start)}, after {show(call.after)}")
+                    return page
+            except Unreachable:
+                pass
+            self._failed_at[keeper] = clock.now()
+        raise Unreachable("no keeper can be read")
+
+    async def follow(self, ledger: Ledger, *, pace_s: float = 0, unsafe: bool = False) -> AsyncIterator[Batch]:
+        """Feed the ledger for ever. A batch comes at least every half second, and may be empty."""
+        while True:
+            page = await self.read(m.Read(ledger.read, wait_s=0.5, unsafe=unsafe))
+            try:
+                yield ledger.feed(page.entries)
+            except BrokenChain as error:
+                raise Unreachable("a later epoch has voided what was read") from error
+            if ledger.read >= page.safe:
+                await asyncio.sleep(pace_s)
+
+    async def replay(self, ledger: Ledger, through: Version) -> AsyncIterator[Batch]:
+        """Feed the ledger until it has read this safe version."""
+        if ledger.read < through:
+            async for batch in self.follow(ledger):
+                yield batch
+                if ledger.read >= through:
+                    return
+
+
+def newest(tips: dict[str, m.Tip]) -> m.Tip:
+    return max(tips.values(), key=lambda tip: tip.last)

@@ -1,0 +1,264 @@
+"""A keeper holds the journal and the highest epoch promised, and grants read leases.
+
+It acknowledges nothing that is not on its disk, and accepts nothing from an epoch below its promise: that refusal is
+the seal. It fills its own gaps from its peers, so a scribe sends each entry once and never waits for a straggler.
+"""
+
+import asyncio
+import logging
+from collections import deque
+from typing import Any, Literal
+
+from siteswitch import clock
+from siteswitch.calls import Network, Unreachable
+from siteswitch.config import Config
+from siteswitch.journal.chain import Chain
+from siteswitch.journal.client import Journal
+from siteswitch.journal.log import Log
+from siteswitch.protocol import messages as m
+from siteswitch.protocol import quorum
+from siteswitch.protocol.leases import LEASE_S, Grantor
+from siteswitch.protocol.versions import Version, epoch_of
+from siteswitch.waiting import Signal, Tasks, repeat
+
+log = logging.getLogger(__name__)
+_TICK_S = 0.25
+_FROZEN_S = 2.0
+
+
+class Keeper:
+    def __init__(self, config: Config, name: str, network: Network, disk: Log) -> None:
+        self._name, self._network = name, network
+        self._tasks = Tasks()
+        self._journal = Journal(config, config.find(name)[0], network, self._tasks)
+        self._peers = [peer for peer in self._journal.keepers if peer != name]
+        self._chain = Chain(disk)
+        self._facts = self._chain.facts
+        self._grantor = Grantor(clock.now())
+        self._cleared = 0.0
+        self._checked = self._forced = self._attentive = False
+        self._heard_at = self._ticked_at = self._started_at = clock.now()
+        self._changed = Signal()
+        self._syncing: asyncio.Future[None] | None = None
+        self._early: deque[m.Append] = deque(maxlen=2_000)
+        self._pulling: asyncio.Task[None] | None = None
+        self._collect: Version = 0
+        self._failed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    async def run(self) -> None:
+        """Raises if the disk fails: what is in memory is then ahead of it, and only a restart is honest."""
+        try:
+            self._tasks.spawn(self._live())
+            await self._failed
+        finally:
+            self._tasks.cancel()
+
+    async def _live(self) -> None:
+        while not self._checked:
+            try:
+                await self._check_against_peers()
+            except Unreachable:
+                await asyncio.sleep(0.1)
+        log.info("voting, with epoch %d promised", self._facts.promised)
+        self._tasks.spawn(repeat("expiring leases", self._expire, 0.05))
+        await repeat("gossip", self._tick, _TICK_S)
+
+    async def handle(self, call: m.Call[Any]) -> Any:
+        match call:
+            case m.Append():
+                return await self._append(call)
+            case m.Renew():
+                return await self._renew(call)
+            case m.AwaitCleared(version, wait_s):
+                self._clear()
+                cleared = await self._changed.until(lambda: self._cleared >= version, wait_s)
+                await self._synced()
+                return cleared
+            case m.Read():
+                return await self._read(call)
+            case m.Peek():
+                return await self._tip()
+            case m.Gossip(keeper, tick):
+                known = self._facts.peer_ticks.get(keeper, 0)
+                self._facts.peer_ticks[keeper] = max(known, tick)
+                return known, await self._tip()
+            case m.Promise(epoch, forced):
+                self._forced |= forced
+                await self._changed.until(lambda: self._checked, 1.5 if forced else 0)
+                if granted := self._checked and quorum.may_promise(self._facts.promised, epoch):
+                    self._facts.promised = epoch
+                    self._sync_soon()
+                return granted, await self._tip()
+        raise Unreachable(f"a keeper does not take {type(call).__name__}")
+
+    # The disk.
+
+    def _sync_soon(self) -> None:
+        """One sync serves everything that arrives in the same turn of the event loop."""
+        if self._syncing is None:
+            self._syncing = asyncio.get_running_loop().create_future()
+            asyncio.get_running_loop().call_soon(self._sync, self._syncing)
+
+    def _sync(self, waiters: asyncio.Future[None]) -> None:
+        try:
+            self._chain.sync()
+        except Exception as error:
+            self._failed.set_exception(error)
+        else:
+            self._syncing = None
+            waiters.set_result(None)
+            self._changed.notify()
+
+    async def _synced(self) -> None:
+        if self._syncing:
+            await asyncio.shield(self._syncing)
+
+    async def _tip(self) -> m.Tip:
+        health: Literal["voting", "checking", "amnesiac"]
+        health = "amnesiac" if self._facts.amnesiac else "voting" if self._checked else "checking"
+        chain, last, now = self._chain, self._chain.last, clock.now()
+        attentive = self._attentive and now - self._ticked_at < _FROZEN_S
+        tip = m.Tip(
+            *(health, self._facts.promised, chain.start, self._facts.safe),
+            *(last.version, last.intents, last.elapsed_ms, chain.state, now - self._heard_at, attentive),
+        )
+        await self._synced()
+        return tip
+
+    # Entries.
+
+    async def _append(self, call: m.Append) -> m.Appended:
+        if not self._checked or call.epoch < self._facts.promised:
+            return m.Appended(self._facts.promised, 0)
+        self._heard_at, self._attentive = clock.now(), True
+        self._collect = call.collect
+        if not self._take(call):
+            self._early.append(call)
+            self._pull_soon(call.entries[0].previous, call.epoch)
+        last = self._chain.last.version
+        reply = m.Appended(self._facts.promised, last if epoch_of(last) == call.epoch else 0)
+        await self._synced()
+        return reply
+
+    def _take(self, call: m.Append) -> bool:
+        if call.entries or call.epoch > self._facts.promised:
+            self._sync_soon()
+        self._facts.promised = call.epoch
+        if not self._chain.merge(call.entries):
+            return False
+        if epoch_of(self._chain.last.version) == call.epoch:
+            self._facts.safe = max(self._facts.safe, min(call.safe, self._chain.last.version))
+        self._clear()
+        return True
+
+    def _pull_soon(self, target: Version, epoch: int) -> None:
+        if self._pulling is None or self._pulling.done():
+            self._pulling = self._tasks.spawn(self._pull(target, epoch))
+
+    async def _pull(self, target: Version, epoch: int) -> None:
+        """Fetch the chain that ends at `target`, which the scribe of `epoch` has built on."""
+        self._facts.promised = max(self._facts.promised, epoch)
+        after, peers = self._facts.safe, list(self._peers)
+        while not self._chain.has(target):
+            if not peers:
+                raise Unreachable("no peer has the missing entries")
+            try:
+                page = await self._network.call(peers[0], m.Read(after, toward=target, limit=20_000), 2.5)
+            except Unreachable:
+                page = None
+                self._peers.sort(key=peers[0].__eq__)
+            if epoch_of(self._chain.last.version) > epoch:
+                return
+            if page is None:
+                del peers[0]
+            elif page.entries and self._chain.merge(page.entries, afresh=page.entries[0].previous == page.start):
+                after = page.entries[-1].version
+                self._facts.safe = max(self._facts.safe, min(after, page.safe))
+                self._sync_soon()
+            elif after:
+                after = 0  # What we took for safe was written alone, and a failover has voided it.
+            else:
+                del peers[0]
+        early, self._early = sorted(self._early, key=lambda call: call.entries[0].version), deque(maxlen=2_000)
+        self._early.extend(call for call in early if call.epoch >= self._facts.promised and not self._take(call))
+
+    async def _read(self, call: m.Read) -> m.Page | None:
+        def end() -> Version:
+            return call.toward or (self._chain.last.version if call.unsafe else self._facts.safe)
+
+        await self._changed.until(lambda: end() > call.after, call.wait_s)
+        if not (self._chain.has(call.toward) if call.toward else self._checked):
+            return None
+        # A peer that asks for less than we have kept gets the first entry, to start afresh from.
+        through = max(end(), self._facts.safe) if call.toward and end() <= self._chain.start else end()
+        return m.Page(self._chain.read(call.after, through, call.limit), self._chain.start, self._facts.safe)
+
+    # Leases.
+
+    async def _renew(self, call: m.Renew) -> m.Lease | None:
+        chain = self._chain
+        await self._changed.until(lambda: chain.notices.newest > call.seen, call.wait_s)
+        if not self._checked or chain.state is None:
+            return None
+        granted = self._grantor.grant(call.holder, call.seen, chain.last.version, clock.now())
+        self._clear()
+        after = max(call.safe, chain.state.sites[call.site].floor)
+        return chain.notices.lease(granted, after, self._facts.safe, chain.last.version, chain.state)
+
+    def _clear(self) -> None:
+        if self._checked:
+            self._cleared = min(self._grantor.cleared(clock.now()), self._chain.last.version)
+            self._changed.notify()
+
+    async def _expire(self) -> None:
+        self._clear()
+
+    # Peers.
+
+    async def _tick(self) -> None:
+        self._attentive &= clock.now() - self._ticked_at < _FROZEN_S
+        self._ticked_at = clock.now()
+        self._facts.tick += 1
+        if self._facts.tick % 4 == 0:
+            self._chain.collect(self._collect)
+        self._sync_soon()
+        await self._synced()
+        for peer in self._peers:
+            self._tasks.spawn(self._gossip(peer, self._facts.tick))
+
+    async def _gossip(self, peer: str, tick: int) -> None:
+        _, tip = await self._network.call(peer, m.Gossip(self._name, tick), 2.0)
+        if tip.safe > self._chain.last.version:
+            self._pull_soon(tip.safe, epoch_of(tip.safe))
+        elif tip.safe > self._facts.safe and self._chain.has(tip.safe):
+            self._facts.safe = tip.safe
+            self._changed.notify()
+
+    async def _check_against_peers(self) -> None:
+        """Start voting if the peers show that this disk is the latest, or once they have made up for what it forgot."""
+        places, facts, waited_s = self._journal.places, self._facts, clock.now() - self._started_at
+        replies = await self._journal.ask(m.Gossip(self._name, 0), timeout_s=1.0, keepers=self._peers)
+        known = max((tick for tick, _ in replies.values()), default=0)
+        if known > facts.tick and not facts.amnesiac:
+            log.warning("this disk is an old copy: it is at tick %d, and peers saw %d", facts.tick, known)
+            facts.amnesiac = True
+            self._sync_soon()
+        witnesses = {peer: tip for peer, (_, tip) in replies.items() if tip.health != "amnesiac"}
+        vouched = quorum.vouch_for(places, self._name, witnesses)
+        if facts.amnesiac:
+            brand_new = len(replies) == len(self._peers) and not any(tip.promised for _, tip in replies.values())
+            # The wait outlasts any election that still counts a promise which this keeper has forgotten.
+            ready = brand_new or (vouched and waited_s > LEASE_S)
+        else:
+            voters = self._chain.state.voters if self._chain.state else tuple(places)
+            ready = vouched or self._forced or quorum.is_quorum(places, voters, {self._name, *witnesses})
+        if not ready:
+            raise Unreachable("too few peers answer")
+        facts.promised = max([facts.promised, *(tip.promised for tip in witnesses.values())])
+        newest = max((tip.last for tip in witnesses.values()), default=0)
+        if newest > self._chain.last.version:
+            await self._pull(newest, epoch_of(newest))
+        facts.amnesiac, facts.tick = False, max(facts.tick, known) + 1
+        self._sync_soon()
+        await self._synced()
+        self._checked, self._heard_at = True, clock.now()

@@ -1,0 +1,78 @@
+"""A keeper's disk: its part of the chain and its promises, in SQLite. Changes are durable together, at `sync`."""
+
+import sqlite3
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct, field
+
+from siteswitch.protocol.journal import Entry
+from siteswitch.protocol.versions import ORIGIN, Version
+
+FORMAT = 1
+_SCHEMA = f"""
+CREATE TABLE entries (version INTEGER PRIMARY KEY, has_state INTEGER NOT NULL, entry BLOB NOT NULL);
+CREATE TABLE facts (id INTEGER PRIMARY KEY, facts BLOB NOT NULL);
+PRAGMA user_version = {FORMAT};
+"""
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Entry).decode
+
+
+class Facts(Struct):
+    promised: int = 0
+    safe: Version = ORIGIN
+    amnesiac: bool = True
+    tick: int = 0
+    """Counts up for as long as the keeper runs. Peers remember it, which is how an old copy of the disk shows."""
+    peer_ticks: dict[str, int] = field(default_factory=dict)
+
+
+class Log:
+    def __init__(self, path: Path | str) -> None:
+        self._db = sqlite3.connect(path)
+        self._db.executescript("PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL")
+        (stored_format,) = self._db.execute("PRAGMA user_version").fetchone()
+        if stored_format == 0:
+            self._db.executescript(f"BEGIN; {_SCHEMA} COMMIT")
+        elif stored_format != FORMAT:
+            raise RuntimeError(f"{path} has format {stored_format}; this siteswitch reads {FORMAT}. Upgrade it.")
+
+    def facts(self) -> Facts:
+        row = self._db.execute("SELECT facts FROM facts").fetchone()
+        return msgspec.msgpack.decode(row[0], type=Facts) if row else Facts()
+
+    def sync(self, facts: Facts) -> None:
+        self._db.execute("REPLACE INTO facts VALUES (1, ?)", (_encode(facts),))
+        self._db.commit()
+
+    def rollback(self) -> None:
+        self._db.rollback()
+
+    def append(self, entries: Sequence[Entry]) -> None:
+        rows = [(entry.version, entry.state is not None, _encode(entry)) for entry in entries]
+        self._db.executemany("INSERT INTO entries VALUES (?, ?, ?)", rows)
+
+    def truncate(self, after: Version) -> None:
+        self._db.execute("DELETE FROM entries WHERE version > ?", (after,))
+
+    def collect(self, through: Version) -> None:
+        """Drop entries up to about this version. The first one left has a state."""
+        if first := self.last(at_most=through, with_state=True):
+            self._db.execute("DELETE FROM entries WHERE version < ?", (first.version,))
+
+    def has(self, version: Version) -> bool:
+        return self._db.execute("SELECT 1 FROM entries WHERE version = ?", (version,)).fetchone() is not None
+
+    def entries(self, after: Version) -> Iterator[Entry]:
+        for (entry,) in self._db.execute("SELECT entry FROM entries WHERE version > ? ORDER BY version", (after,)):
+            yield _decode(entry)
+
+    def last(self, *, at_most: Version = 2**63 - 1, with_state: bool = False) -> Entry | None:
+        query = "SELECT entry FROM entries WHERE version <= ? AND has_state >= ? ORDER BY version DESC LIMIT 1"
+        row = self._db.execute(query, (at_most, with_state)).fetchone()
+        return _decode(row[0]) if row else None
+
+    def close(self) -> None:
+        self._db.close()

@@ -1,0 +1,167 @@
+"""Read leases, from both ends.
+
+A site serves reads only under leases from a quorum of keepers. A grant carries every delete that its keeper holds, so
+only grants made before a delete can hide it. A keeper clears a delete once each holder has confirmed seeing it or has
+no such grant left. A quorum that cleared it and a quorum that leases share a keeper, so no reader is left unaware.
+"""
+
+import math
+from collections import deque
+from dataclasses import dataclass, field
+from typing import Literal
+
+from siteswitch.protocol import quorum
+from siteswitch.protocol.journal import Entry, Fate, Intent, State
+from siteswitch.protocol.keys import Key
+from siteswitch.protocol.messages import Lease
+from siteswitch.protocol.versions import ORIGIN, Version
+
+LEASE_S = 3.0
+HELD_S = 2.8
+"""A holder counts from when it asked, and stops early, which allows its clock to run 6% slow."""
+_DEAF_S = 0.8
+_FORGET_S = 60.0
+MAX_DELETES = 100_000
+"""Remembered by a keeper or a holder. Beyond that, a site's stores must catch up before it serves."""
+
+
+@dataclass(slots=True)
+class _Grantee:
+    seen: Version = 0
+    asked_at: float = 0
+    grants: deque[tuple[float, Version]] = field(default_factory=deque)
+    """When each expires, and how far the holder must have read to use it."""
+    unconfirmed: tuple[float, Version] | None = None
+
+
+class Grantor:
+    """A keeper's record of its leases. It is not stored: after a restart it clears nothing until any have run out."""
+
+    def __init__(self, now: float) -> None:
+        self._blind_until = now + LEASE_S
+        self._holders: dict[str, _Grantee] = {}
+
+    def grant(self, holder: str, seen: Version, through: Version, now: float) -> bool:
+        grantee = self._holders.setdefault(holder, _Grantee())
+        grantee.seen, grantee.asked_at = max(grantee.seen, seen), now
+        if grantee.unconfirmed is None or grantee.seen >= grantee.unconfirmed[1]:
+            grantee.unconfirmed = (now, through)
+        elif now - grantee.unconfirmed[0] > _DEAF_S:
+            return False  # It asks but does not hear. More grants would make every delete wait for a lease to end.
+        grantee.grants.append((now + LEASE_S, through))
+        return True
+
+    def cleared(self, now: float) -> float:
+        """Every holder that can still serve has seen the journal up to here."""
+        cleared = math.inf
+        for name, grantee in list(self._holders.items()):
+            while grantee.grants and grantee.grants[0][0] <= now:
+                grantee.grants.popleft()
+            if grantee.grants:
+                cleared = min(cleared, max(grantee.seen, grantee.grants[0][1]))
+            elif now - grantee.asked_at > _FORGET_S:
+                del self._holders[name]
+        return cleared if now >= self._blind_until else 0
+
+
+class Notices:
+    """The recent entries that holders must hear of, as a keeper keeps them at hand."""
+
+    def __init__(self, since: Version) -> None:
+        self.since = since
+        self._entries: deque[Entry] = deque()
+        self._deletes = 0
+
+    @property
+    def newest(self) -> Version:
+        return self._entries[-1].version if self._entries else 0
+
+    def add(self, entry: Entry) -> None:
+        if entry.urgent or entry.delete_fates:
+            self._entries.append(Entry(entry.version, entry.previous, 0, 0, b"", entry.deletes, entry.delete_fates))
+            self._deletes += len(entry.deletes)
+            while self._deletes > MAX_DELETES or len(self._entries) > 2 * MAX_DELETES:
+                self.forget(self._entries[0].version)
+
+    def forget(self, through: Version) -> None:
+        self.since = max(self.since, through)
+        while self._entries and self._entries[0].version <= through:
+            self._deletes -= len(self._entries.popleft().deletes)
+
+    def truncate(self, after: Version) -> None:
+        while self._entries and self._entries[-1].version > after:
+            self._deletes -= len(self._entries.pop().deletes)
+
+    def lease(self, granted: bool, after: Version, safe: Version, through: Version, state: State) -> Lease:
+        lease = Lease(granted, max(after, self.since), safe, through, [], [], state)
+        for entry in reversed(self._entries):
+            if entry.version <= lease.since:
+                break
+            lease.deletes += reversed(entry.deletes)
+            # Until a refusal is safe, a failover may still apply the delete.
+            lease.fates += (fate for fate in entry.delete_fates if fate[1] == Fate.COMMITTED or entry.version <= safe)
+        lease.deletes.reverse()
+        return lease
+
+
+class Holder:
+    """What one reading process knows: its leases, the journal's state, and the deletes that its stores may lack."""
+
+    def __init__(self, places: quorum.Places, site: str) -> None:
+        self._places, self._site = places, site
+        self._leases: dict[str, float] = {}
+        self._deletes: dict[Version, Intent] = {}
+        self._by_key: dict[Key, list[Intent]] = {}
+        self.fates: dict[Version, Fate] = {}
+        self.state: State | None = None
+        self.safe: Version = 0
+        self.seen: Version = 0
+        self.floor: Version = ORIGIN
+        """Deletes up to here are forgotten, so a store may be used only if it has applied them."""
+        self.required: dict[str, Version] = {}
+        self.serves_until = 0.0
+
+    def accept(self, keeper: str, lease: Lease, asked_at: float) -> None:
+        site = lease.state.sites[self._site]
+        self.floor = max(self.floor, site.floor, lease.since if lease.since > self.safe else 0)
+        for store, mark in (*site.required.items(), ("rows", site.marks.get("rows", 0))):
+            self.required[store] = max(self.required.get(store, 0), mark)
+        for delete in lease.deletes:
+            if delete.version > self.floor and delete.version not in self._deletes:
+                self._deletes[delete.version] = delete
+                self._by_key.setdefault(delete.key, []).append(delete)
+        for version, fate in lease.fates:
+            if version in self._deletes:
+                self.fates.setdefault(version, fate)
+        self._forget()
+        self.safe = max(self.safe, lease.safe)
+        if self.state is None or lease.through >= self.seen:
+            self.state, self.seen = lease.state, lease.through
+        if lease.granted:
+            self._leases[keeper] = max(self._leases.get(keeper, 0), asked_at + HELD_S)
+        member = self.state.sites[self._site].standing == "member"
+        self.serves_until = quorum.agreed(self._places, self.state.voters, self._leases) if member else 0
+
+    def _forget(self) -> None:
+        while self._deletes:
+            oldest = next(iter(self._deletes.values()))
+            if oldest.version > self.floor and len(self._deletes) <= MAX_DELETES:
+                return
+            self.floor = max(self.floor, oldest.version)
+            del self._deletes[oldest.version]
+            self.fates.pop(oldest.version, None)
+            self._by_key[oldest.key].remove(oldest)
+            if not self._by_key[oldest.key]:
+                del self._by_key[oldest.key]
+
+    def judge(self, key: Key, version: Version) -> Literal["live", "deleted", "undecided"]:
+        """Whether a delete that the stores may lack removes this version of the key."""
+        verdict: Literal["live", "undecided"] = "live"
+        for delete in self._by_key.get(key, ()):
+            if version <= delete.covers and delete.version > self.floor:
+                fate = self.fates.get(delete.version)
+                if fate == Fate.COMMITTED:
+                    return "deleted"
+                if fate is None:
+                    verdict = "undecided"
+        return verdict

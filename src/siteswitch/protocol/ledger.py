@@ -1,0 +1,47 @@
+"""Pairs the journal's intents with their fates, for anyone who follows it from a watermark."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from siteswitch.protocol.journal import Entry, Fate, Intent, Loss, State
+from siteswitch.protocol.versions import Version
+
+
+class BrokenChain(Exception):
+    """The entries do not follow on from the last ones, which a later epoch has voided. Start again from a watermark."""
+
+
+@dataclass(slots=True)
+class Batch:
+    committed: list[Intent] = field(default_factory=list)
+    refused: list[Intent] = field(default_factory=list)
+    losses: list[Loss] = field(default_factory=list)
+    through: Version = 0
+    """Once this batch and those before it are handled, the watermark may move here."""
+    state: State | None = None
+
+
+class Ledger:
+    def __init__(self, mark: Version) -> None:
+        self._mark = mark
+        self._started = False
+        self.read: Version = mark
+        self.open: dict[Version, Intent] = {}
+
+    def feed(self, entries: Iterable[Entry]) -> Batch:
+        batch = Batch()
+        for entry in entries:
+            if self._started and entry.previous != self.read:
+                raise BrokenChain
+            self._started, self.read = True, entry.version
+            records = entry.records()
+            for intent in records.intents:
+                if intent.version > self._mark:
+                    self.open[intent.version] = intent
+            for version, fate in records.fates:
+                if (settled := self.open.pop(version, None)) and fate != Fate.UNKNOWN:
+                    (batch.committed if fate == Fate.COMMITTED else batch.refused).append(settled)
+            batch.losses += records.losses
+            batch.state = entry.state or batch.state
+        batch.through = next(iter(self.open)) - 1 if self.open else self.read
+        return batch

@@ -1,0 +1,245 @@
+"""Every call between harness processes, with its reply."""
+
+from functools import cache
+from typing import Any, Generic, Literal, TypeVar, get_args
+
+from msgspec import Struct
+
+from siteswitch.protocol.cases import AnyOrder, Finding, Operation, Switch
+from siteswitch.protocol.journal import Entry, Fate, Intent, Lane, State
+from siteswitch.protocol.versions import Version
+
+Reply = TypeVar("Reply")
+
+
+class Call(Struct, Generic[Reply], tag=True, array_like=True):
+    pass
+
+
+# To keepers.
+
+
+class Tip(Struct):
+    """The end of one keeper's chain."""
+
+    health: Literal["voting", "checking", "amnesiac"]
+    promised: int
+    start: Version
+    safe: Version
+    last: Version
+    intents: int
+    elapsed_ms: int
+    state: State | None
+    silent_s: float
+    """How long since a scribe last reached it."""
+    attentive: bool
+    """It has run without a break since then, so nobody can truthfully have called it stopped."""
+
+
+class Peek(Call[Tip]):
+    pass
+
+
+class Gossip(Call[tuple[int, Tip]]):
+    """Tells a peer how far the sender's disk has ticked. The reply has the highest tick that the peer knew of."""
+
+    keeper: str
+    tick: int
+
+
+class Promise(Call[tuple[bool, Tip]]):
+    epoch: int
+    forced: bool = False
+    """The operator says that the peers against which a restarted keeper would check itself are stopped."""
+
+
+class Appended(Struct, array_like=True):
+    promised: int
+    held: Version
+    """The chain is on disk up to here. 0 if the keeper cannot say so."""
+
+
+class Append(Call[Appended]):
+    epoch: int
+    entries: list[Entry]
+    safe: Version
+    collect: Version = 0
+
+
+class Page(Struct, array_like=True):
+    entries: list[Entry]
+    start: Version
+    """Entries up to here have been collected."""
+    safe: Version
+
+
+class Read(Call[Page | None]):
+    """The safe entries above `after`. The reply is None from a keeper that cannot be sure."""
+
+    after: Version
+    wait_s: float = 0
+    unsafe: bool = False
+    toward: Version = 0
+    """Read the chain that ends at this version instead, if the keeper has it."""
+    limit: int = 5_000
+    """About this many versions at most."""
+
+
+class Lease(Struct, array_like=True):
+    """The holder must take in the rest before it relies on `granted`."""
+
+    granted: bool
+    since: Version
+    safe: Version
+    through: Version
+    deletes: list[Intent]
+    fates: list[tuple[Version, Fate]]
+    state: State
+
+
+class Renew(Call[Lease | None]):
+    holder: str
+    site: str
+    safe: Version
+    seen: Version
+    wait_s: float = 0
+
+
+class AwaitCleared(Call[bool]):
+    """Waits until every holder of this keeper's leases has seen a safe version, or has let its lease run out."""
+
+    version: Version
+    wait_s: float
+
+
+# To scribes.
+
+
+class Admission(Struct, array_like=True):
+    answer: Literal["yes", "not_me", "soon", "elsewhere", "overloaded", "alone", "unknown"]
+    """Only `yes` and `unknown` put anything in the journal."""
+    first: Version = 0
+    """The first intent's version. The others follow it in order."""
+
+
+class Intend(Call[Admission]):
+    """Returns once the intents are safe. With none, it asks whether this site takes writes."""
+
+    intents: list[Intent]
+
+
+class Settle(Call[None]):
+    fates: list[tuple[Version, Fate]]
+
+
+class Amend(Call[Version | None]):
+    """A change to the journal's state. The reply is the entry that holds it, or None from a scribe out of office."""
+
+    site: str
+
+
+class Marks(Amend):
+    marks: dict[Lane, Version]
+    floor: Version
+
+
+class Distrust(Amend):
+    """Readers must not use this store until it has caught up with the present."""
+
+    store: str
+
+
+class Standing(Amend):
+    standing: Literal["member", "rejoining", "abandoned"]
+    opened_by: str
+    """The operation that last moved the writer, as the caller knows it."""
+
+
+class Reported(Amend):
+    operation: str
+
+
+class Progress(Struct):
+    operation: str
+    step: str
+    behind: int = 0
+    outcome: Literal["done", "refused", "aborted"] | None = None
+    reason: str = ""
+    pause_s: float | None = None
+
+
+class Inherit(Call[Progress]):
+    """Tells a standby's scribe to carry out a switch. Repeat it to follow the progress."""
+
+    operation: str
+    order: Switch
+    seen_step: str = ""
+
+
+class Seize(Call[Progress]):
+    """Tells a scribe to carry out a failover. Repeat it to follow the progress."""
+
+    operation: str
+    confirm_down: tuple[str, ...]
+    expect_epoch: int | None
+    seen_step: str = ""
+
+
+class Inquire(Call[Progress | None]):
+    """Asks how a move stands. With `cancel`, ends a switch that has not fenced yet."""
+
+    operation: str
+    cancel: bool = False
+
+
+class Handoff(Struct):
+    """The old scribe's last entry, and with it the right to open the next epoch."""
+
+    final: Entry
+    fenced_s: float
+
+
+class Yield(Call[Handoff | None]):
+    operation: str
+    epoch: int
+    heir: str
+    max_pause_s: float
+
+
+# To auditors and controllers.
+
+
+class Ping(Call[list[str]]):
+    """The reply names the operations that the process is running."""
+
+
+class Start(Call[Operation]):
+    id: str
+    order: AnyOrder
+    who: str
+
+
+class Watch(Call[Operation | None]):
+    id: str
+    revision: int
+    wait_s: float
+
+
+class Changes(Call[tuple[str, list[Operation], list[Finding]]]):
+    cursor: str
+
+
+class Sync(Call[None]):
+    """Returns once the callee's casebook has everything that the other site's had."""
+
+
+CALLS: tuple[type[Call[Any]], ...] = (
+    *(Peek, Gossip, Promise, Append, Read, Renew, AwaitCleared),
+    *(Intend, Settle, Marks, Distrust, Standing, Reported, Inherit, Seize, Inquire, Yield),
+    *(Ping, Start, Watch, Changes, Sync),
+)
+
+
+@cache
+def reply_type(call: type[Call[Any]]) -> Any:
+    return get_args(call.__orig_bases__[0])[0]  # type: ignore[attr-defined]

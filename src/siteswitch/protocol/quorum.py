@@ -1,0 +1,60 @@
+"""Who must agree.
+
+A place holds something when most of its keepers do, and it is safe when two places hold it. Any two such quorums share
+a keeper. A site that the operator has left alone is the only voter, and is a quorum by itself.
+"""
+
+from collections.abc import Container, Iterable, Mapping
+
+from siteswitch.protocol.versions import Version
+
+Places = Mapping[str, tuple[str, ...]]
+"""The keepers of each place."""
+
+_BLIND_STRIDE = 1000
+
+
+def holding(places: Places, keepers: Container[str]) -> list[str]:
+    """The places where most keepers are among these."""
+    return [place for place, names in places.items() if 2 * sum(name in keepers for name in names) > len(names)]
+
+
+def is_quorum(places: Places, voters: tuple[str, ...], keepers: Container[str]) -> bool:
+    return sum(place in voters for place in holding(places, keepers)) >= min(2, len(voters))
+
+
+def agreed(places: Places, voters: tuple[str, ...], values: Mapping[str, float]) -> float:
+    """The highest value that a whole quorum has reached. A keeper that is not listed counts as 0."""
+    by_place = sorted(
+        sorted(values.get(name, 0) for name in places[place])[(len(places[place]) - 1) // 2]
+        for place in voters
+        if place in places
+    )
+    needed = min(2, len(voters))
+    return by_place[-needed] if len(by_place) >= needed else 0
+
+
+def safe_version(places: Places, voters: tuple[str, ...], held: Mapping[str, Version]) -> Version:
+    return int(agreed(places, voters, held))
+
+
+def vouch_for(places: Places, keeper: str, witnesses: Container[str]) -> bool:
+    """Whether every quorum that needed this keeper had one of the witnesses in it too."""
+    silent = {name for names in places.values() for name in names if name not in witnesses} | {keeper}
+    held = holding(places, silent)
+    return len(held) < 2 or not any(keeper in places[place] for place in held)
+
+
+def may_promise(promised: int, epoch: int) -> bool:
+    """The number after an epoch is reserved for its handoff, which asks for no promises."""
+    return epoch >= promised + 2 or (promised == 0 and epoch == 1)
+
+
+def next_epoch(promised: Iterable[int]) -> int:
+    highest = max(promised)
+    return highest + 2 if highest else 1
+
+
+def blind_epoch(promised: Iterable[int], site_index: int) -> int:
+    """For a failover that cannot know what the other site did alone: far above its epochs, and never one of them."""
+    return (max(promised) // _BLIND_STRIDE + 1) * _BLIND_STRIDE + site_index * _BLIND_STRIDE // 2 + 2
