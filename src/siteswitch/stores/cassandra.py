@@ -3,11 +3,7 @@
 Each configured host gets a session that may use that host alone. The driver would otherwise dial the peers that it
 discovers, going around whatever route the configuration names.
 
-A body is a partition of parts, and exists once part 0 does, which is written last. Write timestamps are logical:
-
-    a plain put    1, so that it loses to everything else, however late it arrives
-    a removal      the next power of two above what is stored, and at least 1024
-    a replacement  one above what is stored, or above the removal that it finds in its way
+A body is a partition of parts, and exists once part 0 does, which is written last.
 """
 
 import asyncio
@@ -26,6 +22,7 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.base import ObjectId, StoreError
+from siteswitch.stores.cassandra_timestamps import PLAIN, removal_above
 from siteswitch.stores.endpoints import DEADLINE_SECONDS, Connection, Endpoints, batches, each
 from siteswitch.stores.object_names import name_of, object_of
 
@@ -35,18 +32,12 @@ _NAMES_PER_READ = 50
 _READS_AT_ONCE = 16
 _WRITES_AT_ONCE = 128
 _PAGE = 1000
-_PLAIN = 1
-_FIRST_REMOVAL = 1 << 10
 _LOWEST_TOKEN = -(1 << 63)
 
 _TABLES = {
     "bodies_v1": "name text, part int, parts int, bytes blob, PRIMARY KEY (name, part)",
     "beacons_v1": "datacenter text PRIMARY KEY, version bigint",
 }
-
-
-def _removal_above(timestamp: int) -> int:
-    return max(_FIRST_REMOVAL, 1 << timestamp.bit_length())
 
 
 class _Host:
@@ -139,15 +130,15 @@ class CassandraBodies:
     async def put(self, object_: ObjectId, payload: Payload, *, replace: bool = False) -> None:
         name, data = name_of(object_), payload.read()
         if not replace:
-            await self._write(name, data, _PLAIN)
+            await self._write(name, data, PLAIN)
             return
         # A tombstone's timestamp cannot be read, so climb until the write shows.
-        timestamp = (await self._timestamps([name])).get(name, _PLAIN) + 1
+        timestamp = (await self._timestamps([name])).get(name, PLAIN) + 1
         while timestamp < 1 << 62:
             await self._write(name, data, timestamp)
             if await self._read([name]) == [data]:
                 return
-            timestamp = _removal_above(timestamp) + 1
+            timestamp = removal_above(timestamp) + 1
         raise StoreError(f"{self._name}: {name} cannot be replaced, because something wrote it at the last timestamp")
 
     async def get(self, object_: ObjectId) -> Payload | None:
@@ -166,7 +157,7 @@ class CassandraBodies:
         stored = await self._timestamps(names)
 
         async def remove_one(name: str) -> None:
-            timestamp = _removal_above(stored.get(name, 0))
+            timestamp = removal_above(stored.get(name, 0))
             await self._execute("DELETE FROM {keyspace}.bodies_v1 USING TIMESTAMP ? WHERE name = ?", timestamp, name)
 
         await each(names, remove_one, _WRITES_AT_ONCE)

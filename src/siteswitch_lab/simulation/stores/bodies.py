@@ -1,0 +1,87 @@
+"""A blob store, and a last-write-wins content store that passes its writes on to the other site."""
+
+from collections.abc import AsyncIterator, Callable, Sequence
+
+from siteswitch.payload import Payload
+from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.versions import Version
+from siteswitch.stores.base import ObjectId
+from siteswitch.stores.cassandra_timestamps import PLAIN, removal_above
+from siteswitch.stores.object_names import name_of
+
+_PAGE = 7
+
+
+class MemoryBlobs:
+    def __init__(self) -> None:
+        self.objects: dict[ObjectId, Payload] = {}
+        self._beacon = 0
+
+    async def install(self) -> None:
+        pass
+
+    async def problems(self) -> list[Problem]:
+        return []
+
+    async def put(self, object_: ObjectId, payload: Payload, *, replace: bool = False) -> None:
+        self.objects[object_] = payload
+
+    async def get(self, object_: ObjectId) -> Payload | None:
+        return self.objects.get(object_)
+
+    async def digests(self, objects: Sequence[ObjectId]) -> list[bytes | None]:
+        return [self.objects[object_].digest if object_ in self.objects else None for object_ in objects]
+
+    async def remove(self, objects: Sequence[ObjectId]) -> None:
+        for object_ in objects:
+            self.objects.pop(object_, None)
+
+    async def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId]]]:
+        while page := sorted((object_ for object_ in self.objects if name_of(object_) > after), key=name_of)[:_PAGE]:
+            after = name_of(page[-1])
+            yield after, page
+
+    async def beacon(self) -> Version:
+        return self._beacon
+
+    async def set_beacon(self, version: Version) -> None:
+        self._beacon = version
+
+    async def close(self) -> None:
+        pass
+
+    def wipe(self) -> None:
+        self.objects, self._beacon = {}, 0
+
+
+class MemoryContent(MemoryBlobs):
+    """One datacenter. `on_write` is given each write, to hand to the other's `receive` late, twice or never."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.on_write: Callable[[ObjectId, int, Payload | None], None] = lambda *_: None
+        self._timestamps: dict[ObjectId, int] = {}
+
+    async def put(self, object_: ObjectId, payload: Payload, *, replace: bool = False) -> None:
+        self._write(object_, self._timestamps.get(object_, PLAIN) + 1 if replace else PLAIN, payload)
+
+    async def remove(self, objects: Sequence[ObjectId]) -> None:
+        for object_ in objects:
+            self._write(object_, removal_above(self._timestamps[object_] if object_ in self.objects else 0), None)
+
+    def receive(self, object_: ObjectId, timestamp: int, payload: Payload | None) -> None:
+        """On a tie a removal wins."""
+        if (timestamp, payload is None) > (self._timestamps.get(object_, 0), object_ not in self.objects):
+            self._timestamps[object_] = timestamp
+            if payload is None:
+                self.objects.pop(object_, None)
+            else:
+                self.objects[object_] = payload
+
+    def wipe(self) -> None:
+        super().wipe()
+        self._timestamps = {}
+
+    def _write(self, object_: ObjectId, timestamp: int, payload: Payload | None) -> None:
+        self.receive(object_, timestamp, payload)
+        self.on_write(object_, timestamp, payload)

@@ -1,0 +1,54 @@
+import itertools
+from collections.abc import Sequence
+
+from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.keys import Key
+from siteswitch.protocol.versions import Version
+from siteswitch.stores.base import ObjectId
+
+
+class MemoryCache:
+    def __init__(self) -> None:
+        self.mark = 0
+        self.entries: dict[Key, tuple[Version, bytes]] = {}
+        self._tickets: dict[Key, bytes] = {}
+        self._serials = itertools.count()
+
+    async def problems(self) -> list[Problem]:
+        return []
+
+    async def get(self, keys: Sequence[Key]) -> tuple[Version, list[bytes | None]]:
+        return self.mark, [self.entries[key][1] if key in self.entries else None for key in keys]
+
+    async def tickets(self, keys: Sequence[Key]) -> list[bytes]:
+        return [self._tickets.setdefault(key, b"%d" % next(self._serials)) for key in keys]
+
+    async def fill(self, entries: Sequence[tuple[Key, bytes, Version, bytes]]) -> None:
+        for key, ticket, version, value in entries:
+            if self._tickets.get(key) == ticket and self.entries.get(key, (0,))[0] <= version:
+                self.entries[key] = version, value
+
+    async def evict(self, objects: Sequence[ObjectId]) -> list[Key]:
+        dropped = []
+        for key, version in objects:
+            self._tickets.pop(key, None)
+            if key in self.entries and self.entries[key][0] < version:
+                del self.entries[key]
+                dropped.append(key)
+        return dropped
+
+    async def advance(self, since: Version, to: Version) -> bool:
+        if self.mark < since:
+            return False
+        self.mark = max(self.mark, to)
+        return True
+
+    async def reset(self, mark: Version) -> None:
+        self.restart()
+        self.mark = mark
+
+    async def close(self) -> None:
+        pass
+
+    def restart(self) -> None:
+        self.mark, self.entries, self._tickets = 0, {}, {}

@@ -1,0 +1,308 @@
+"""One shard of the relational store. `replicate` is one step of logical replication, taken when the caller chooses."""
+
+import asyncio
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.journal import LANES, Intent, Lane, Loss
+from siteswitch.protocol.keys import Body, Condition, Head, Key, Result, Revision, Verdict, Write
+from siteswitch.protocol.versions import Version, epoch_of
+from siteswitch.stores.base import Floors, Garbage, ObjectId, Rows
+
+_FORGET_SECONDS = 7200
+_FIRST_SWEEP_AGAIN_SECONDS = 2
+_DAY_SECONDS = 86_400
+
+
+@dataclass
+class Sweep:
+    due: float
+    again_seconds: float | None
+
+
+@dataclass
+class Tables:
+    """All that a backup holds."""
+
+    epoch: int = 0
+    writable: bool = False
+    marks: dict[Lane, list[Version]] = field(default_factory=dict)
+    revisions: dict[Version, Revision] = field(default_factory=dict)
+    versions: dict[Key, list[Version]] = field(default_factory=dict)
+    """Each key's revisions, oldest first."""
+    early: set[Version] = field(default_factory=set)
+    """Tombstones that `apply` added, and whose own rows have not arrived."""
+    requests: dict[bytes, tuple[Version, float]] = field(default_factory=dict)
+    refused: dict[Version, float] = field(default_factory=dict)
+    losses: dict[Version, Loss] = field(default_factory=dict)
+    released: set[Version] = field(default_factory=set)
+    stranded: dict[Version, Revision] = field(default_factory=dict)
+    voids: list[tuple[Version, Version]] = field(default_factory=list)
+    garbage: dict[Garbage, Sweep] = field(default_factory=dict)
+
+
+def _now() -> float:
+    return asyncio.get_running_loop().time()
+
+
+class MemoryRows:
+    def __init__(self) -> None:
+        self.tables = Tables()
+        self.outbox: list[Revision] = []
+        """What was committed here, in order."""
+        self._stream: list[Revision] | None = None
+        self._position = 0
+
+    def replicate(self, peer: "MemoryRows", through: int | None = None) -> None:
+        if self._stream is peer.outbox:
+            arrived = peer.outbox[self._position : through]
+            self._position += len(arrived)
+            for revision in arrived:
+                self._add(revision)
+
+    def restore(self, tables: Tables) -> None:
+        """Go back to a backup. That breaks replication in both directions."""
+        self.tables, self.outbox, self._stream = tables, [], None
+
+    def head(self, key: Key) -> Head | None:
+        revisions = self._history(key)
+        if not revisions:
+            return None
+        last_delete = next((revision.version for revision in revisions if revision.deleted), 0)
+        top = revisions[0]
+        return Head(key, top.version, top.deleted, last_delete, top.body, top.links)
+
+    async def install(self, slices: int) -> None:
+        self.tables.marks = self.tables.marks or {lane: [0] * slices for lane in LANES}
+
+    async def problems(self) -> list[Problem]:
+        return []
+
+    async def follow(self, peer: Rows) -> None:
+        outbox: list[Revision] = getattr(peer, "outbox")  # noqa: B009 - the peer may be wrapped in a simulated link
+        if self._stream is not outbox:
+            self._stream, self._position = outbox, len(outbox)
+
+    async def fence(self, epoch: int, *, writable: bool) -> bool:
+        tables = self.tables
+        if (epoch, not writable) > (tables.epoch, not tables.writable):
+            tables.epoch, tables.writable = epoch, writable
+        return (tables.epoch, tables.writable) == (epoch, writable)
+
+    async def commit(self, writes: Sequence[Write], floors: Floors) -> list[Verdict]:
+        order = sorted(range(len(writes)), key=lambda index: writes[index].revision.version)
+        verdicts = {index: self._commit(writes[index], floors) for index in order}
+        return [verdicts[index] for index in range(len(writes))]
+
+    async def preview(self, write: Write, floors: Floors) -> Verdict:
+        return Verdict(Result.FENCED) if self._is_below(floors) else self._judge(write, 1 << 63)
+
+    async def settle(self, versions: Sequence[Version]) -> set[Version]:
+        committed = {version for version in versions if version in self.tables.revisions}
+        self.tables.refused |= {version: _now() for version in versions if version not in committed}
+        return committed
+
+    async def heads(self, keys: Sequence[Key]) -> tuple[Floors, dict[Key, Head]]:
+        return self._floors(), {key: head for key in keys if (head := self.head(key))}
+
+    async def revisions(self, versions: Sequence[Version]) -> list[Revision]:
+        return [self.tables.revisions[version] for version in versions if version in self.tables.revisions]
+
+    async def history(self, key: Key) -> list[Revision]:
+        return self._history(key)
+
+    async def holds(self, objects: Sequence[ObjectId]) -> set[Version]:
+        tables = self.tables
+        return {
+            version
+            for key, version in objects
+            if (version in tables.revisions and version not in tables.early)
+            or version in tables.losses
+            or ((head := self.head(key)) and version < head.last_delete)
+        }
+
+    async def copy_in(self, revisions: Sequence[Revision]) -> None:
+        for revision in revisions:
+            self._add(revision)
+
+    async def apply(self, committed: Sequence[Intent]) -> None:
+        for intent in committed:
+            if intent.version in self.tables.losses:
+                continue
+            if intent.deleted and intent.version not in self.tables.revisions:
+                self._add(Revision(intent.key, intent.version, deleted=True, conditional=bool(intent.expected)))
+                self.tables.early.add(intent.version)
+            self._remember(intent.request, intent.origin or intent.version)
+
+    async def strand(self, losses: Sequence[Loss]) -> None:
+        for loss in losses:
+            self._lose(loss)
+
+    async def requests(self, after: bytes, limit: int) -> list[tuple[bytes, Version]]:
+        return sorted((request, first[0]) for request, first in self.tables.requests.items() if request > after)[:limit]
+
+    async def void(self, above: Version, below: Version) -> None:
+        self.tables.voids.append((above, below))
+        for revision in [revision for version, revision in self.tables.revisions.items() if above < version < below]:
+            self._add(revision)
+
+    async def losses(self, after: Version, limit: int, *, unreleased: bool = False) -> list[Loss]:
+        skipped = self.tables.released if unreleased else ()
+        versions = sorted(version for version in self.tables.losses if version > after and version not in skipped)
+        return [self.tables.losses[version] for version in versions[:limit]]
+
+    async def stranded(self, keys: Sequence[Key]) -> list[Revision]:
+        return [revision for _, revision in sorted(self.tables.stranded.items()) if revision.key in keys]
+
+    async def release(self, versions: Sequence[Version]) -> None:
+        for version in versions:
+            if loss := self.tables.losses.get(version):
+                self.tables.released.add(version)
+                self.tables.stranded.pop(version, None)
+                self._discard_body(loss.intent.key, version, loss.intent.body)
+
+    async def marks(self) -> dict[Lane, list[Version]]:
+        return {lane: list(marks) for lane, marks in self.tables.marks.items()}
+
+    async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version) -> bool:
+        marks = self.tables.marks[lane]
+        slices = range(len(marks)) if slice_ is None else [slice_]
+        if any(marks[index] < since for index in slices):
+            return False
+        for index in slices:
+            marks[index] = max(marks[index], to)
+        return True
+
+    async def rewind(self, lane: Lane, to: Version) -> None:
+        self.tables.marks[lane] = [min(mark, to) for mark in self.tables.marks[lane]]
+
+    async def retire(self, deleted_through: Version, superseded_through: Version, keep: int, limit: int) -> int:
+        tables, retired = self.tables, 0
+        for key in tables.versions:
+            higher, last_delete, buried = 0, 0, False
+            for revision in self._history(key):
+                stays = revision.deleted and not last_delete
+                if retired < limit and not stays and (buried or higher >= keep):
+                    self._drop(revision)
+                    self._discard_body(key, revision.version, revision.body, again=buried)
+                    retired += 1
+                higher += revision.version <= superseded_through
+                last_delete = last_delete or (revision.version if revision.deleted else 0)
+                buried = buried or (revision.deleted and revision.version <= deleted_through)
+        horizon = _now() - _FORGET_SECONDS
+        tables.requests = {request: first for request, first in tables.requests.items() if first[1] > horizon}
+        tables.refused = {version: at for version, at in tables.refused.items() if at > horizon}
+        return retired
+
+    async def discard(self, garbage: Sequence[Garbage]) -> None:
+        for item in garbage:
+            self.tables.garbage[item] = Sweep(_now(), _FIRST_SWEEP_AGAIN_SECONDS)
+
+    async def garbage(self, limit: int) -> list[Garbage]:
+        tables, now = self.tables, _now()
+        return [
+            item
+            for item, sweep in tables.garbage.items()
+            if sweep.due <= now and item.object[1] not in tables.revisions and item.object[1] not in tables.stranded
+        ][:limit]
+
+    async def swept(self, garbage: Sequence[Garbage]) -> None:
+        for item in garbage:
+            sweep = self.tables.garbage.pop(item, None)
+            if sweep and sweep.again_seconds and sweep.again_seconds < _DAY_SECONDS:
+                self.tables.garbage[item] = Sweep(_now() + sweep.again_seconds, sweep.again_seconds * 2)
+
+    async def scan(self, after: Key | None, limit: int) -> list[Head]:
+        keys = sorted(key for key in self.tables.versions if after is None or key > after)
+        return [head for key in keys if (head := self.head(key))][:limit]
+
+    async def close(self) -> None:
+        pass
+
+    def _history(self, key: Key) -> list[Revision]:
+        return [self.tables.revisions[version] for version in reversed(self.tables.versions.get(key, []))]
+
+    def _floors(self) -> Floors:
+        return Floors(min(self.tables.marks["tombstones"]), min(self.tables.marks["rows"]))
+
+    def _is_below(self, floors: Floors) -> bool:
+        own = self._floors()
+        return own.tombstones < floors.tombstones or own.rows < floors.rows
+
+    def _is_fenced(self, version: Version) -> bool:
+        tables = self.tables
+        is_open = tables.writable and tables.epoch == epoch_of(version)
+        return not is_open or version in tables.refused or version in tables.losses
+
+    def _commit(self, write: Write, floors: Floors) -> Verdict:
+        revision = write.revision
+        if revision.version in self.tables.revisions:
+            return Verdict(Result.REPLACED)
+        if self._is_fenced(revision.version) or self._is_below(floors):
+            return Verdict(Result.FENCED)
+        verdict = self._judge(write, revision.version)
+        if verdict.committed:
+            self._add(revision)
+            self.outbox.append(revision)
+            self._remember(write.request, write.origin or revision.version)
+        return verdict
+
+    def _judge(self, write: Write, version: Version) -> Verdict:
+        revision, condition = write.revision, write.condition or Condition()
+        if write.request is not None and write.request in self.tables.requests:
+            return Verdict(Result.DUPLICATE, self.tables.requests[write.request][0])
+        history = self._history(revision.key)
+        current = history[0].version if history else 0
+        exists = bool(history) and not history[0].deleted
+        losses = [loss.intent for loss in self.tables.losses.values() if loss.intent.key == revision.key]
+        newest_loss = max((intent.version for intent in losses), default=0)
+        first_try = max((i.version for i in losses if write.request and i.request == write.request), default=0)
+        higher = [other for other in history if other.version > version]
+        if (
+            (first_try and not write.origin and max(current, newest_loss) > first_try)
+            or condition.exists not in (None, exists)
+            or (condition.one_of is not None and not (exists and current in condition.one_of))
+            or (condition.below is not None and current >= condition.below)
+        ):
+            return Verdict(Result.CONDITION_FAILED, current)
+        if revision.deleted and condition.below is None and not exists and newest_loss <= current:
+            return Verdict(Result.NOT_FOUND, current)
+        if higher and any(other.conditional for other in (revision, *higher)):
+            return Verdict(Result.OVERTAKEN, current)
+        return Verdict(Result.REPLACED if exists or higher or revision.deleted else Result.CREATED, current)
+
+    def _add(self, revision: Revision) -> None:
+        tables, version = self.tables, revision.version
+        tables.early.discard(version)
+        if any(above < version < below for above, below in tables.voids):
+            self._lose(Loss(Intent(revision.key, version, revision.deleted, revision.body), certain=True))
+        if version in tables.released:
+            self._discard_body(revision.key, version, revision.body)
+        elif version in tables.losses:
+            tables.stranded.setdefault(version, revision)
+        elif version not in tables.revisions:
+            tables.revisions[version] = revision
+            tables.versions[revision.key] = sorted([*tables.versions.get(revision.key, []), version])
+
+    def _lose(self, loss: Loss) -> None:
+        tables, intent = self.tables, loss.intent
+        tables.losses.setdefault(intent.version, loss)
+        if intent.request and tables.requests.get(intent.request, (0,))[0] == (intent.origin or intent.version):
+            del tables.requests[intent.request]
+        if revision := tables.revisions.get(intent.version):
+            self._drop(revision)
+            tables.stranded[revision.version] = revision
+
+    def _drop(self, revision: Revision) -> None:
+        del self.tables.revisions[revision.version]
+        self.tables.versions[revision.key].remove(revision.version)
+
+    def _remember(self, request: bytes | None, version: Version) -> None:
+        if request is not None:
+            self.tables.requests.setdefault(request, (version, _now()))
+
+    def _discard_body(self, key: Key, version: Version, body: Body | None, *, again: bool = True) -> None:
+        if body:
+            sweep = Sweep(_now(), _FIRST_SWEEP_AGAIN_SECONDS if again else None)
+            self.tables.garbage[Garbage(body.store, (key, version))] = sweep

@@ -1,0 +1,99 @@
+"""What `Bodies` promises, checked on the simulator's stores, Cassandra and S3."""
+
+import random
+
+import pytest
+
+from siteswitch.payload import CHUNK_BYTES, Payload
+from siteswitch.protocol.versions import pack
+
+AWKWARD_NAMES = ["x", "x/y", "/", ".", "..", "a b+c%2F?#=41", "\0\n'\"", "é" * 127, "\0" * 255, "X"]
+
+
+async def streamed(data):
+    async def chunks():
+        for start in range(0, len(data), CHUNK_BYTES):
+            yield data[start : start + CHUNK_BYTES]
+
+    return await Payload.gather(chunks())
+
+
+@pytest.fixture
+def object_(kind):
+    return (kind, "name"), pack(3, 7)
+
+
+@pytest.mark.parametrize("size", [0, 1, 256 << 10, (256 << 10) + 1, 20 << 20])
+async def test_a_body_reads_back_whole(bodies, object_, size):
+    payload = await streamed(random.Random(size).randbytes(size))
+    await bodies.put(object_, payload)
+    await bodies.put(object_, payload)
+    assert (await bodies.get(object_)).read() == payload.read()
+    assert await bodies.digests([object_]) == [payload.digest]
+
+
+async def test_names_and_versions_never_collide_and_a_scan_returns_each(bodies, kind):
+    objects = [((kind, name), version) for name in AWKWARD_NAMES for version in (1, (1 << 63) - 1)]
+    payloads = [Payload(repr(object_).encode()) for object_ in objects]
+    for object_, payload in zip(objects, payloads, strict=True):
+        await bodies.put(object_, payload)
+    assert await bodies.digests(objects) == [payload.digest for payload in payloads]
+    scanned = [object_ async for _, page in bodies.scan() for object_ in page if object_[0][0] == kind]
+    assert sorted(scanned) == sorted(objects)
+
+
+async def test_a_scan_resumes_behind_any_page(bodies, kind):
+    for number in range(1100):
+        await bodies.put(((kind, str(number)), 1), Payload())
+    pages = [(after, [found for found in page if found[0][0] == kind]) async for after, page in bodies.scan()]
+    rest = [found async for _, page in bodies.scan(pages[0][0]) for found in page if found[0][0] == kind]
+    assert len(pages) > 1
+    assert sorted(pages[0][1] + rest) == sorted(((kind, str(number)), 1) for number in range(1100))
+
+
+async def test_digests_keep_their_order_and_tell_absence(bodies, kind):
+    objects = [((kind, str(number % 400)), 1) for number in range(500)]
+    payload = Payload(b"body")
+    await bodies.put(objects[77], payload)
+    assert await bodies.digests(objects) == [payload.digest if found == objects[77] else None for found in objects]
+    assert await bodies.digests([]) == []
+
+
+async def test_removing_takes_only_that_version_and_may_be_repeated(bodies, object_):
+    newer, never_stored = (object_[0], object_[1] + 1), (object_[0], 1)
+    await bodies.put(object_, Payload(bytes(600_000)))
+    await bodies.put(newer, Payload(b"newer"))
+    for objects in ([object_, never_stored], [object_], []):
+        await bodies.remove(objects)
+    assert await bodies.get(object_) is None
+    assert await bodies.digests([object_, newer]) == [None, Payload(b"newer").digest]
+    assert object_ not in [found async for _, page in bodies.scan() for found in page]
+
+
+async def test_replacing_and_removing_each_beat_the_other(bodies, object_):
+    await bodies.put(object_, Payload(b"\xff" * 600_000))
+    for round_ in range(4):
+        payload = Payload(b"round %d" % (9 - round_))
+        await bodies.put(object_, payload, replace=True)
+        assert await bodies.digests([object_]) == [payload.digest]
+        if round_:
+            await bodies.remove([object_])
+            await bodies.remove([object_])
+            assert await bodies.get(object_) is None
+
+
+async def test_in_the_content_store_a_removal_beats_a_late_put(content, object_):
+    await content.remove([object_])
+    await content.put(object_, Payload(b"late"))
+    assert await content.get(object_) is None
+
+
+async def test_the_beacon_is_the_last_version_given(bodies):
+    for version in (pack(2, 5), pack(1, 9), pack(1000, 1)):
+        await bodies.set_beacon(version)
+        assert await bodies.beacon() == version
+
+
+async def test_a_sound_store_has_no_problems_and_installs_again(bodies):
+    await bodies.install()
+    assert await bodies.problems() == []

@@ -1,0 +1,68 @@
+"""What `Cache` promises, checked on the simulator's cache and on Valkey."""
+
+from siteswitch.protocol.versions import pack
+
+A, B = ("page", "a\0é"), ("media", "b")
+# Neighbours that a double cannot tell apart.
+LOW, HIGH = pack(1_000_000, 1), pack(1_000_000, 2)
+
+
+async def fill(cache, key, version, value):
+    [ticket] = await cache.tickets([key])
+    await cache.fill([(key, ticket, version, value)])
+
+
+async def test_a_fill_never_lowers_the_version(cache):
+    await fill(cache, A, HIGH, b"high\0\xff")
+    await fill(cache, A, LOW, b"low")
+    await fill(cache, B, 0, b"")
+    assert await cache.get([A, ("page", "absent"), B]) == (0, [b"high\0\xff", None, b""])
+    await fill(cache, A, HIGH, b"again")
+    assert await cache.get([A]) == (0, [b"again"])
+
+
+async def test_readers_share_a_ticket_until_an_eviction_voids_it_for_good(cache):
+    await fill(cache, A, HIGH, b"kept")
+    [ticket] = await cache.tickets([A])
+    assert await cache.tickets([A, A]) == [ticket, ticket]
+    assert await cache.evict([(A, LOW)]) == []
+    assert await cache.tickets([A]) != [ticket]
+    await cache.fill([(A, ticket, HIGH + 1, b"slow reader")])
+    assert await cache.get([A]) == (0, [b"kept"])
+
+
+async def test_an_eviction_drops_only_lower_versions(cache):
+    await fill(cache, A, LOW, b"a")
+    await fill(cache, B, HIGH, b"b")
+    assert await cache.evict([(B, HIGH), (("page", "absent"), HIGH), (A, HIGH), (A, HIGH)]) == [A]
+    assert await cache.get([A, B]) == (0, [None, b"b"])
+
+
+async def test_the_mark_rises_only_from_where_the_caller_thinks_it_is(cache):
+    assert not await cache.advance(1, LOW)
+    assert await cache.advance(0, LOW)
+    assert await cache.advance(0, 5)
+    assert not await cache.advance(HIGH, HIGH + 1)
+    assert await cache.get([]) == (LOW, [])
+
+
+async def test_a_reset_drops_entries_and_tickets_and_may_lower_the_mark(cache):
+    await cache.advance(0, HIGH)
+    await fill(cache, A, LOW, b"a")
+    [ticket] = await cache.tickets([B])
+    await cache.reset(LOW)
+    await cache.fill([(B, ticket, LOW, b"b")])
+    assert await cache.get([A, B]) == (LOW, [None, None])
+
+
+async def test_large_and_empty_batches(cache):
+    for count in (0, 10_000):
+        keys = [("page", str(number)) for number in range(count)]
+        tickets = await cache.tickets(keys)
+        await cache.fill([(key, ticket, LOW, key[1].encode()) for key, ticket in zip(keys, tickets, strict=True)])
+        assert (await cache.get(keys))[1] == [name.encode() for _, name in keys]
+        assert await cache.evict([(key, HIGH) for key in keys]) == keys
+
+
+async def test_a_sound_node_has_no_problems(cache):
+    assert await cache.problems() == []

@@ -1,0 +1,61 @@
+"""What `Casebook` promises, checked on the simulator's and on PostgreSQL's."""
+
+from msgspec.structs import replace
+
+from siteswitch.protocol.cases import Finding, Operation, Switch
+
+A, B, C = ("media", "z"), ("page", "100%_\0"), ("page", "b")
+
+
+def operation(id_, started=1.0, revision=0):
+    return Operation(id_, Switch(to="west"), "operator", started, revision=revision)
+
+
+def finding(key, operation="one", version=5, state="open", note=""):
+    return Finding(operation, key, version, "lost", ("rows", "blobs"), state, note)
+
+
+async def test_an_operation_is_kept_only_at_a_higher_revision(casebook):
+    assert await casebook.save(operation("one", revision=1))
+    assert not await casebook.save(replace(operation("one", revision=1), reason="a rival"))
+    assert await casebook.save(operation("two", started=2.0))
+    assert await casebook.save(operation("one", revision=2))
+    assert await casebook.operation("one") == operation("one", revision=2)
+    assert await casebook.operation("absent") is None
+    assert await casebook.operations(1) == [operation("two", started=2.0)]
+
+
+async def test_a_line_only_moves_forward(casebook):
+    await casebook.record([finding(A, state="conflict"), finding(A), finding(B, state="restored", note="first")])
+    await casebook.record([finding(B, state="removed"), finding(C, state="restored"), finding(C, version=6)])
+    await casebook.record([])
+    kept = [finding(A, state="conflict"), finding(B, state="restored", note="first"), finding(C, version=6)]
+    assert await casebook.findings() == kept
+    assert await casebook.counts() == {("lost", "conflict"): 1, ("lost", "restored"): 1, ("lost", "open"): 1}
+
+
+async def test_findings_are_filtered_and_paged(casebook):
+    lines = [finding(A), finding(A, "two", state="removed"), finding(B), finding(C, "two")]
+    await casebook.record(lines[::-1])
+    assert await casebook.findings("two") == [lines[1], lines[3]]
+    assert await casebook.findings(states=["removed", "conflict"]) == [lines[1]]
+    assert await casebook.findings(keys=[B, C]) == lines[2:]
+    assert await casebook.findings(keys=[]) == []
+    assert await casebook.findings(search="%_") == [lines[2]]
+    assert await casebook.findings(after=(A, "one"), limit=2) == lines[1:3]
+    assert await casebook.counts("one") == {("lost", "open"): 2}
+
+
+async def test_following_the_changes_misses_nothing(casebook):
+    cursor, operations, findings = "", {}, {}
+    for revision, state in enumerate(["open", "restored"]):
+        await casebook.save(operation("one", revision=revision))
+        await casebook.record([finding(key, state=state) for key in (A, B, C)])
+        while True:
+            cursor, new_operations, new_findings = await casebook.changes(cursor, 2)
+            if not new_operations and not new_findings:
+                break
+            operations |= {found.id: found for found in new_operations}
+            findings |= {found.key: found for found in new_findings}
+        assert operations == {"one": operation("one", revision=revision)}
+        assert findings == {key: finding(key, state=state) for key in (A, B, C)}

@@ -1,0 +1,296 @@
+"""What `Rows` promises, checked on the simulator's store and on PostgreSQL."""
+
+import pytest
+
+from siteswitch.protocol.journal import LANES, Intent, Loss
+from siteswitch.protocol.keys import Body, Condition, Head, Link, Result, Revision, Verdict, Write
+from siteswitch.protocol.versions import pack
+from siteswitch.stores.base import Floors, Garbage
+
+A, B, C = ("page", "a"), ("page", "b\0'\"\\é"), ("media", "c")
+BODY = Body("content", 3, b"d" * 32)
+NO_FLOORS = Floors(0, 0)
+
+
+def v(sequence, epoch=1):
+    return pack(epoch, sequence)
+
+
+def revision(key, sequence, **fields):
+    return Revision(key, v(sequence), data=b"text %d" % sequence, body=BODY, **fields)
+
+
+def tombstone(key, sequence):
+    return Revision(key, v(sequence), deleted=True)
+
+
+def loss(key, sequence, request=None):
+    return Loss(Intent(key, v(sequence), body=BODY, request=request), certain=True)
+
+
+def body_of(key, sequence):
+    return Garbage("content", (key, v(sequence)))
+
+
+async def commit(rows, what, condition=None, request=None, origin=0):
+    [verdict] = await rows.commit([Write(what, condition, request, origin)], NO_FLOORS)
+    return verdict
+
+
+async def head(rows, key):
+    return (await rows.heads([key]))[1].get(key)
+
+
+async def versions(rows, key):
+    return [found.version for found in await rows.history(key)]
+
+
+@pytest.fixture
+async def writer(rows):
+    assert await rows.fence(1, writable=True)
+    return rows
+
+
+async def test_a_new_shard_is_fenced_and_unmarked_and_installing_again_keeps_its_state(rows):
+    assert await rows.marks() == {lane: [0, 0] for lane in LANES}
+    assert (await commit(rows, Revision(A, pack(0, 1)))).result == Result.FENCED
+    await rows.advance("rows", 0, 0, v(1))
+    await rows.install(2)
+    assert (await rows.marks())["rows"] == [v(1), 0]
+
+
+async def test_the_fence_only_moves_forward(writer):
+    assert await writer.fence(1, writable=True)
+    assert (await commit(writer, Revision(A, v(1, epoch=2)))).result == Result.FENCED
+    assert await writer.fence(1, writable=False)
+    assert not await writer.fence(1, writable=True)
+    assert (await commit(writer, revision(A, 2))).result == Result.FENCED
+    assert await writer.fence(3, writable=True)
+    assert not await writer.fence(2, writable=False)
+    assert (await commit(writer, Revision(A, v(3, epoch=3)))).committed
+
+
+async def test_a_revision_reads_back_whole(writer):
+    written = revision(B, 1, links=(Link(C, v(9)), Link(B, 0)), conditional=True)
+    assert await commit(writer, written) == Verdict(Result.CREATED, 0)
+    assert await writer.heads([A, B]) == (NO_FLOORS, {B: Head(B, v(1), False, 0, BODY, written.links)})
+    assert await writer.revisions([v(1), v(2)]) == await writer.history(B) == [written]
+
+
+async def test_a_batch_is_judged_in_version_order_and_answered_in_the_order_given(writer):
+    writes = [Write(revision(A, 3)), Write(tombstone(A, 2)), Write(revision(A, 1))]
+    assert await writer.commit(writes, NO_FLOORS) == [
+        Verdict(Result.CREATED, v(2)),
+        Verdict(Result.REPLACED, v(1)),
+        Verdict(Result.CREATED, 0),
+    ]
+    assert await head(writer, A) == Head(A, v(3), False, v(2), BODY, ())
+
+
+async def test_a_shard_below_the_floors_refuses(writer):
+    write, floors = Write(revision(A, 9)), Floors(v(2), v(1))
+    await writer.advance("tombstones", None, 0, v(2))
+    await writer.advance("rows", 0, 0, v(1))
+    assert (await writer.preview(write, floors)).result == Result.FENCED
+    assert (await writer.commit([write], floors))[0].result == Result.FENCED
+    await writer.advance("rows", 1, 0, v(5))
+    assert (await writer.heads([]))[0] == floors
+    assert (await writer.commit([write], floors))[0].committed
+
+
+async def test_repeating_a_commit_is_never_refused(writer):
+    await commit(writer, revision(A, 1), Condition(exists=False), b"request")
+    await writer.fence(1, writable=False)
+    assert (await commit(writer, revision(A, 1), Condition(exists=False), b"request")).committed
+
+
+async def test_stranding_forgets_only_the_request_of_that_very_write(writer):
+    await commit(writer, revision(A, 5), request=b"resent")
+    await writer.strand([loss(A, 1, b"resent")])
+    assert await writer.requests(b"", 10) == [(b"resent", v(5))]
+
+
+async def test_settling_blocks_a_late_commit(writer):
+    await commit(writer, revision(A, 1))
+    assert await writer.settle([v(1), v(2)]) == await writer.settle([v(1), v(2)]) == {v(1)}
+    assert (await commit(writer, revision(A, 2))).result == Result.FENCED
+
+
+async def test_a_request_commits_once_and_is_answered_with_its_origin(writer):
+    await commit(writer, revision(A, 1), request=b"one")
+    await commit(writer, revision(B, 7), request=b"replayed", origin=v(2))
+    assert await commit(writer, revision(A, 8), request=b"one") == Verdict(Result.DUPLICATE, v(1))
+    assert await commit(writer, revision(B, 9), request=b"replayed") == Verdict(Result.DUPLICATE, v(2))
+    both = [Write(revision(C, 10), request=b"two"), Write(revision(C, 11), request=b"two")]
+    assert (await writer.commit(both, NO_FLOORS))[1] == Verdict(Result.DUPLICATE, v(10))
+
+
+@pytest.mark.parametrize(
+    ("key", "condition", "holds"),
+    [
+        (A, Condition(exists=True), True),
+        (A, Condition(exists=False), False),
+        (B, Condition(exists=False), True),
+        (C, Condition(exists=True), False),
+        (A, Condition(one_of=(v(7), v(1))), True),
+        (A, Condition(one_of=()), False),
+        (B, Condition(one_of=(v(2),)), False),
+        (B, Condition(below=v(2)), False),
+        (B, Condition(below=v(3)), True),
+        (C, Condition(below=v(1)), True),
+        (A, Condition(exists=True, below=v(1)), False),
+    ],
+)
+async def test_conditions(writer, key, condition, holds):
+    await writer.copy_in([revision(A, 1), tombstone(B, 2)])
+    write = Write(revision(key, 9, conditional=True), condition)
+    preview = await writer.preview(write, NO_FLOORS)
+    assert await writer.commit([write], NO_FLOORS) == [preview]
+    assert preview.committed if holds else preview.result == Result.CONDITION_FAILED
+
+
+async def test_deleting_nothing_is_not_found_unless_a_loss_hides_the_key_or_it_is_a_repair(writer):
+    assert (await commit(writer, tombstone(A, 1))).result == Result.NOT_FOUND
+    await writer.strand([loss(A, 2)])
+    assert (await commit(writer, tombstone(A, 3))).result == Result.REPLACED
+    assert await commit(writer, tombstone(A, 4)) == Verdict(Result.NOT_FOUND, v(3))
+    assert (await commit(writer, tombstone(B, 5), Condition(below=v(5)))).committed
+
+
+async def test_only_unconditional_writes_may_commit_under_one_another(writer):
+    await commit(writer, revision(A, 5))
+    assert await commit(writer, revision(A, 3)) == Verdict(Result.REPLACED, v(5))
+    late = await commit(writer, revision(A, 4, conditional=True), Condition(exists=True))
+    await commit(writer, revision(A, 7, conditional=True), Condition(exists=True))
+    await commit(writer, revision(A, 8))
+    assert late.result == (await commit(writer, revision(A, 6))).result == Result.OVERTAKEN
+    assert await versions(writer, A) == [v(8), v(7), v(5), v(3)]
+
+
+async def test_a_lost_request_may_be_resent_only_while_nothing_has_followed_it(writer):
+    await commit(writer, revision(A, 1), request=b"a")
+    await writer.strand([loss(A, 1, b"a"), loss(B, 2, b"b"), loss(C, 3, b"c"), loss(C, 4, b"later")])
+    await commit(writer, revision(B, 5))
+    assert (await commit(writer, revision(A, 6), request=b"a")).result == Result.CREATED
+    assert (await commit(writer, revision(B, 7), request=b"b")).result == Result.CONDITION_FAILED
+    assert (await commit(writer, revision(C, 8), request=b"c")).result == Result.CONDITION_FAILED
+    assert (await commit(writer, revision(C, 9), request=b"c", origin=v(3))).committed
+
+
+async def test_copies_arrive_in_any_order_and_any_number_of_times_past_the_fence(rows):
+    await rows.copy_in([revision(A, 3), revision(A, 1), revision(A, 3)])
+    await rows.copy_in([tombstone(A, 2), revision(A, 1)])
+    assert await versions(rows, A) == [v(3), v(2), v(1)]
+    assert await head(rows, A) == Head(A, v(3), False, v(2), BODY, ())
+
+
+async def test_applying_adds_tombstones_and_requests_but_not_those_of_losses(writer):
+    await writer.strand([loss(C, 4, b"lost")])
+    intents = [Intent(A, v(2), deleted=True), Intent(B, v(3), request=b"b"), Intent(C, v(4), request=b"lost")]
+    await writer.apply(intents)
+    await writer.apply(intents)
+    assert (await writer.heads([A, B, C]))[1] == {A: Head(A, v(2), True, v(2), None, ())}
+    assert await writer.holds([(A, v(1)), (A, v(2)), (A, v(5)), (B, v(3))]) == {v(1)}
+    await writer.copy_in([tombstone(A, 2)])
+    await writer.apply(intents)
+    assert await writer.holds([(A, v(2))]) == {v(2)}
+    assert await writer.requests(b"", 10) == [(b"b", v(3))]
+    assert await writer.requests(b"b", 10) == []
+    assert await commit(writer, revision(B, 6), request=b"b") == Verdict(Result.DUPLICATE, v(3))
+    assert (await commit(writer, revision(C, 7), request=b"lost")).committed
+
+
+async def test_stranding_undoes_a_revision_whenever_it_arrives(writer):
+    await writer.copy_in([revision(A, 1), revision(A, 2), revision(B, 3)])
+    losses = [loss(A, 2), loss(B, 3), loss(A, 4), loss(A, 5)]
+    await writer.strand(losses)
+    await writer.strand(losses)
+    await writer.copy_in([revision(A, 2), revision(A, 4)])
+    assert (await commit(writer, revision(A, 5))).result == Result.FENCED
+    assert (await writer.heads([A, B]))[1] == {A: Head(A, v(1), False, 0, BODY, ())}
+    assert set(await writer.stranded([A])) == {revision(A, 2), revision(A, 4)}
+    assert await writer.holds([(A, v(2)), (A, v(5))]) == {v(2), v(5)}
+    assert await writer.settle([v(2)]) == set()
+    assert await writer.losses(v(2), 2) == losses[1:3]
+
+
+async def test_stranding_a_tombstone_uncovers_the_revision_below(rows):
+    await rows.copy_in([revision(A, 1), tombstone(A, 2)])
+    await rows.strand([Loss(Intent(A, v(2), deleted=True), certain=False)])
+    assert await head(rows, A) == Head(A, v(1), False, 0, BODY, ())
+
+
+async def test_a_void_range_is_lost_now_and_later(rows):
+    await rows.copy_in([revision(A, 1), revision(A, 2)])
+    await rows.void(v(1), v(4))
+    await rows.copy_in([revision(B, 3), revision(B, 4)])
+    assert (await versions(rows, A), await versions(rows, B)) == ([v(1)], [v(4)])
+    assert await rows.losses(0, 10) == [loss(A, 2), loss(B, 3)]
+    assert set(await rows.stranded([A, B])) == {revision(A, 2), revision(B, 3)}
+
+
+async def test_releasing_drops_a_stranded_write_now_or_later_and_discards_its_body(rows):
+    await rows.strand([loss(A, 1), loss(A, 2), loss(A, 3)])
+    await rows.copy_in([revision(A, 1), revision(A, 3)])
+    await rows.release([v(1), v(2)])
+    await rows.copy_in([revision(A, 2)])
+    assert (await rows.history(A), await rows.stranded([A])) == ([], [revision(A, 3)])
+    assert await rows.losses(0, 10, unreleased=True) == [loss(A, 3)]
+    assert len(await rows.losses(0, 10)) == 3
+    assert set(await rows.garbage(10)) == {body_of(A, 1), body_of(A, 2)}
+
+
+async def test_marks_rise_only_from_where_the_caller_thinks_they_are(rows):
+    assert await rows.advance("blobs", 1, 0, v(5))
+    assert await rows.advance("blobs", 1, v(1), v(2))
+    assert not await rows.advance("blobs", 0, v(1), v(9))
+    assert (await rows.marks())["blobs"] == [0, v(5)]
+    assert await rows.advance("blobs", None, 0, v(3))
+    await rows.rewind("blobs", v(4))
+    assert await rows.marks() == {lane: [0, 0] for lane in LANES} | {"blobs": [v(3), v(4)]}
+
+
+async def test_retiring_removes_what_is_deleted_or_superseded_and_no_more(rows):
+    await rows.copy_in([*(revision(A, n) for n in range(1, 6)), revision(B, 6), tombstone(B, 7)])
+    assert await rows.retire(v(6), v(2), keep=2, limit=100) == 0
+    assert await rows.retire(v(7), v(4), keep=2, limit=100) == 3
+    assert (await versions(rows, A), await versions(rows, B)) == ([v(5), v(4), v(3)], [v(7)])
+    assert body_of(B, 6) in await rows.garbage(10)
+
+
+async def test_a_revision_that_arrives_late_under_a_tombstone_is_retired_too(rows):
+    await rows.copy_in([tombstone(A, 2)])
+    await rows.retire(v(9), v(9), keep=3, limit=100)
+    await rows.copy_in([revision(A, 1)])
+    await rows.retire(v(9), v(9), keep=3, limit=100)
+    assert await versions(rows, A) == [v(2)]
+
+
+async def test_the_last_delete_outlives_any_number_of_later_revisions(rows):
+    await rows.copy_in([tombstone(A, 2), revision(A, 3), revision(A, 4)])
+    await rows.retire(v(9), v(9), keep=1, limit=100)
+    assert (await head(rows, A)).last_delete == v(2)
+    assert await rows.holds([(A, v(1))]) == {v(1)}
+
+
+async def test_garbage_never_names_a_live_or_stranded_body(rows):
+    await rows.copy_in([revision(A, 1), revision(A, 2)])
+    await rows.strand([loss(A, 2)])
+    await rows.discard([body_of(A, 1), body_of(A, 2), body_of(A, 3), body_of(A, 3)])
+    assert await rows.garbage(10) == [body_of(A, 3)]
+    await rows.swept([body_of(A, 3)])
+    assert await rows.garbage(10) == []
+
+
+async def test_scanning_follows_byte_order_and_includes_tombstones(rows):
+    keys = [C, ("page", "Z"), A, ("page", "a\0"), B, ("page", "é")]
+    await rows.copy_in([tombstone(key, n) for n, key in enumerate(reversed(keys), 1)])
+    assert [found.key for found in await rows.scan(None, 3) + await rows.scan(keys[2], 10)] == keys
+
+
+async def test_empty_batches(writer):
+    for method in (writer.settle, writer.revisions, writer.holds, writer.stranded):
+        assert not await method([])
+    for method in (writer.copy_in, writer.apply, writer.strand, writer.release, writer.discard, writer.swept):
+        await method([])
+    assert await writer.commit([], NO_FLOORS) == await writer.scan(None, 1) == []
