@@ -1,0 +1,99 @@
+"""`Casebook` on PostgreSQL. It has a schema of its own in the first shard's database, and is not replicated."""
+
+import re
+from collections.abc import Sequence
+
+import msgspec
+
+from siteswitch.config import RowsConfig
+from siteswitch.protocol.cases import Finding, FindingState, Operation
+from siteswitch.protocol.keys import Key
+from siteswitch.stores.postgres.columns import from_key
+from siteswitch.stores.postgres.database import TIMEOUT_S, Database, allowance, script
+
+_FORMAT = 1
+_encode = msgspec.msgpack.encode
+_decode_operation = msgspec.msgpack.Decoder(Operation).decode
+_decode_finding = msgspec.msgpack.Decoder(Finding).decode
+
+
+class PostgresCasebook:
+    def __init__(self, config: RowsConfig) -> None:
+        self._database = Database(config.primary, config.password, "siteswitch_casebook")
+
+    async def install(self) -> None:
+        await self._database.install(script("casebook"), _FORMAT)
+
+    async def save(self, operation: Operation) -> bool:
+        row = operation.id.encode(), operation.revision, operation.started, _encode(operation)
+        return bool(await self._database.value("SELECT save($1, $2, $3, $4)", *row))
+
+    async def operation(self, id_: str) -> Operation | None:
+        rows = await self._database.fetch("SELECT packed FROM operations WHERE id = $1", id_.encode())
+        return _decode_operation(rows[0][0]) if rows else None
+
+    async def operations(self, limit: int) -> list[Operation]:
+        rows = await self._database.fetch("SELECT packed FROM operations ORDER BY started DESC LIMIT $1", limit)
+        return [_decode_operation(row[0]) for row in rows]
+
+    async def record(self, findings: Sequence[Finding]) -> None:
+        best: dict[tuple[Key, str], Finding] = {}
+        for finding in findings:
+            name = finding.key, finding.operation
+            if name not in best or finding.rank > best[name].rank:
+                best[name] = finding
+        lines = [
+            (from_key(f.key), f.operation.encode(), *f.rank, f.finding, f.state, _encode(f)) for f in best.values()
+        ]
+        if lines:
+            await self._database.fetch("SELECT record_lines($1)", lines, timeout_s=TIMEOUT_S + allowance(len(lines)))
+
+    async def findings(
+        self,
+        operation: str | None = None,
+        states: Sequence[FindingState] = (),
+        *,
+        keys: Sequence[Key] | None = None,
+        search: str = "",
+        after: tuple[Key, str] | None = None,
+        limit: int = 10_000,
+    ) -> list[Finding]:
+        clauses = ["true"]
+        args: list[object] = [limit]
+
+        def where(clause: str, *values: object) -> None:
+            clauses.append(clause.format(*(f"${len(args) + n + 1}" for n in range(len(values)))))
+            args.extend(values)
+
+        if operation is not None:
+            where("operation = {}", operation.encode())
+        if states:
+            where("state = ANY ({})", states)
+        if keys is not None:
+            where("key = ANY ({})", [from_key(key) for key in keys])
+        if search:
+            where(r"position({} IN substr(key, position('\x00'::bytea IN key) + 1)) > 0", search.encode())
+        if after:
+            where("key >= {0} AND (key > {0} OR operation > {1})", from_key(after[0]), after[1].encode())
+        sql = f"SELECT packed FROM findings WHERE {' AND '.join(clauses)} ORDER BY key, operation LIMIT $1"
+        rows = await self._database.fetch(sql, *args, timeout_s=TIMEOUT_S + allowance(limit) / 10)
+        return [_decode_finding(row[0]) for row in rows]
+
+    async def counts(self, operation: str | None = None) -> dict[tuple[str, FindingState], int]:
+        rows = await self._database.fetch(
+            """SELECT finding, state, sum(lines)::bigint FROM counts
+               WHERE operation = coalesce($1, operation) AND lines > 0 GROUP BY finding, state""",
+            None if operation is None else operation.encode(),
+        )
+        return {(finding, state): lines for finding, state, lines in rows}
+
+    async def changes(self, cursor: str, limit: int) -> tuple[str, list[Operation], list[Finding]]:
+        match = re.fullmatch(r"([0-9]{1,18}):([0-9a-f-]+):([0-9]{1,18})", cursor)
+        seen = (int(match[1]), match[2], int(match[3])) if match else (0, "", 0)
+        [(turn, token, change, operations, findings)] = await self._database.fetch(
+            "SELECT * FROM changes_since($1, $2, $3, $4)", *seen, limit, timeout_s=TIMEOUT_S + allowance(limit)
+        )
+        return f"{turn}:{token}:{change}", [*map(_decode_operation, operations)], [*map(_decode_finding, findings)]
+
+    async def close(self) -> None:
+        await self._database.close()

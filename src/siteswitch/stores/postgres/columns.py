@@ -1,0 +1,80 @@
+"""The harness's records as the rows of sql/tables.sql, column for column, and back."""
+
+from typing import Any
+
+import msgspec
+from asyncpg import Record
+
+from siteswitch.protocol.journal import Intent, Loss
+from siteswitch.protocol.keys import Body, Condition, Head, Key, Link, Result, Revision, Verdict, Write
+from siteswitch.stores.base import Garbage
+
+Row = tuple[Any, ...]
+
+_encode = msgspec.msgpack.encode
+_decode_links = msgspec.msgpack.Decoder(tuple[Link, ...]).decode
+_UNCONDITIONAL = Condition()
+
+
+def from_key(key: Key) -> bytes:
+    return f"{key[0]}\0{key[1]}".encode()
+
+
+def to_key(column: bytes) -> Key:
+    kind, _, name = column.decode().partition("\0")
+    return kind, name
+
+
+def _from_body(body: Body | None) -> Row:
+    return (body.store, body.size, body.digest) if body else (None, None, None)
+
+
+def _to_body(store: Any, size: int, digest: bytes) -> Body | None:
+    return Body(store, size, digest) if store else None
+
+
+def from_revision(r: Revision, *, copied: bool) -> Row:
+    return r.version, from_key(r.key), r.deleted, r.conditional, *_from_body(r.body), _encode(r.links), r.data, copied
+
+
+def to_revision(row: Record) -> Revision:
+    version, key, deleted, conditional, store, size, digest, links, data, _ = row
+    body = _to_body(store, size, digest)
+    return Revision(to_key(key), version, deleted, data, body, _decode_links(links), conditional)
+
+
+def to_head(row: Record) -> Head:
+    key, version, deleted, last_delete, store, size, digest, links = row[:8]
+    return Head(to_key(key), version, deleted, last_delete, _to_body(store, size, digest), _decode_links(links))
+
+
+def from_write(write: Write) -> Row:
+    condition = write.condition or _UNCONDITIONAL
+    revision = from_revision(write.revision, copied=False)
+    return revision, condition.exists, condition.one_of, condition.below, write.request, write.origin
+
+
+def to_verdict(row: Record) -> Verdict:
+    return Verdict(Result[row[0]], row[1])
+
+
+def from_loss(loss: Loss) -> Row:
+    i = loss.intent
+    body = _from_body(i.body)
+    return i.version, from_key(i.key), i.deleted, *body, i.request, i.expected, i.origin, loss.certain, False
+
+
+def to_loss(row: Record) -> Loss:
+    version, key, deleted, store, size, digest, request, expected, origin, certain, _ = row
+    body = _to_body(store, size, digest)
+    return Loss(Intent(to_key(key), version, deleted, body, request, expected, origin), certain)
+
+
+def from_garbage(garbage: Garbage) -> Row:
+    key, version = garbage.object
+    return version, from_key(key), garbage.store
+
+
+def to_garbage(row: Record) -> Garbage:
+    version, key, store = row
+    return Garbage(store, (to_key(key), version))

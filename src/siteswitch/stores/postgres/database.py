@@ -1,0 +1,185 @@
+"""Connections to one database: made on demand, few, and given up after any failure.
+
+Every call is a single statement, so it costs one round trip and a frozen client holds no lock. asyncpg's own pool is
+not used because it waits for a cancelled query to end before it returns, which a paused server never allows.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Coroutine
+from importlib import resources
+from typing import Any, Literal
+from urllib.parse import urlsplit
+
+import asyncpg
+
+from siteswitch.config import Secret
+from siteswitch.stores.base import NotSent, StoreError
+
+TIMEOUT_S = 5.0
+_CONNECTIONS = 6
+_FAILURES = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
+_SETTINGS = {
+    "application_name": "siteswitch",
+    "synchronous_commit": "on",
+    "default_transaction_isolation": "read committed",
+    "client_min_messages": "warning",
+    "client_connection_check_interval": "1s",
+    # Every query here is a series of index lookups. A plan made while a table was empty must still be one.
+    "plan_cache_mode": "force_generic_plan",
+    "enable_seqscan": "off",
+    "enable_bitmapscan": "off",
+    "enable_hashjoin": "off",
+    "enable_mergejoin": "off",
+    "max_parallel_workers_per_gather": "0",
+    "jit": "off",
+    "work_mem": "32MB",
+}
+
+
+def script(*names: str) -> str:
+    folder = resources.files(__package__) / "sql"
+    return "\n".join((folder / f"{name}.sql").read_text(encoding="utf-8") for name in names)
+
+
+def allowance(items: int, size: int = 0) -> float:
+    """The extra seconds that a call gets for a batch of this many items and bytes."""
+    return items / 1000 + size / 1e6
+
+
+class Database:
+    def __init__(
+        self, url: str, password: Secret, schema: str, role: Literal["primary", "standby"] = "primary"
+    ) -> None:
+        parts = urlsplit(url)
+        user, at, hosts = parts.netloc.rpartition("@")
+        self.name = f"PostgreSQL at {hosts}{parts.path}"
+        self.password = password
+        self._urls = [parts._replace(netloc=user + at + host).geturl() for host in hosts.split(",")]
+        self.url = self._urls[0]
+        """The URL of the node that last accepted a connection."""
+        self._schema = schema
+        self._role: Any = "any" if role == "standby" and len(self._urls) == 1 else role
+        self._turns = asyncio.Semaphore(_CONNECTIONS)
+        self._idle: list[asyncpg.Connection] = []
+        self._chores: set[asyncio.Task[None]] = set()
+        self._closed = False
+
+    async def fetch(self, sql: str, *args: object, timeout_s: float = TIMEOUT_S) -> list[asyncpg.Record]:
+        async with self._call(timeout_s) as connection:
+            return await connection.fetch(sql, *args)
+
+    async def value(self, sql: str, *args: object, timeout_s: float = TIMEOUT_S) -> Any:
+        return (await self.fetch(sql, *args, timeout_s=timeout_s))[0][0]
+
+    async def install(self, definitions: str, format_: int) -> None:
+        """Create the schema in one transaction unless it is there, and refuse one of another format."""
+        async with self._call(3 * TIMEOUT_S) as connection:
+            await connection.execute(f"""
+                DO $install$ BEGIN
+                    PERFORM pg_advisory_xact_lock(21335, -6);
+                    IF NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = '{self._schema}') THEN
+                        CREATE SCHEMA {self._schema};
+                        CREATE TABLE {self._schema}.format AS SELECT {format_} AS version;
+                        EXECUTE $definitions$ {definitions} $definitions$;
+                    END IF;
+                END $install$""")
+            stored = await connection.fetchval("SELECT version FROM format")
+        if stored != format_:
+            raise StoreError(
+                f"{self.name} holds {self._schema} in format {stored}, and this release reads only format {format_}. "
+                "Run the release that wrote it."
+            )
+
+    def in_background(self, chore: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(chore)
+        self._chores.add(task)
+        task.add_done_callback(self._chores.discard)
+
+    async def close(self) -> None:
+        self._closed = True
+        self._drop_idle()
+        for chore in self._chores:
+            chore.cancel()
+        await asyncio.gather(*self._chores, return_exceptions=True)
+
+    @contextlib.asynccontextmanager
+    async def _call(self, timeout_s: float) -> AsyncIterator[asyncpg.Connection]:
+        connection = None
+        notices: list[Any] = []
+
+        def listen(_: object, notice: object) -> None:
+            notices.append(notice)
+
+        try:
+            async with asyncio.timeout(timeout_s), self._turns:
+                connection = await self._acquire()
+                connection.add_log_listener(listen)
+                try:
+                    yield connection
+                except BaseException:
+                    self.in_background(_abandon(connection))
+                    raise
+                connection.remove_log_listener(listen)
+                self._idle.append(connection)
+        except _FAILURES as error:
+            rolled_back = getattr(error, "severity_en", None) == "ERROR"
+            if connection and (not rolled_back or isinstance(error, asyncpg.ReadOnlySQLTransactionError)):
+                self._drop_idle()  # They lead to the same node, and another may have taken over.
+            reason = f"no answer in {timeout_s:.1f} s" if isinstance(error, TimeoutError) else str(error) or repr(error)
+            raise (NotSent if connection is None or rolled_back else StoreError)(f"{self.name}: {reason}") from error
+        finally:
+            if self._closed:
+                self._drop_idle()
+        # When its wait for the synchronous replica is cancelled, PostgreSQL reports success with only a warning.
+        if any(notice.server_source_filename == "syncrep.c" for notice in notices):
+            raise StoreError(f"{self.name}: the change is committed on the primary, but its replica may lack it")
+
+    async def _acquire(self) -> asyncpg.Connection:
+        while self._idle:
+            if not (connection := self._idle.pop()).is_closed():
+                return connection
+        # All nodes are tried at once: tried in turn, a paused one would hide those listed after it.
+        attempts = {asyncio.create_task(self._connect(url)): url for url in self._urls}
+        pending = set(attempts)
+        try:
+            async with asyncio.timeout(TIMEOUT_S):
+                while pending:
+                    done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                    pending.remove(attempt := done.pop())
+                    if not attempt.exception():
+                        self.url = attempts[attempt]
+                        return attempt.result()
+        finally:
+            for loser in pending:
+                loser.cancel()
+                loser.add_done_callback(_drop_loser)
+        raise ConnectionError("; ".join(str(attempt.exception()) for attempt in attempts))
+
+    async def _connect(self, url: str) -> asyncpg.Connection:
+        return await asyncpg.connect(
+            url,
+            password=self.password.reveal(),
+            target_session_attrs=self._role,
+            server_settings={**_SETTINGS, "search_path": self._schema},
+            max_cached_statement_lifetime=0,
+        )
+
+    def _drop_idle(self) -> None:
+        while self._idle:
+            self._idle.pop().terminate()
+
+
+def _drop_loser(attempt: "asyncio.Task[asyncpg.Connection]") -> None:
+    if not attempt.cancelled() and not attempt.exception():
+        attempt.result().terminate()
+
+
+async def _abandon(connection: asyncpg.Connection) -> None:
+    """Let the request to cancel reach the server. Backends that wait for a lost replica would pile up without it."""
+    try:
+        with contextlib.suppress(*_FAILURES):
+            async with asyncio.timeout(TIMEOUT_S):
+                await connection.close()
+    finally:
+        connection.terminate()

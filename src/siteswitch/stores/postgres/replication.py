@@ -1,0 +1,35 @@
+"""Keeps one shard subscribed to the same shard at the other site."""
+
+from urllib.parse import quote, urlencode, urlsplit
+
+from siteswitch.stores.postgres.database import TIMEOUT_S, Database
+
+
+async def follow(here: Database, peer: Database) -> None:
+    """Any number of callers may race: they choose the same slot, and the database lets one of them subscribe."""
+    [subscription] = await here.fetch("TABLE subscription")
+    slots = {slot["name"]: slot for slot in await peer.fetch("TABLE slots")}
+    slot = slots.pop(subscription["slot"], None)
+    next_slot = subscription["next_slot"]
+    # A position beyond the peer's log comes from before a restore. The stream would skip everything up to it.
+    sound = slot and slot["usable"] and subscription["attached"] and (subscription["position"] or 0) <= slot["log_end"]
+
+    if unused := [name for name, other in slots.items() if name != next_slot and not other["active"]]:
+        # A subscription that changed meanwhile may own one of them.
+        if await here.value("SELECT next_slot FROM subscription") != next_slot:
+            return
+        await peer.fetch("SELECT drop_slots($1)", unused)
+
+    if not sound:
+        await peer.fetch("SELECT make_slot($1)", next_slot)
+        await here.fetch("SELECT subscribe($1, $2)", next_slot, _address(peer), timeout_s=2 * TIMEOUT_S)
+    elif not subscription["streaming"]:
+        await here.fetch("SELECT reconnect($1)", _address(peer))
+
+
+def _address(peer: Database) -> str:
+    """Names only the node that leads now, since PostgreSQL would wait for ever on a paused one in a list."""
+    url = urlsplit(peer.url)
+    # The sender's timeout frees the slot from a dead connection, and makes it send a keepalive every 10 s.
+    extra = urlencode({"password": peer.password.reveal(), "options": "-c wal_sender_timeout=20s"}, quote_via=quote)
+    return url._replace(query=f"{url.query}&{extra}" if url.query else extra).geturl()

@@ -1,0 +1,202 @@
+"""`Rows` on PostgreSQL. The rules live in the database, in sql/, so that each call is one statement."""
+
+import asyncio
+import zlib
+from collections.abc import Sequence
+from typing import Any
+
+from asyncpg import Record
+from msgspec.structs import replace
+
+from siteswitch.config import RowsConfig
+from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.journal import LANES, Intent, Lane, Loss
+from siteswitch.protocol.keys import Head, Key, Revision, Verdict, Write
+from siteswitch.protocol.versions import Version
+from siteswitch.stores.base import Floors, Garbage, NotSent, ObjectId, Rows, StoreError
+from siteswitch.stores.postgres import columns, replication
+from siteswitch.stores.postgres.database import TIMEOUT_S, Database, allowance, script
+from siteswitch.stores.postgres.replica import Replica
+
+_FORMAT = 1
+_SCHEMA = "siteswitch"
+_HIGHEST: Version = (1 << 63) - 1
+_COPY_CHUNK = 1000
+_COPY_STREAMS = 4
+
+
+class PostgresRows:
+    def __init__(self, config: RowsConfig) -> None:
+        self._primary = Database(config.primary, config.password, _SCHEMA)
+        self._replica = (
+            Replica(Database(config.replica, config.password, _SCHEMA, "standby")) if config.replica else None
+        )
+
+    async def install(self, slices: int) -> None:
+        definitions = script("tables", "locks", "arrivals", "commits", "losses", "housekeeping", "replication")
+        marks = f"INSERT INTO marks SELECT *, 0 FROM unnest(ARRAY{list(LANES)}) l, generate_series(0, {slices - 1}) s;"
+        await self._primary.install(definitions + marks, _FORMAT)
+        if (stored := len((await self.marks())["rows"])) != slices:
+            raise StoreError(f"{self._primary.name} is split into {stored} slices, not {slices}. Set `slices` back.")
+
+    async def follow(self, peer: Rows) -> None:
+        assert isinstance(peer, PostgresRows)
+        await replication.follow(self._primary, peer._primary)
+
+    async def fence(self, epoch: int, *, writable: bool) -> bool:
+        return bool(await self._primary.value("SELECT move_fence($1, $2)", epoch, writable))
+
+    async def commit(self, writes: Sequence[Write], floors: Floors) -> list[Verdict]:
+        rows = await self._batch(
+            "SELECT * FROM unnest(commit_writes($1, $2, $3))",
+            [columns.from_write(write) for write in writes],
+            floors.tombstones,
+            floors.rows,
+            size=sum(len(write.revision.data) for write in writes),
+        )
+        return [columns.to_verdict(row) for row in rows]
+
+    async def preview(self, write: Write, floors: Floors) -> Verdict:
+        row = columns.from_write(replace(write, revision=replace(write.revision, version=_HIGHEST, data=b"")))
+        verdict = await self._primary.value("SELECT preview($1, $2, $3)", row, floors.tombstones, floors.rows)
+        return columns.to_verdict(verdict)
+
+    async def settle(self, versions: Sequence[Version]) -> set[Version]:
+        return {row[0] for row in await self._batch("SELECT unnest(settle($1))", versions)}
+
+    async def heads(self, keys: Sequence[Key]) -> tuple[Floors, dict[Key, Head]]:
+        rows = await self._primary.fetch(
+            "WITH f AS MATERIALIZED (TABLE floors) SELECT h.*, f.* FROM f LEFT JOIN heads h ON h.key = ANY ($1)",
+            [columns.from_key(key) for key in keys],
+            timeout_s=TIMEOUT_S + allowance(len(keys)),
+        )
+        heads = (columns.to_head(row) for row in rows if row["key"] is not None)
+        return Floors(rows[0]["tombstones"], rows[0]["rows"]), {head.key: head for head in heads}
+
+    async def revisions(self, versions: Sequence[Version]) -> list[Revision]:
+        sql = "SELECT * FROM revisions WHERE version = ANY ($1)"
+        rows = []
+        if self._replica and versions:
+            rows = await self._replica.fetch(sql, versions, extra_s=allowance(len(versions)))
+        rows += await self._batch(sql, list(set(versions).difference(row["version"] for row in rows)))
+        found = {row["version"]: row for row in rows}
+        return [columns.to_revision(found[version]) for version in dict.fromkeys(versions) if version in found]
+
+    async def history(self, key: Key) -> list[Revision]:
+        sql = "SELECT * FROM revisions WHERE key = $1 ORDER BY version DESC"
+        return [columns.to_revision(row) for row in await self._primary.fetch(sql, columns.from_key(key))]
+
+    async def holds(self, objects: Sequence[ObjectId]) -> set[Version]:
+        rows = await self._batch(
+            """SELECT make_durable(), ARRAY(
+                   SELECT v FROM unnest($1::bytea[], $2::bigint[]) AS asked (k, v)
+                   WHERE (SELECT true FROM revisions WHERE version = v LIMIT 1)
+                      OR v < (SELECT last_delete FROM heads WHERE key = k))""",
+            [columns.from_key(key) for key, _ in objects],
+            [version for _, version in objects],
+        )
+        return {version for row in rows for version in row[1]}
+
+    async def copy_in(self, revisions: Sequence[Revision]) -> None:
+        # Sorted as `stripe` in sql/locks.sql does, each chunk locks few keys and the chunks can go side by side.
+        rows = sorted(
+            (columns.from_revision(revision, copied=True) for revision in revisions),
+            key=lambda row: (zlib.crc32(row[1]) % 1024, row[0]),
+        )
+        chunks = (rows[start : start + _COPY_CHUNK] for start in range(0, len(rows), _COPY_CHUNK))
+
+        async def stream() -> None:
+            for chunk in chunks:
+                await self._batch("SELECT copy_in($1)", chunk, size=sum(len(row[8]) for row in chunk))
+
+        for failure in await asyncio.gather(*(stream() for _ in range(_COPY_STREAMS)), return_exceptions=True):
+            if isinstance(failure, NotSent) and len(rows) > _COPY_CHUNK:
+                raise StoreError(str(failure)) from failure
+            if failure:
+                raise failure
+
+    async def apply(self, committed: Sequence[Intent]) -> None:
+        deletes = [Revision(i.key, i.version, True, conditional=bool(i.expected)) for i in committed if i.deleted]
+        requests = [intent for intent in committed if intent.request is not None]
+        await self.copy_in(deletes)
+        try:
+            await self._batch(
+                """WITH remembered AS (
+                       INSERT INTO requests SELECT * FROM unnest($1::bigint[], $2::bytea[], $3::bigint[]) ORDER BY 1
+                       ON CONFLICT DO NOTHING)
+                   SELECT make_durable()""",
+                [intent.version for intent in requests],
+                [intent.request for intent in requests],
+                [intent.origin or intent.version for intent in requests],
+            )
+        except NotSent as error:
+            raise (StoreError if deletes else NotSent)(str(error)) from error
+
+    async def strand(self, losses: Sequence[Loss]) -> None:
+        distinct = {loss.intent.version: loss for loss in sorted(losses, key=lambda loss: loss.certain)}
+        await self._batch("SELECT strand($1)", [columns.from_loss(loss) for loss in distinct.values()])
+
+    async def void(self, above: Version, below: Version) -> None:
+        # The range's size is unknown, and it must go in one transaction.
+        await self._primary.fetch("SELECT void_range($1, $2)", above, below, timeout_s=24 * TIMEOUT_S)
+
+    async def losses(self, after: Version, limit: int, *, unreleased: bool = False) -> list[Loss]:
+        sql = "SELECT * FROM losses WHERE version > $2 AND NOT ($3 AND released) ORDER BY version LIMIT $1"
+        return [columns.to_loss(row) for row in await self._page(sql, limit, after, unreleased)]
+
+    async def stranded(self, keys: Sequence[Key]) -> list[Revision]:
+        rows = await self._batch("SELECT * FROM stranded WHERE key = ANY ($1)", [columns.from_key(k) for k in keys])
+        return sorted((columns.to_revision(row) for row in rows), key=lambda revision: revision.version)
+
+    async def release(self, versions: Sequence[Version]) -> None:
+        await self._batch("SELECT release_losses($1)", versions)
+
+    async def marks(self) -> dict[Lane, list[Version]]:
+        rows = await self._primary.fetch("SELECT lane, array_agg(version ORDER BY slice) FROM marks GROUP BY lane")
+        return {row[0]: row[1] for row in rows}
+
+    async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version) -> bool:
+        return bool(await self._primary.value("SELECT advance($1, $2, $3, $4)", lane, slice_, since, to))
+
+    async def rewind(self, lane: Lane, to: Version) -> None:
+        await self._primary.fetch("SELECT rewind($1, $2)", lane, to)
+
+    async def retire(self, deleted_through: Version, superseded_through: Version, keep: int, limit: int) -> int:
+        [row] = await self._page("SELECT retire($2, $3, $4, $1)", limit, deleted_through, superseded_through, keep)
+        return int(row[0])
+
+    async def discard(self, garbage: Sequence[Garbage]) -> None:
+        await self._batch("SELECT discard($1, true)", [columns.from_garbage(item) for item in garbage])
+
+    async def garbage(self, limit: int) -> list[Garbage]:
+        return [columns.to_garbage(row) for row in await self._page("SELECT * FROM due_garbage($1)", limit)]
+
+    async def swept(self, garbage: Sequence[Garbage]) -> None:
+        await self._batch("SELECT swept($1)", [columns.from_garbage(item) for item in garbage])
+
+    async def scan(self, after: Key | None, limit: int) -> list[Head]:
+        start = columns.from_key(after) if after else b""
+        rows = await self._page("SELECT * FROM heads WHERE key > $2 ORDER BY key LIMIT $1", limit, start)
+        return [columns.to_head(row) for row in rows]
+
+    async def problems(self) -> list[Problem]:
+        found = [tuple(row) for row in await self._primary.fetch(script("problems"), self._replica is not None)]
+        if await self._primary.value("SELECT to_regclass('subscription') IS NULL"):
+            found.append(("The harness's tables are missing.", "Start this site's auditors, which create them."))
+        elif not await self._primary.value("SELECT attached AND streaming FROM subscription"):
+            fix = "Check that this site's auditors run and that this server reaches the other site's. See its log."
+            found.append(("Rows are not replicating from the other site.", fix))
+        return [Problem(self._primary.name, problem, fix) for problem, fix in found]
+
+    async def close(self) -> None:
+        await self._primary.close()
+        if self._replica:
+            await self._replica.close()
+
+    async def _batch(self, sql: str, items: Sequence[Any], *args: object, size: int = 0) -> list[Record]:
+        if not items:
+            return []
+        return await self._primary.fetch(sql, items, *args, timeout_s=TIMEOUT_S + allowance(len(items), size))
+
+    async def _page(self, sql: str, limit: int, *args: object) -> list[Record]:
+        return await self._primary.fetch(sql, limit, *args, timeout_s=TIMEOUT_S + allowance(limit))

@@ -1,0 +1,89 @@
+-- How a revision enters a shard. `raise_head` and `admit` need the key's lock.
+
+CREATE FUNCTION raise_head(r revisions, head heads) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF head.key IS NULL THEN
+        INSERT INTO heads VALUES (
+            r.key, r.version, r.deleted, CASE WHEN r.deleted THEN r.version ELSE 0 END,
+            r.store, r.size, r.digest, r.links);
+        RETURN;
+    END IF;
+
+    INSERT INTO retirements VALUES (false, r.version, r.key);
+    IF r.deleted OR r.version < head.last_delete THEN
+        INSERT INTO retirements VALUES (true, r.version, r.key);
+    END IF;
+
+    IF r.version > head.version THEN
+        UPDATE heads
+        SET version = r.version, deleted = r.deleted,
+            last_delete = CASE WHEN r.deleted THEN r.version ELSE last_delete END,
+            store = r.store, size = r.size, digest = r.digest, links = r.links
+        WHERE key = r.key;
+        RETURN;
+    END IF;
+
+    -- A key's first arrival was not queued, since it had nothing below it. Now it may have.
+    INSERT INTO retirements
+    SELECT kind, above.version, r.key
+    FROM (SELECT version, deleted FROM revisions WHERE key = r.key AND version > r.version ORDER BY version LIMIT 1)
+         AS above, unnest(ARRAY[false, true]) kind
+    WHERE above.deleted OR NOT kind;
+    IF r.deleted AND r.version > head.last_delete THEN
+        UPDATE heads SET last_delete = r.version WHERE key = r.key;
+    END IF;
+END $$;
+
+-- Takes in a revision that committed elsewhere, and says whether it belongs in `revisions`. The caller has put
+-- `own_copies` of it there already.
+CREATE FUNCTION admit(r revisions, own_copies integer) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    seen record;
+BEGIN
+    SELECT (SELECT count(*) FROM revisions WHERE version = r.version) > own_copies AS duplicate,
+           (SELECT released FROM losses WHERE version = r.version) AS released,
+           EXISTS (SELECT FROM voids WHERE above < r.version AND r.version < below) AS voided,
+           (SELECT h FROM heads h WHERE key = r.key) AS head
+    INTO seen;
+    IF seen.duplicate OR seen.released THEN
+        RETURN false;
+    ELSIF seen.released IS NULL AND NOT seen.voided THEN
+        PERFORM raise_head(r, seen.head);
+        RETURN true;
+    ELSIF seen.released IS NULL THEN
+        INSERT INTO losses VALUES (r.version, r.key, r.deleted, r.store, r.size, r.digest, NULL, 0, 0, true, false);
+    END IF;
+    INSERT INTO stranded SELECT (r).* ON CONFLICT DO NOTHING;
+    RETURN false;
+END $$;
+
+CREATE FUNCTION copy_in(arrivals revisions[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    r revisions;
+BEGIN
+    PERFORM lock_keys(ARRAY(SELECT key FROM unnest(arrivals)));
+    FOREACH r IN ARRAY arrivals LOOP
+        IF admit(r, 0) THEN
+            INSERT INTO revisions SELECT (r).*;
+        END IF;
+    END LOOP;
+    PERFORM make_durable();
+END $$;
+
+-- Replication takes its locks only as it commits, when the whole transaction has arrived. Had it taken them row by
+-- row, a link cut in the middle of a transaction would block those keys here, just when a failover needs them.
+-- The rows come in the order of their locks, because `commit_writes` inserted them so.
+CREATE FUNCTION admit_replicated() RETURNS trigger LANGUAGE plpgsql
+SET search_path = siteswitch SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off
+SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    PERFORM allow_changes(), lock_stripe(stripe(NEW.key));
+    IF NOT admit(NEW, 1) THEN
+        DELETE FROM revisions WHERE ctid = NEW.ctid;
+    END IF;
+    RETURN NULL;
+END $$;
+
+CREATE CONSTRAINT TRIGGER admit AFTER INSERT ON revisions INITIALLY DEFERRED
+FOR EACH ROW EXECUTE FUNCTION admit_replicated();
+ALTER TABLE revisions ENABLE REPLICA TRIGGER admit;

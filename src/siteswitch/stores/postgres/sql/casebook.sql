@@ -1,0 +1,109 @@
+-- Operations and findings. Writers take turns, so change numbers rise in the order in which they become visible.
+
+CREATE SEQUENCE changes CACHE 1;
+
+-- A random token for each write. A reader that finds its token again knows that no history before it was lost.
+CREATE TABLE turns (
+    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    token uuid NOT NULL DEFAULT gen_random_uuid()
+);
+INSERT INTO turns DEFAULT VALUES;
+
+CREATE TABLE operations (
+    id bytea PRIMARY KEY,
+    revision bigint NOT NULL,
+    started double precision NOT NULL,
+    packed bytea NOT NULL,
+    change bigint NOT NULL
+);
+CREATE INDEX ON operations (started);
+CREATE INDEX ON operations (change);
+
+CREATE TABLE findings (
+    key bytea,
+    operation bytea,
+    version bigint NOT NULL,
+    stage integer NOT NULL,
+    finding text NOT NULL,
+    state text NOT NULL,
+    packed bytea NOT NULL,
+    change bigint NOT NULL,
+    PRIMARY KEY (key, operation)
+);
+CREATE INDEX ON findings (operation, key);
+CREATE INDEX ON findings (change);
+
+CREATE TABLE counts (
+    operation bytea,
+    finding text,
+    state text,
+    lines bigint NOT NULL,
+    PRIMARY KEY (operation, finding, state)
+);
+
+CREATE TYPE line AS (
+    key bytea, operation bytea, version bigint, stage integer, finding text, state text, packed bytea
+);
+
+CREATE FUNCTION take_turn() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    turn bigint;
+BEGIN
+    PERFORM pg_advisory_xact_lock(21335, -5);
+    INSERT INTO turns DEFAULT VALUES RETURNING id INTO turn;
+    DELETE FROM turns WHERE id < turn - 100000;
+END $$;
+
+CREATE FUNCTION save(new_id bytea, new_revision bigint, new_started double precision, new_packed bytea)
+RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM take_turn();
+    INSERT INTO operations AS o VALUES (new_id, new_revision, new_started, new_packed, nextval('changes'))
+    ON CONFLICT (id) DO UPDATE
+    SET revision = new_revision, started = new_started, packed = new_packed, change = excluded.change
+    WHERE o.revision < new_revision;
+    RETURN FOUND;
+END $$;
+
+-- No two of the lines may have one key and operation.
+CREATE FUNCTION record_lines(new_lines line[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM take_turn();
+    WITH changed AS (
+        MERGE INTO findings f USING unnest(new_lines) l ON f.key = l.key AND f.operation = l.operation
+        WHEN NOT MATCHED THEN INSERT
+            VALUES (l.key, l.operation, l.version, l.stage, l.finding, l.state, l.packed, nextval('changes'))
+        WHEN MATCHED AND (f.version, f.stage) < (l.version, l.stage) THEN UPDATE SET
+            version = l.version, stage = l.stage, finding = l.finding, state = l.state, packed = l.packed,
+            change = nextval('changes')
+        RETURNING WITH (OLD AS was) l.operation, l.finding, l.state, was.finding AS old_finding, was.state AS old_state
+    )
+    INSERT INTO counts AS c
+    SELECT operation, finding, state, sum(step) FROM (
+        SELECT operation, finding, state, 1 AS step FROM changed
+        UNION ALL
+        SELECT operation, old_finding, old_state, -1 FROM changed WHERE old_state IS NOT NULL) steps
+    GROUP BY operation, finding, state
+    ON CONFLICT (operation, finding, state) DO UPDATE SET lines = c.lines + excluded.lines;
+END $$;
+
+-- Being stable, it reads everything in one snapshot.
+CREATE FUNCTION changes_since(
+    seen_turn bigint, seen_token text, seen_change bigint, most integer,
+    OUT turn bigint, OUT turn_token text, OUT last_change bigint, OUT new_operations bytea[], OUT new_findings bytea[]
+) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM turns WHERE id = seen_turn AND token::text = seen_token) THEN
+        seen_change := 0;
+    END IF;
+    SELECT id, token INTO turn, turn_token FROM turns ORDER BY id DESC LIMIT 1;
+    SELECT coalesce(max(change), seen_change),
+           coalesce(array_agg(packed) FILTER (WHERE is_operation), '{}'),
+           coalesce(array_agg(packed) FILTER (WHERE NOT is_operation), '{}')
+    INTO last_change, new_operations, new_findings
+    FROM ((SELECT change, packed, true AS is_operation FROM operations WHERE change > seen_change
+           ORDER BY change LIMIT most)
+          UNION ALL
+          (SELECT change, packed, false FROM findings WHERE change > seen_change ORDER BY change LIMIT most)
+          ORDER BY change LIMIT most) page;
+END $$;

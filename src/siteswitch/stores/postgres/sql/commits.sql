@@ -1,0 +1,161 @@
+-- The commit point, the fence and the watermarks.
+
+CREATE FUNCTION reached(tombstones_floor bigint, rows_floor bigint) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (SELECT tombstones >= tombstones_floor AND rows >= rows_floor FROM floors);
+END $$;
+
+-- Every rule of a commit but the fence. `head` is all nulls if the key has none.
+CREATE FUNCTION judge(w write, head heads) RETURNS verdict LANGUAGE plpgsql AS $$
+DECLARE
+    r revisions := w.revision;
+    latest bigint := coalesce(head.version, 0);
+    present boolean := coalesce(NOT head.deleted, false);
+    first_answer bigint;
+    lost_try bigint;
+BEGIN
+    IF w.request IS NOT NULL THEN
+        SELECT (SELECT (array_agg(answer ORDER BY q.version))[1] FROM requests q
+                WHERE request = w.request
+                  AND NOT EXISTS (SELECT FROM losses WHERE version = q.version)
+                  AND NOT EXISTS (SELECT FROM voids WHERE above < q.version AND q.version < below)),
+               -- Adding 0 keeps the planner from walking the version index in search of a maximum.
+               (SELECT max(version + 0) FROM losses WHERE request = w.request)
+        INTO first_answer, lost_try;
+        IF first_answer IS NOT NULL THEN
+            RETURN ('DUPLICATE'::text, first_answer);
+        ELSIF w.origin = 0 AND lost_try IS NOT NULL THEN
+            IF latest > lost_try OR EXISTS (SELECT FROM losses WHERE key = r.key AND version > lost_try) THEN
+                RETURN ('CONDITION_FAILED'::text, latest);
+            END IF;
+        END IF;
+    END IF;
+
+    IF w.must_exist <> present
+        OR (w.one_of IS NOT NULL AND NOT (present AND latest = ANY (w.one_of)))
+        OR head.version >= w.below
+    THEN
+        RETURN ('CONDITION_FAILED'::text, latest);
+    END IF;
+
+    IF r.deleted AND w.below IS NULL AND NOT present THEN
+        IF NOT EXISTS (SELECT FROM losses WHERE key = r.key AND version > latest) THEN
+            RETURN ('NOT_FOUND'::text, latest);
+        END IF;
+    END IF;
+
+    IF latest > r.version THEN
+        IF r.conditional OR num_nonnulls(w.must_exist, w.one_of, w.below) > 0
+            OR EXISTS (SELECT FROM revisions WHERE key = r.key AND version > r.version AND conditional)
+        THEN
+            RETURN ('OVERTAKEN'::text, latest);
+        END IF;
+    END IF;
+
+    RETURN (CASE WHEN present OR r.deleted OR latest > r.version THEN 'REPLACED' ELSE 'CREATED' END, latest);
+END $$;
+
+CREATE FUNCTION commit_writes(writes write[], tombstones_floor bigint, rows_floor bigint)
+RETURNS verdict[] LANGUAGE plpgsql AS $$
+DECLARE
+    open_epoch bigint;
+    i integer;
+    w write;
+    r revisions;
+    seen record;
+    v verdict;
+    verdicts verdict[] := array_fill(NULL::verdict, ARRAY[cardinality(writes)]);
+BEGIN
+    PERFORM pass_gate();
+    PERFORM lock_keys(ARRAY(SELECT (revision).key FROM unnest(writes)));
+    SELECT epoch INTO open_epoch FROM fence WHERE writable AND reached(tombstones_floor, rows_floor);
+
+    FOR i IN
+        SELECT ordinality FROM unnest(writes) WITH ORDINALITY ORDER BY stripe((revision).key), (revision).version
+    LOOP
+        w := writes[i];
+        r := w.revision;
+        SELECT EXISTS (SELECT FROM revisions WHERE version = r.version) AS repeated,
+               EXISTS (SELECT FROM refusals WHERE version = r.version)
+                   OR EXISTS (SELECT FROM losses WHERE version = r.version)
+                   OR EXISTS (SELECT FROM voids WHERE above < r.version AND r.version < below) AS barred,
+               (SELECT h FROM heads h WHERE key = r.key) AS head
+        INTO seen;
+
+        IF seen.repeated THEN
+            SELECT CASE WHEN r.deleted OR NOT earlier.deleted THEN 'REPLACED' ELSE 'CREATED' END,
+                   coalesce(earlier.version, 0)
+            INTO v
+            FROM (SELECT) one LEFT JOIN (
+                SELECT version, deleted FROM revisions WHERE key = r.key AND version < r.version
+                ORDER BY version DESC LIMIT 1) earlier ON true;
+        ELSIF seen.barred OR (r.version >> 43) IS DISTINCT FROM open_epoch THEN
+            v := ('FENCED'::text, coalesce((seen.head).version, 0));
+        ELSE
+            v := judge(w, seen.head);
+            IF v.result IN ('CREATED', 'REPLACED') THEN
+                PERFORM raise_head(r, seen.head);
+                INSERT INTO revisions SELECT (r).*;
+                IF w.request IS NOT NULL THEN
+                    INSERT INTO requests VALUES (r.version, w.request, coalesce(nullif(w.origin, 0), r.version))
+                    ON CONFLICT DO NOTHING;
+                END IF;
+            END IF;
+        END IF;
+        verdicts[i] := v;
+    END LOOP;
+
+    -- A verdict may rest on an earlier commit whose wait for the replica was cut short.
+    PERFORM make_durable();
+    RETURN verdicts;
+END $$;
+
+CREATE FUNCTION preview(w write, tombstones_floor bigint, rows_floor bigint) RETURNS verdict LANGUAGE plpgsql AS $$
+DECLARE
+    trusted boolean := reached(tombstones_floor, rows_floor);
+    head heads := (SELECT h FROM heads h WHERE key = (w.revision).key);
+BEGIN
+    RETURN CASE WHEN trusted THEN judge(w, head) ELSE ('FENCED'::text, coalesce(head.version, 0))::verdict END;
+END $$;
+
+CREATE FUNCTION move_fence(new_epoch bigint, new_writable boolean) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    -- The fence moves only behind a closed gate, so one that already stands there has no commits to wait for.
+    IF EXISTS (SELECT FROM fence WHERE (epoch, NOT writable) < (new_epoch, NOT new_writable)) THEN
+        PERFORM close_gate();
+        UPDATE fence SET epoch = new_epoch, writable = new_writable
+        WHERE (epoch, NOT writable) < (new_epoch, NOT new_writable);
+    END IF;
+    PERFORM make_durable();
+    RETURN (SELECT epoch = new_epoch AND writable = new_writable FROM fence);
+END $$;
+
+CREATE FUNCTION settle(versions bigint[]) RETURNS bigint[] LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM close_gate(), make_durable();
+    INSERT INTO refusals
+    SELECT v FROM unnest(versions) v WHERE NOT EXISTS (SELECT FROM revisions WHERE version = v)
+    ON CONFLICT DO NOTHING;
+    RETURN ARRAY(SELECT version FROM revisions WHERE version = ANY (versions));
+END $$;
+
+-- With no slice, all of the lane's marks move or none does.
+CREATE FUNCTION advance(of_lane text, of_slice integer, since bigint, target bigint)
+RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM make_durable();
+    IF (SELECT min(version) >= since FROM (
+            SELECT version FROM marks WHERE lane = of_lane AND slice = coalesce(of_slice, slice)
+            ORDER BY slice FOR UPDATE) locked) IS NOT TRUE
+    THEN
+        RETURN false;
+    END IF;
+    UPDATE marks SET version = target WHERE lane = of_lane AND slice = coalesce(of_slice, slice) AND version < target;
+    RETURN true;
+END $$;
+
+CREATE FUNCTION rewind(of_lane text, target bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM make_durable() FROM marks WHERE lane = of_lane ORDER BY slice FOR UPDATE;
+    UPDATE marks SET version = target WHERE lane = of_lane AND version > target;
+END $$;

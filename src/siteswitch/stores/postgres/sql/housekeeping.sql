@@ -1,0 +1,98 @@
+-- Removing old revisions, and the queue of bodies to remove.
+
+CREATE FUNCTION discard(bodies body_name[], again boolean) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM lock_housekeeping();
+    INSERT INTO garbage AS g SELECT DISTINCT b.*, again FROM unnest(bodies) b WHERE b.store IS NOT NULL
+    ON CONFLICT (version, key, store) DO UPDATE SET recurring = g.recurring OR again, added = now(), due = now();
+END $$;
+
+-- A key's newest tombstone stays for good, so that a copy of the key's revisions carries its last delete.
+CREATE FUNCTION retire(deleted_through bigint, superseded_through bigint, keep integer, most integer)
+RETURNS integer LANGUAGE plpgsql AS $$
+DECLARE
+    due record;
+    newest_delete bigint;
+    cut bigint;
+    gone record;
+    removed integer := 0;
+    of_deleted body_name[];
+    of_superseded body_name[];
+BEGIN
+    PERFORM lock_housekeeping(), allow_changes();
+    FOR due IN
+        SELECT key, array_agg(ctid) AS entries FROM (
+            (SELECT ctid, * FROM retirements WHERE for_delete AND version <= deleted_through
+             ORDER BY version LIMIT 1000 + 2 * most)
+            UNION ALL
+            (SELECT ctid, * FROM retirements WHERE NOT for_delete AND version <= superseded_through
+             ORDER BY version LIMIT 1000 + 2 * most)) queued
+        GROUP BY key ORDER BY bool_or(for_delete) DESC, min(version)
+    LOOP
+        SELECT last_delete, greatest(
+            CASE WHEN last_delete <= deleted_through THEN last_delete ELSE
+                (SELECT max(version + 0) FROM revisions WHERE key = due.key AND version <= deleted_through AND deleted)
+            END,
+            (SELECT version FROM revisions WHERE key = due.key AND version <= superseded_through
+             ORDER BY version DESC OFFSET keep - 1 LIMIT 1))
+        INTO newest_delete, cut FROM heads WHERE key = due.key;
+
+        IF cut > 0 THEN
+            FOR gone IN
+                DELETE FROM revisions WHERE ctid = ANY (ARRAY(
+                    SELECT ctid FROM revisions WHERE key = due.key AND version < cut AND version <> newest_delete
+                    ORDER BY version LIMIT most - removed))
+                RETURNING version, (version, key, store)::body_name AS body
+            LOOP
+                removed := removed + 1;
+                IF gone.version < newest_delete THEN
+                    of_deleted := of_deleted || gone.body;
+                ELSE
+                    of_superseded := of_superseded || gone.body;
+                END IF;
+            END LOOP;
+        END IF;
+        EXIT WHEN removed >= most;
+        DELETE FROM retirements WHERE ctid = ANY (due.entries);
+    END LOOP;
+    PERFORM discard(of_deleted, true), discard(of_superseded, false);
+
+    DELETE FROM requests WHERE ctid = ANY (ARRAY(
+        SELECT ctid FROM requests WHERE added < now() - interval '2 hours' LIMIT 50000));
+    DELETE FROM refusals WHERE ctid = ANY (ARRAY(
+        SELECT ctid FROM refusals WHERE added < now() - interval '2 hours' LIMIT 50000));
+    RETURN removed;
+END $$;
+
+-- A body that is still named leaves the queue. It comes back when its revision is retired or its loss released.
+CREATE FUNCTION due_garbage(most integer) RETURNS SETOF body_name LANGUAGE plpgsql AS $$
+DECLARE
+    g record;
+    listed integer := 0;
+BEGIN
+    PERFORM lock_housekeeping();
+    FOR g IN SELECT ctid, version, key, store FROM garbage WHERE due <= now() ORDER BY due LIMIT 10000 + most LOOP
+        EXIT WHEN listed >= most;
+        IF (g.key, g.store) IN (SELECT key, store FROM revisions WHERE version = g.version
+                                UNION ALL SELECT key, store FROM stranded WHERE version = g.version OFFSET 0) THEN
+            DELETE FROM garbage WHERE ctid = g.ctid;
+        ELSE
+            listed := listed + 1;
+            RETURN NEXT (g.version, g.key, g.store)::body_name;
+        END IF;
+    END LOOP;
+    -- The removal of a revision must outlast a crash before its body may go.
+    IF listed > 0 THEN
+        PERFORM make_durable();
+    END IF;
+END $$;
+
+CREATE FUNCTION swept(bodies body_name[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM lock_housekeeping();
+    MERGE INTO garbage g USING (SELECT DISTINCT * FROM unnest(bodies)) b
+    ON (g.version, g.key, g.store) = (b.version, b.key, b.store)
+    WHEN MATCHED AND (NOT g.recurring OR g.added < now() - interval '1 day') THEN DELETE
+    WHEN MATCHED THEN UPDATE SET
+        due = least(now() + greatest(interval '10 seconds', 3 * (now() - g.added)), g.added + interval '1 day');
+END $$;

@@ -1,0 +1,60 @@
+-- Advisory locks, all of class 21335 and held to the end of the transaction. They are taken in this order:
+--   -2       housekeeping: whoever removes revisions or changes the garbage queue
+--   -1       the gate: shared by commits, exclusive to whoever must see the last of them
+--   0..1023  keys, by hash, in rising order: whoever adds a revision or changes a head
+-- Each statement of a volatile function has a new snapshot, so what it reads after taking a lock is current.
+
+CREATE FUNCTION stripe(key bytea) RETURNS integer LANGUAGE sql IMMUTABLE RETURN crc32(key) % 1024;
+
+CREATE FUNCTION allow_changes() RETURNS text LANGUAGE sql RETURN set_config('siteswitch.guarded', 'on', true);
+
+CREATE FUNCTION lock_housekeeping() RETURNS void LANGUAGE sql RETURN pg_advisory_xact_lock(21335, -2);
+
+CREATE FUNCTION lock_stripe(stripe integer) RETURNS void LANGUAGE sql RETURN pg_advisory_xact_lock(21335, stripe);
+
+CREATE FUNCTION lock_keys(keys bytea[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM allow_changes();
+    PERFORM lock_stripe(s) FROM (SELECT DISTINCT stripe(k) AS s FROM unnest(keys) k) stripes ORDER BY s;
+END $$;
+
+CREATE FUNCTION pass_gate() RETURNS void LANGUAGE sql RETURN pg_advisory_xact_lock_shared(21335, -1);
+
+-- Waits for the commits under way, and ends those that take too long.
+CREATE FUNCTION close_gate() RETURNS void LANGUAGE plpgsql SET lock_timeout = '2s' AS $$
+DECLARE
+    asked timestamptz;
+BEGIN
+    LOOP
+        asked := clock_timestamp();
+        BEGIN
+            PERFORM pg_advisory_xact_lock(21335, -1);
+            RETURN;
+        EXCEPTION WHEN lock_not_available THEN
+            PERFORM pg_stat_clear_snapshot();
+            PERFORM pg_terminate_backend(a.pid)
+            FROM pg_locks l JOIN pg_stat_activity a ON a.pid = l.pid AND a.datid = l.database
+            WHERE l.locktype = 'advisory' AND l.classid = 21335 AND l.objid = (-1)::oid AND l.objsubid = 2
+              AND l.mode = 'ShareLock' AND l.granted AND a.datname = current_database() AND a.xact_start < asked;
+        END;
+    END LOOP;
+END $$;
+
+-- Only a transaction that wrote to the log waits for the disk and the synchronous replica. The log is a sequence, so
+-- that wait also covers everything that the transaction saw.
+CREATE FUNCTION make_durable() RETURNS pg_lsn LANGUAGE sql RETURN pg_logical_emit_message(true, 'siteswitch', '');
+
+CREATE FUNCTION refuse_stray_change() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    IF current_setting('siteswitch.guarded', true) IS DISTINCT FROM 'on' THEN
+        RAISE insufficient_privilege USING
+            MESSAGE = format('siteswitch refuses this %s on %s: it has no epoch and no intent', TG_OP, TG_TABLE_NAME),
+            HINT = 'Write through the guard, so that the change is fenced, journaled and copied to the other site.';
+    END IF;
+    RETURN NULL;
+END $$;
+
+CREATE TRIGGER guard BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON revisions EXECUTE FUNCTION refuse_stray_change();
+CREATE TRIGGER guard BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON heads EXECUTE FUNCTION refuse_stray_change();
+ALTER TABLE revisions ENABLE ALWAYS TRIGGER guard;
+ALTER TABLE heads ENABLE ALWAYS TRIGGER guard;

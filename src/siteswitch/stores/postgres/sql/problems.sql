@@ -1,0 +1,26 @@
+-- What is wrong with a shard's primary, and the fix. $1 says whether the site has a replica.
+WITH s AS (SELECT jsonb_object_agg(name, setting) AS setting FROM pg_settings)
+SELECT problem, fix FROM s, LATERAL (VALUES
+    ((setting->>'server_version_num')::integer < 180000,
+     'PostgreSQL is at version ' || (setting->>'server_version') || '.',
+     'Upgrade to PostgreSQL 18 or later.'),
+    (current_setting('is_superuser') = 'off',
+     'The user ' || current_user || ' is not a superuser, so it cannot set up replication.',
+     'Run ALTER ROLE ' || quote_ident(current_user) || ' SUPERUSER.'),
+    (setting->>'fsync' = 'off',
+     'fsync is off, so a power cut can lose acknowledged writes.',
+     'Set fsync = on.'),
+    (setting->>'wal_level' <> 'logical',
+     'wal_level is ' || (setting->>'wal_level') || ', so rows cannot replicate to the other site.',
+     'Set wal_level = logical and restart PostgreSQL.'),
+    (setting->>'max_slot_wal_keep_size' = '-1',
+     'max_slot_wal_keep_size has no limit, so a long outage of the other site can fill this disk.',
+     'Set max_slot_wal_keep_size well below the free space.'),
+    ($1 AND setting->>'synchronous_standby_names' = '',
+     'No replica is synchronous, so a failover inside the site can lose acknowledged writes.',
+     'Turn on synchronous_mode and synchronous_mode_strict in Patroni, or set synchronous_standby_names.'),
+    ($1 AND setting->>'synchronized_standby_slots' = '',
+     'synchronized_standby_slots is empty, so the other site can receive a write that a failover here takes back.',
+     'Set synchronized_standby_slots to the slot of the synchronous replica.')
+) AS checks (failed, problem, fix)
+WHERE failed

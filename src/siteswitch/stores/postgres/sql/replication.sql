@@ -1,0 +1,78 @@
+-- Both ends of the stream between two sites. Lock -3 serializes the making of slots, and -4 of subscriptions.
+
+CREATE VIEW subscription AS
+SELECT s.subslotname::text AS slot,
+       -- Racing repairs agree on the next slot's name, and no later subscription picks it again.
+       'siteswitch_' || md5(concat_ws(' ', system_identifier, d.oid, s.oid)) AS next_slot,
+       -- A subscription outlives a dropped table, and then silently skips the rows of its successor.
+       coalesce(s.subenabled, false) AND EXISTS (
+           SELECT FROM pg_subscription_rel WHERE srsubid = s.oid AND srrelid = to_regclass('siteswitch.revisions')
+       ) AS attached,
+       (SELECT remote_lsn FROM pg_replication_origin_status WHERE external_id = 'pg_' || s.oid) AS position,
+       EXISTS (
+           SELECT FROM pg_stat_subscription
+           WHERE subid = s.oid AND received_lsn IS NOT NULL AND last_msg_receipt_time > now() - interval '30 seconds'
+       ) AS streaming
+FROM pg_control_system(), pg_database d LEFT JOIN pg_subscription s ON s.subdbid = d.oid AND s.subname = 'siteswitch'
+WHERE d.datname = current_database();
+
+CREATE VIEW slots AS
+SELECT slot_name::text AS name, active,
+       coalesce(invalidation_reason IS NULL AND confirmed_flush_lsn <= pg_current_wal_insert_lsn(), false) AS usable,
+       pg_current_wal_insert_lsn() AS log_end
+FROM pg_replication_slots WHERE database = current_database() AND starts_with(slot_name, 'siteswitch_');
+
+CREATE FUNCTION make_slot(slot text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock(21335, -3);
+    IF NOT EXISTS (SELECT FROM slots WHERE name = slot) THEN
+        PERFORM pg_create_logical_replication_slot(slot, 'pgoutput', failover => true);
+    END IF;
+END $$;
+
+CREATE FUNCTION drop_slots(names text[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock(21335, -3);
+    PERFORM pg_drop_replication_slot(name) FROM slots WHERE name = ANY (names) AND NOT active;
+END $$;
+
+-- A new subscription has a new replication origin, so no position from an earlier life of the peer survives.
+CREATE FUNCTION subscribe(new_slot text, peer text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock(21335, -4);
+    IF new_slot <> (SELECT next_slot FROM subscription) THEN
+        RETURN;
+    END IF;
+    IF EXISTS (SELECT FROM pg_subscription s JOIN pg_database d ON d.oid = s.subdbid
+               WHERE s.subname = 'siteswitch' AND d.datname = current_database()) THEN
+        -- Without its slot, dropping it does not call the peer.
+        ALTER SUBSCRIPTION siteswitch DISABLE;
+        ALTER SUBSCRIPTION siteswitch SET (slot_name = NONE);
+        DROP SUBSCRIPTION siteswitch;
+    END IF;
+    EXECUTE format(
+        'CREATE SUBSCRIPTION siteswitch CONNECTION %L PUBLICATION siteswitch WITH (slot_name = %L, create_slot = false,
+         copy_data = false, origin = none, binary = true, streaming = off, failover = true, run_as_owner = true)',
+        peer, new_slot);
+EXCEPTION WHEN OTHERS OR query_canceled THEN
+    -- The first error's context quotes the statement, password and all.
+    RAISE EXCEPTION 'cannot subscribe to the other site: %', SQLERRM;
+END $$;
+
+-- For a stream that is silent though the peer answers. A worker sets no time limit on connecting, and notices a new
+-- address only once it is connected, so one that has hung is ended. PostgreSQL starts another.
+CREATE FUNCTION reconnect(peer text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    s record;
+BEGIN
+    PERFORM pg_advisory_xact_lock(21335, -4);
+    SELECT sub.oid, sub.subconninfo INTO STRICT s FROM pg_subscription sub JOIN pg_database d ON d.oid = sub.subdbid
+    WHERE sub.subname = 'siteswitch' AND d.datname = current_database();
+    IF s.subconninfo <> peer THEN
+        EXECUTE format('ALTER SUBSCRIPTION siteswitch CONNECTION %L', peer);
+    END IF;
+    PERFORM pg_terminate_backend(pid) FROM pg_stat_subscription
+    WHERE subid = s.oid AND last_msg_receipt_time < now() - interval '15 seconds';
+EXCEPTION WHEN OTHERS OR query_canceled THEN
+    RAISE EXCEPTION 'cannot reconnect to the other site: %', SQLERRM;
+END $$;

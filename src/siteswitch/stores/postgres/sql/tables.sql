@@ -1,0 +1,102 @@
+-- One shard's tables. A key is its kind, a zero byte and its name, so keys sort by kind and then by name.
+
+CREATE TABLE fence (epoch bigint NOT NULL, writable boolean NOT NULL);
+INSERT INTO fence VALUES (0, false);
+
+CREATE TABLE marks (lane text, slice integer, version bigint NOT NULL, PRIMARY KEY (lane, slice));
+
+CREATE VIEW floors AS
+SELECT (SELECT min(version) FROM marks WHERE lane = 'tombstones') AS tombstones,
+       (SELECT min(version) FROM marks WHERE lane = 'rows') AS rows;
+
+-- The only table that is replicated. It has no unique index, on which replication could fail or make others wait:
+-- whoever adds a revision checks for a copy under the key's lock.
+CREATE TABLE revisions (
+    version bigint NOT NULL,
+    key bytea NOT NULL,
+    deleted boolean NOT NULL,
+    conditional boolean NOT NULL,
+    store text,
+    size bigint,
+    digest bytea,
+    links bytea NOT NULL,
+    data bytea COMPRESSION lz4 NOT NULL,
+    copied boolean NOT NULL  -- The harness brought it here, so the peer has no need of it.
+) WITH (toast_tuple_target = 8160, autovacuum_vacuum_scale_factor = 0.02);
+CREATE INDEX ON revisions (version);
+-- The predicates that are always true keep a search by version alone off these indexes while statistics are missing.
+CREATE INDEX ON revisions (key, version) WHERE key IS NOT NULL;
+
+CREATE TABLE heads (
+    key bytea PRIMARY KEY,
+    version bigint NOT NULL,
+    deleted boolean NOT NULL,
+    last_delete bigint NOT NULL,
+    store text,
+    size bigint,
+    digest bytea,
+    links bytea NOT NULL
+) WITH (fillfactor = 85);
+
+-- A row whose write is a loss counts as forgotten.
+CREATE TABLE requests (
+    version bigint PRIMARY KEY,
+    request bytea NOT NULL,
+    answer bigint NOT NULL,
+    added timestamptz NOT NULL DEFAULT now()
+);
+CREATE INDEX ON requests (request);
+CREATE INDEX ON requests (added);
+
+CREATE TABLE refusals (version bigint PRIMARY KEY, added timestamptz NOT NULL DEFAULT now());
+CREATE INDEX ON refusals (added);
+
+CREATE TABLE losses (
+    version bigint PRIMARY KEY,
+    key bytea NOT NULL,
+    deleted boolean NOT NULL,
+    store text,
+    size bigint,
+    digest bytea,
+    request bytea,
+    expected bigint NOT NULL,
+    origin bigint NOT NULL,
+    certain boolean NOT NULL,
+    released boolean NOT NULL
+);
+CREATE INDEX ON losses (key, version) WHERE key IS NOT NULL;
+CREATE INDEX ON losses (request) WHERE request IS NOT NULL;
+
+CREATE TABLE voids (above bigint, below bigint, PRIMARY KEY (above, below));
+
+CREATE TABLE stranded (LIKE revisions INCLUDING COMPRESSION, PRIMARY KEY (version)) WITH (toast_tuple_target = 8160);
+CREATE INDEX ON stranded (key);
+
+-- Keys for `retire` to look at once its bound for deletes, or else for superseded revisions, reaches the version.
+CREATE TABLE retirements (for_delete boolean NOT NULL, version bigint NOT NULL, key bytea NOT NULL);
+CREATE INDEX ON retirements (for_delete, version);
+
+CREATE TABLE garbage (
+    version bigint,
+    key bytea,
+    store text,
+    recurring boolean NOT NULL,
+    added timestamptz NOT NULL DEFAULT now(),
+    due timestamptz NOT NULL DEFAULT now(),
+    PRIMARY KEY (version, key, store)
+);
+CREATE INDEX ON garbage (due);
+
+CREATE TYPE write AS (
+    revision revisions,
+    must_exist boolean,
+    one_of bigint[],
+    below bigint,
+    request bytea,
+    origin bigint
+);
+CREATE TYPE verdict AS (result text, version bigint);
+CREATE TYPE body_name AS (version bigint, key bytea, store text);
+
+DROP PUBLICATION IF EXISTS siteswitch;
+CREATE PUBLICATION siteswitch FOR TABLE revisions WHERE (NOT copied) WITH (publish = 'insert');
