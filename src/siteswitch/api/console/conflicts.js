@@ -1,0 +1,75 @@
+// Stranded writes whose key has changed since: both sides, and the choice between them.
+
+import { get, order, save } from "./api.js";
+import { diff } from "./diff.js";
+import { count, field, h, keyName, loader, notice, plural, put } from "./dom.js";
+import { verdict } from "./operation.js";
+
+const CONTEXT_LINES = 3;
+const MAX_ROWS = 2000;
+
+const describe = (side) => h("div.quiet", side ? `${plural(side.size, "byte")}, SHA-256 ${side.sha256.slice(0, 16)}…` : "Deleted");
+
+function comparison({ current, stranded }) {
+  if (stranded.text == null || (current && current.text == null)) return [];
+  const rows = diff(current?.text ?? "", stranded.text);
+  const nearChange = (index) => rows.slice(Math.max(0, index - CONTEXT_LINES), index + CONTEXT_LINES + 1).some((row) => !row.same);
+  const line = (text, tag) => h(text === undefined ? "div.absent" : tag, text);
+  const shown = [];
+  for (let index = 0; index < rows.length; index++) {
+    const { left, right, same } = rows[index];
+    if (shown.length >= MAX_ROWS) return [shown, h("div.fold", `${count(rows.length - index)} more lines are not shown`)];
+    if (nearChange(index)) shown.push([line(left, same ? "div" : "del"), line(right, same ? "div" : "ins")]);
+    else if (index === 0 || nearChange(index - 1)) shown.push(h("div.fold", "unchanged lines"));
+  }
+  return shown;
+}
+
+export function conflicts() {
+  const [list, detail] = [h("section.card.choices", { "aria-label": "Conflicts" }), h("div")];
+
+  const show = loader(detail, async (which) => {
+    const conflict = await get("/api/conflict", which, 120_000);
+    const [why, outcome] = [h("input", { maxlength: 1000 }), h("div", { role: "status" })];
+    const choices = h("fieldset.actions");
+    const keep = loader(outcome, async (side) => {
+      choices.disabled = true;
+      const operation = await order("resolve", { ...which, keep: side, why: why.value }).finally(() => (choices.disabled = false));
+      choices.hidden = operation.outcome === "done";
+      load(null);
+      return verdict(operation);
+    });
+    const download = loader(outcome, () => save("/api/conflict/stranded", which, `stranded-${which.version}`));
+    put(choices,
+      h("button.plain", { onclick: () => download() }, "Download stranded"),
+      h("button", { onclick: () => keep("current") }, "Keep current"),
+      h("button", { onclick: () => keep("stranded"), disabled: !conflict.current }, "Keep stranded"));
+    return h("section.card",
+      h("h2", `${which.kind} `, keyName(which.key)),
+      !conflict.current && notice("warn", "This key was deleted since, and a delete is never undone. You can download the stranded copy."),
+      h("div.diff", h("h3", "Current"), h("h3", `Stranded (${which.version})`),
+        describe(conflict.current), describe(conflict.stranded), comparison(conflict)),
+      field("Why (for the history)", why), choices, outcome);
+  });
+
+  function choice({ kind, key, version }) {
+    const onclick = ({ currentTarget }) => {
+      for (const button of list.querySelectorAll("[aria-pressed]")) button.ariaPressed = button === currentTarget;
+      show({ kind, key, version });
+    };
+    return h("button", { onclick, "aria-pressed": "false" }, keyName(key), h("span.quiet", `${kind}, ${version}`));
+  }
+
+  const load = loader(list, async (after) => {
+    const page = await get("/api/conflicts", { after, limit: 50 });
+    return [
+      h("h2", "Conflicts"),
+      h("p.quiet", page.conflicts.length ? "Choose one to compare." : "There are no conflicts."),
+      page.conflicts.map(choice),
+      after && h("button.plain", { onclick: () => load(null) }, "Back to the first"),
+      page.next && h("button.plain", { onclick: () => load(page.next) }, "Next 50"),
+    ];
+  });
+  load(null);
+  return { element: h("div.split", list, detail) };
+}

@@ -1,0 +1,77 @@
+// Builds elements and words figures. Strings only ever become text nodes; the page's policy forbids parsing them as HTML.
+
+function fill(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (name.startsWith("on")) element.addEventListener(name.slice(2), value);
+    else if (value !== false && value != null) element.setAttribute(name, value === true ? "" : value);
+  }
+  return put(element, children);
+}
+
+/** h("p.note", {title: "x"}, "text", child). The attributes may be left out. */
+export function h(selector, ...children) {
+  const [tag, ...classes] = selector.split(".");
+  const element = document.createElement(tag);
+  element.classList.add(...classes.filter(Boolean));
+  return fill(element, children[0]?.constructor === Object ? children.shift() : {}, children);
+}
+
+export const svg = (tag, attributes, ...children) =>
+  fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+export function put(element, ...children) {
+  element.replaceChildren(...children.flat(Infinity).filter((child) => child != null && child !== false && child !== ""));
+  return element;
+}
+
+const drawn = new WeakMap();
+
+/** Redraws only when `state` has changed, so that polling never takes the focus or a selection away. */
+export function redraw(element, state, build) {
+  const key = JSON.stringify(state);
+  if (drawn.get(element) !== key) put(element, build());
+  drawn.set(element, key);
+}
+
+export const count = (value) => (value == null ? "unknown" : value.toLocaleString("en"));
+export const plural = (value, noun) => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
+export const words = (name) => name.replaceAll("_", " ");
+export const capital = (text) => text[0].toUpperCase() + text.slice(1);
+export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+export const badge = (name) => h(`span.badge.${name}`, words(name));
+export const field = (label, input) => h("label.field", h("span", label), input);
+export const notice = (tone, text) => h(`p.notice.${tone}`, { role: tone === "bad" ? "alert" : null }, text);
+
+export function duration(seconds) {
+  if (seconds == null) return "unknown";
+  if (seconds < 120) return `${seconds.toFixed(seconds < 10 ? 2 : 0)} s`;
+  return seconds < 7200 ? `${(seconds / 60).toFixed(0)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+export const tally = (counts) =>
+  Object.entries(counts).filter(([, n]) => n).map(([name, n]) => `${count(n)} ${words(name)}`).join(", ") || "none";
+
+/** A key, with invisible and reordering characters spelled out. */
+export const keyName = (key) =>
+  h("bdi.key", key.replace(/[\p{Cc}\p{Bidi_Control}\u2028\u2029]/gu, (c) => `\\u{${c.codePointAt(0).toString(16)}}`));
+
+export const table = (headings, rows) =>
+  h("div.scroll", { tabindex: 0 }, h("table",
+    h("thead", h("tr", headings.map((heading) => h("th", { scope: "col" }, heading)))),
+    h("tbody", rows.map((cells) => h("tr", cells.map((cell) => h("td", cell)))))));
+
+export function meter(share, tone = "") {
+  const bar = h(`span.${tone}`);
+  bar.style.width = `${Math.min(100, share * 100)}%`;
+  return h("span.meter", { "aria-hidden": "true" }, bar);
+}
+
+/** Runs `load` and shows its result or its error. Of overlapping calls, only the latest is shown. */
+export function loader(element, load) {
+  let latest = 0;
+  return async (...args) => {
+    const mine = ++latest;
+    const content = await load(...args, () => mine === latest).catch((error) => notice("bad", error.message));
+    if (mine === latest) put(element, content);
+  };
+}

@@ -1,0 +1,94 @@
+// Signs in, polls the status and shows the screen that the address names.
+
+import { get, token } from "./api.js";
+import { conflicts } from "./conflicts.js";
+import { field, h, notice, pause, put } from "./dom.js";
+import { historyScreen } from "./history.js";
+import { overview } from "./overview.js";
+import { record } from "./plot.js";
+import { report } from "./report.js";
+
+const main = document.querySelector("main");
+const contact = document.querySelector("#contact");
+const screens = { overview, report, conflicts, history: historyScreen };
+let session, screen, status;
+
+function takeTokenFromLink() {
+  if (!location.hash.startsWith("#token=")) return false;
+  token.set(new URLSearchParams(location.hash.slice(1).replaceAll("+", "%2B")).get("token"));
+  history.replaceState(null, "", "/");
+  return true;
+}
+
+function signOut() {
+  token.forget();
+  location.reload();
+}
+
+function askForToken(problem) {
+  const input = h("input", { type: "password", required: true, autocomplete: "current-password" });
+  const onsubmit = (event) => {
+    event.preventDefault();
+    token.set(input.value.trim());
+    signIn();
+  };
+  put(main, h("form.card.signin", { onsubmit },
+    h("h1", "Sign in"),
+    h("p.quiet", "A viewer's token shows everything but conflicts. An operator's can also act."),
+    field("Token", input),
+    problem && notice("bad", problem),
+    h("button.primary", "Sign in")));
+  input.focus();
+}
+
+async function signIn() {
+  try {
+    session = await get("/api/session");
+  } catch (error) {
+    if (error.status === 401) token.forget();
+    return askForToken(error.status === 401 ? "That token is not known here." : error.message);
+  }
+  session.mayAct = session.role === "operator";
+  if (!session.mayAct) delete screens.conflicts;
+  put(document.querySelector("#who"),
+    h("span.quiet", `${session.who} (${session.role}), at ${session.site}`),
+    h("button.plain", { onclick: signOut }, "Sign out"));
+  show();
+  poll();
+}
+
+function show() {
+  const [asked, argument] = location.hash.slice(1).split("/");
+  const name = Object.hasOwn(screens, asked) ? asked : "overview";
+  put(document.querySelector("nav"), Object.keys(screens).map((each) =>
+    h("a", { href: `#${each}`, "aria-current": each === name && "page" }, each[0].toUpperCase() + each.slice(1))));
+  screen = screens[name](session, argument);
+  put(main, h("h1.unseen", name), screen.element);
+  if (status !== undefined) screen.update?.(status);
+}
+
+async function poll() {
+  let heard = new Date();
+  for (;;) {
+    try {
+      status = await get("/api/status", {}, 4000);
+      heard = new Date();
+    } catch (error) {
+      if (error.status === 401) return signOut();
+      // Old figures would pass for current ones, so the screens show none.
+      status = null;
+      put(contact, `No answer from this controller since ${heard.toLocaleTimeString()}. ` +
+        "Open the console of a controller at the other site, or run siteswitch status.");
+    }
+    contact.hidden = status !== null;
+    document.title = status?.writer ? `${status.writer} writes · siteswitch` : "siteswitch";
+    record(status);
+    screen.update?.(status);
+    await pause(1000);
+  }
+}
+
+addEventListener("hashchange", () => (takeTokenFromLink() ? location.reload() : session && show()));
+takeTokenFromLink();
+if (token.get()) signIn();
+else askForToken();

@@ -1,0 +1,56 @@
+// One operation: its steps, their times, and how it ended.
+
+import { badge, capital, count, duration, h, keyName, meter, notice, tally } from "./dom.js";
+
+const BUDGET_SECONDS = 60;
+const TONES = { done: "good", refused: "warn", aborted: "warn" };
+
+export function title({ type, order, dry_run }) {
+  const subject = order.to ? ` to ${order.to}` : order.site ? ` ${order.site}` : "";
+  return [
+    capital(type) + subject,
+    order.give_up_on && `, giving up on ${order.give_up_on}`,
+    order.key && [" ", keyName(order.key), `, keeping ${order.keep}`],
+    dry_run && " (dry run)",
+  ];
+}
+
+function stepRow({ name, seconds, done, total }, running, budget) {
+  const left = running && done > 0 && total > done ? `, about ${duration((seconds * (total - done)) / done)} left` : "";
+  const amount = total ? `${count(done)} of ${count(total)}${left}` : done ? count(done) : "";
+  return h(running ? "li.now" : "li",
+    h("span", capital(name), h("span.quiet", amount && ` ${amount}`)),
+    meter(budget ? seconds / budget : total ? done / total : Number(!running)),
+    h("span.figures", duration(seconds)));
+}
+
+export function figures(operation) {
+  const { write_pause_seconds: paused, writes_open_seconds: opened, counts, complete, dry_run } = operation;
+  const budget = operation.order.max_pause_s ?? BUDGET_SECONDS;
+  const rows = [
+    paused != null && [dry_run ? "Expected write pause" : "Write pause",
+      [`${duration(paused)} of ${duration(budget)} allowed`, meter(paused / budget, paused > budget / 2 ? "warn" : "good")]],
+    opened != null && ["Writes open after", duration(opened)],
+    (complete != null || Object.keys(counts).length > 0) && [dry_run ? "Expected findings" : "Findings", tally(counts)],
+    complete != null && ["Report", complete ? "complete" : "incomplete"],
+  ].filter(Boolean);
+  return rows.length > 0 && h("dl", rows.map(([name, value]) => [h("dt", name), h("dd", value)]));
+}
+
+export const verdict = (operation) => notice(TONES[operation.outcome] ?? "bad", operation.reason);
+
+export function details(operation) {
+  const { steps, outcome, type, order } = operation;
+  const budget = type === "switch" || type === "failover" ? (order.max_pause_s ?? BUDGET_SECONDS) : null;
+  return [
+    h("ol.steps", steps.map((step, index) => stepRow(step, !outcome && index === steps.length - 1, budget))),
+    figures(operation),
+    outcome && verdict(operation),
+  ];
+}
+
+export const progress = (operation) => [
+  h("div.heading", h("h2", title(operation)), badge(operation.outcome ?? "running")),
+  h("p.quiet", `By ${operation.who}, ${duration(operation.seconds)}`, operation.why && `: ${operation.why}`),
+  details(operation),
+];

@@ -1,0 +1,87 @@
+// The dialog behind every button. An order that moves the writer or gives up data is rehearsed first, and then needs the
+// site's name typed. It goes out with the epoch that was shown, so it is refused if the state has moved on.
+
+import { order } from "./api.js";
+import { field, h, loader, notice, put } from "./dom.js";
+import { figures, progress, verdict } from "./operation.js";
+
+const ORDERS = {
+  switch: (site) => ({
+    label: `Switch to ${site}`, style: "primary", rehearse: true, body: { to: site },
+    about: `Writes pause briefly while ${site} catches up. Nothing acknowledged is lost. If it cannot finish in time, it aborts.`,
+  }),
+  failover: (site) => ({
+    label: `Fail over to ${site}`, style: "danger", rehearse: true, body: { to: site },
+    about: `For emergencies. ${site} takes writes at once, without waiting for what it lacks. The report lists every such key.`,
+  }),
+  giveUp: (site) => ({
+    type: "reconcile", label: `Give up on ${site}`, style: "danger", rehearse: true, body: { give_up_on: site },
+    about: `Declares the data stranded in ${site} gone for good. Each lost key is left at an earlier revision, or removed.`,
+  }),
+  rejoin: (site) => ({
+    label: `Rejoin ${site}`, style: "primary", body: { site },
+    about: `Saves the writes stranded in ${site}, makes it the standby, then repairs what can be repaired.`,
+  }),
+  reconcile: () => ({ label: "Reconcile", about: "Repairs what can be repaired now. It never overwrites a newer write." }),
+  audit: () => ({ label: "Audit", about: "Compares all stores in both sites. Its findings become the latest report." }),
+  abort: () => ({ label: "Abort the switch", about: "Ends the switch if it is still draining. The old site goes on writing." }),
+};
+
+export function orderButton(name, site, silentPlaces = []) {
+  const plan = { type: name, style: "", ...ORDERS[name](site) };
+  return h(`button.${plan.style}`, { onclick: () => open(plan, site, silentPlaces) }, `${plan.label}…`);
+}
+
+function open(plan, site, silentPlaces) {
+  const dialog = h("dialog", { "aria-label": plan.label, onclose: () => dialog.remove() });
+  const close = (label) => h("button", { type: "button", onclick: () => dialog.close() }, label);
+  const why = h("input", { maxlength: 1000, autocomplete: "off" });
+  const typed = h("input", { autocomplete: "off", autocapitalize: "none", spellcheck: "false", oninput: arm });
+  const go = h(`button.${plan.style || "primary"}`, plan.label);
+  const cost = h("div", { "aria-live": "polite" });
+  const down = silentPlaces.map((place) => h("input", { type: "checkbox", value: place, onchange: () => rehearse() }));
+  let rehearsal = null;
+
+  function body() {
+    const confirmed = down.filter((box) => box.checked).map((box) => box.value);
+    return { ...plan.body, why: why.value, ...(confirmed.length && { confirm_down: confirmed }) };
+  }
+
+  function arm() {
+    const passed = ["done", "needs_attention"].includes(rehearsal?.outcome);
+    go.disabled = Boolean(plan.rehearse) && !(passed && typed.value.trim() === site);
+  }
+
+  const rehearse = loader(cost, async (isLatest) => {
+    rehearsal = null;
+    arm();
+    put(cost, notice("", "Running the checks…"));
+    const result = await order(plan.type, { ...body(), dry_run: true });
+    if (isLatest()) rehearsal = result;
+    if (result.outcome === "refused") lastResort.hidden = down.length === 0;
+    arm();
+    return [verdict(result), figures(result)];
+  });
+
+  async function onsubmit(event) {
+    event.preventDefault();
+    const given = { ...body(), ...(plan.body?.to && { expect_epoch: rehearsal.epoch }) };
+    const [steps, leave] = [h("div", notice("", "Sending the order…")), close("Close")];
+    put(dialog, steps, h("div.actions", leave));
+    leave.focus();
+    await order(plan.type, given, (operation) => put(steps, progress(operation)))
+      .catch((error) => steps.append(notice("bad", error.message)));
+  }
+
+  const lastResort = h("fieldset", { hidden: true },
+    h("legend", "Only if too few places answer"),
+    down.map((box) => h("label", box, ` I have made sure that ${box.value} is stopped`)));
+  put(dialog, h("form", { onsubmit },
+    h("h2", plan.label), h("p.quiet", plan.about), cost, lastResort,
+    plan.rehearse && field(`Type ${site} to go ahead`, typed),
+    field("Why (for the history)", why),
+    h("div.actions", close("Cancel"), go)));
+  document.body.append(dialog);
+  dialog.showModal();
+  if (plan.rehearse) rehearse();
+}

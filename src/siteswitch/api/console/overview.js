@@ -1,0 +1,69 @@
+// Both sites at a glance, and the buttons that move the writer.
+
+import { badge, count, duration, h, plural, put, redraw } from "./dom.js";
+import { progress } from "./operation.js";
+import { orderButton } from "./orders.js";
+import { plot } from "./plot.js";
+
+const SLOW_SECONDS = 5;
+
+const tile = (label, value, detail, tone = "") =>
+  h(`div.card.tile.${tone}`, h("span.quiet", label), h("strong", value), h("span.quiet", detail));
+
+function tiles(session, status) {
+  const { writer, epoch, at_risk_keys: risk, open_findings: open, conflicts, places_answering: places } = status ?? {};
+  const silent = session.places.filter((place) => !places?.includes(place));
+  return [
+    tile("Writer", writer ?? "unknown", `epoch ${count(epoch)}`, status?.sites[writer]?.state === "writer" ? "good" : "bad"),
+    tile("A failover now would lose", risk == null ? "unknown" : risk ? `up to ${plural(risk, "key")}` : "nothing",
+      "A planned switch loses nothing", risk == null ? "warn" : ""),
+    tile("Open findings", count(open), conflicts == null ? "conflicts unknown" : plural(conflicts, "conflict"),
+      open === 0 && !conflicts ? "" : "warn"),
+    tile("Places answering", places ? `${places.length} of ${session.places.length}` : "unknown",
+      !places ? "" : silent.length ? `No answer from ${silent.join(", ")}` : places.join(", "), silent.length ? "bad" : ""),
+  ];
+}
+
+function storeRow(site, store, { behind_seconds: seconds, behind_keys: keys }) {
+  const tone = seconds == null ? "unknown" : seconds > SLOW_SECONDS ? "warn" : "";
+  return h(`div.store.${tone}`, h("span", store), plot(site, store),
+    h("span.figures", h("strong", duration(seconds)), h("span.quiet", keys == null ? "" : `${plural(keys, "key")} behind`)));
+}
+
+function buttons(session, status, site) {
+  if (!session.mayAct || !status) return [];
+  const { state } = status.sites[site];
+  const silent = session.places.filter((place) => !status.places_answering.includes(place));
+  if (state === "standby") return [orderButton("switch", site), orderButton("failover", site, silent)];
+  if (state === "fenced" || state === "rejoining") return orderButton("rejoin", site);
+  const outvoted = silent.length * 2 >= session.places.length;
+  return site === session.site && outvoted ? orderButton("failover", site, silent) : [];
+}
+
+function siteCard(session, site) {
+  const [head, stores, actions] = [h("div"), h("div.stores"), h("div.actions")];
+  const element = h("section.card.site", { "aria-label": site }, head, stores, actions);
+  function update(status) {
+    const { state = "unknown", note, stores: lags = {} } = status?.sites[site] ?? {};
+    element.dataset.state = state;
+    redraw(head, [state, note], () => [h("div.heading", h("h2", site), badge(state)), note && h("p.quiet", note)]);
+    put(stores, Object.entries(lags).map(([store, lag]) => storeRow(site, store, lag)));
+    redraw(actions, [state, status?.places_answering], () => buttons(session, status, site));
+  }
+  return { element, update };
+}
+
+export function overview(session) {
+  const [summary, steps, abort] = [h("div.tiles"), h("div"), h("div.actions")];
+  const running = h("section.card.running", { hidden: true, "aria-label": "Running operation" }, steps, abort);
+  const sites = session.sites.map((site) => siteCard(session, site));
+  function update(status) {
+    put(summary, tiles(session, status));
+    running.hidden = !status?.operation;
+    put(steps, status?.operation && progress(status.operation));
+    const abortable = session.mayAct && status?.operation?.type === "switch";
+    redraw(abort, abortable, () => abortable && orderButton("abort"));
+    for (const site of sites) site.update(status);
+  }
+  return { element: [summary, running, h("div.sites", sites.map((site) => site.element))], update };
+}
