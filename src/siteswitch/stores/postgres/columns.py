@@ -1,6 +1,6 @@
 """The harness's records as the rows of sql/tables.sql, column for column, and back."""
 
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 from asyncpg import Record
@@ -10,6 +10,7 @@ from siteswitch.protocol.keys import Body, Condition, Head, Key, Link, Result, R
 from siteswitch.stores.base import Garbage
 
 Row = tuple[Any, ...]
+Source = Literal["commit", "copy", "early"]
 
 _encode = msgspec.msgpack.encode
 _decode_links = msgspec.msgpack.Decoder(tuple[Link, ...]).decode
@@ -33,8 +34,8 @@ def _to_body(store: Any, size: int, digest: bytes) -> Body | None:
     return Body(store, size, digest) if store else None
 
 
-def from_revision(r: Revision, *, copied: bool) -> Row:
-    return r.version, from_key(r.key), r.deleted, r.conditional, *_from_body(r.body), _encode(r.links), r.data, copied
+def from_revision(r: Revision, source: Source) -> Row:
+    return r.version, from_key(r.key), r.deleted, r.conditional, *_from_body(r.body), _encode(r.links), r.data, source
 
 
 def to_revision(row: Record) -> Revision:
@@ -50,7 +51,7 @@ def to_head(row: Record) -> Head:
 
 def from_write(write: Write) -> Row:
     condition = write.condition or _UNCONDITIONAL
-    revision = from_revision(write.revision, copied=False)
+    revision = from_revision(write.revision, "commit")
     return revision, condition.exists, condition.one_of, condition.below, write.request, write.origin
 
 

@@ -90,7 +90,9 @@ class PostgresRows:
         rows = await self._batch(
             """SELECT make_durable(), ARRAY(
                    SELECT v FROM unnest($1::bytea[], $2::bigint[]) AS asked (k, v)
-                   WHERE (SELECT true FROM revisions WHERE version = v LIMIT 1)
+                   WHERE (SELECT source <> 'early' FROM revisions WHERE version = v)
+                      OR (SELECT true FROM losses WHERE version = v)
+                      OR EXISTS (SELECT FROM voids WHERE above < v AND v < below)
                       OR v < (SELECT last_delete FROM heads WHERE key = k))""",
             [columns.from_key(key) for key, _ in objects],
             [version for _, version in objects],
@@ -98,9 +100,12 @@ class PostgresRows:
         return {version for row in rows for version in row[1]}
 
     async def copy_in(self, revisions: Sequence[Revision]) -> None:
+        await self._add(revisions, "copy")
+
+    async def _add(self, revisions: Sequence[Revision], source: columns.Source) -> None:
         # Sorted as `stripe` in sql/locks.sql does, each chunk locks few keys and the chunks can go side by side.
         rows = sorted(
-            (columns.from_revision(revision, copied=True) for revision in revisions),
+            (columns.from_revision(revision, source) for revision in revisions),
             key=lambda row: (zlib.crc32(row[1]) % 1024, row[0]),
         )
         chunks = (rows[start : start + _COPY_CHUNK] for start in range(0, len(rows), _COPY_CHUNK))
@@ -118,15 +123,15 @@ class PostgresRows:
     async def apply(self, committed: Sequence[Intent]) -> None:
         deletes = [Revision(i.key, i.version, True, conditional=bool(i.expected)) for i in committed if i.deleted]
         requests = [intent for intent in committed if intent.request is not None]
-        await self.copy_in(deletes)
+        await self._add(deletes, "early")
         try:
             await self._batch(
                 """WITH remembered AS (
-                       INSERT INTO requests SELECT * FROM unnest($1::bigint[], $2::bytea[], $3::bigint[]) ORDER BY 1
+                       INSERT INTO requests SELECT * FROM unnest($1::bytea[], $2::bigint[], $3::bigint[]) ORDER BY 1, 2
                        ON CONFLICT DO NOTHING)
                    SELECT make_durable()""",
-                [intent.version for intent in requests],
                 [intent.request for intent in requests],
+                [intent.version for intent in requests],
                 [intent.origin or intent.version for intent in requests],
             )
         except NotSent as error:
@@ -135,6 +140,11 @@ class PostgresRows:
     async def strand(self, losses: Sequence[Loss]) -> None:
         distinct = {loss.intent.version: loss for loss in sorted(losses, key=lambda loss: loss.certain)}
         await self._batch("SELECT strand($1)", [columns.from_loss(loss) for loss in distinct.values()])
+
+    async def requests(self, after: bytes, limit: int) -> list[tuple[bytes, Version]]:
+        sql = """SELECT DISTINCT ON (request) request, answer FROM remembered
+                 WHERE request > $2 ORDER BY request, version LIMIT $1"""
+        return [(request, answer) for request, answer in await self._page(sql, limit, after)]
 
     async def void(self, above: Version, below: Version) -> None:
         # The range's size is unknown, and it must go in one transaction.

@@ -1,4 +1,4 @@
--- How a revision enters a shard. `raise_head` and `admit` need the key's lock.
+-- How a revision enters a shard. The first three functions need the key's lock.
 
 CREATE FUNCTION raise_head(r revisions, head heads) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -34,6 +34,14 @@ BEGIN
     END IF;
 END $$;
 
+CREATE FUNCTION confirm_early(r revisions) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF r.deleted AND r.source <> 'early' THEN
+        UPDATE revisions SET source = r.source, conditional = r.conditional, data = r.data
+        WHERE version = r.version AND source = 'early';
+    END IF;
+END $$;
+
 -- Takes in a revision that committed elsewhere, and says whether it belongs in `revisions`. The caller has put
 -- `own_copies` of it there already.
 CREATE FUNCTION admit(r revisions, own_copies integer) RETURNS boolean LANGUAGE plpgsql AS $$
@@ -45,7 +53,10 @@ BEGIN
            EXISTS (SELECT FROM voids WHERE above < r.version AND r.version < below) AS voided,
            (SELECT h FROM heads h WHERE key = r.key) AS head
     INTO seen;
-    IF seen.duplicate OR seen.released THEN
+    IF seen.duplicate THEN
+        PERFORM confirm_early(r);
+        RETURN false;
+    ELSIF seen.released OR (r.source = 'early' AND seen.released IS NOT NULL) THEN
         RETURN false;
     ELSIF seen.released IS NULL AND NOT seen.voided THEN
         PERFORM raise_head(r, seen.head);

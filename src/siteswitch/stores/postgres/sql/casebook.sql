@@ -41,7 +41,7 @@ CREATE TABLE counts (
     PRIMARY KEY (operation, finding, state)
 );
 
-CREATE TYPE line AS (
+CREATE TYPE finding_line AS (
     key bytea, operation bytea, version bigint, stage integer, finding text, state text, packed bytea
 );
 
@@ -66,7 +66,7 @@ BEGIN
 END $$;
 
 -- No two of the lines may have one key and operation.
-CREATE FUNCTION record_lines(new_lines line[]) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION record_lines(new_lines finding_line[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM take_turn();
     WITH changed AS (

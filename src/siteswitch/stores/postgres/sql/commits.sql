@@ -15,10 +15,7 @@ DECLARE
     lost_try bigint;
 BEGIN
     IF w.request IS NOT NULL THEN
-        SELECT (SELECT (array_agg(answer ORDER BY q.version))[1] FROM requests q
-                WHERE request = w.request
-                  AND NOT EXISTS (SELECT FROM losses WHERE version = q.version)
-                  AND NOT EXISTS (SELECT FROM voids WHERE above < q.version AND q.version < below)),
+        SELECT (SELECT answer FROM remembered WHERE request = w.request ORDER BY version LIMIT 1),
                -- Adding 0 keeps the planner from walking the version index in search of a maximum.
                (SELECT max(version + 0) FROM losses WHERE request = w.request)
         INTO first_answer, lost_try;
@@ -83,6 +80,7 @@ BEGIN
         INTO seen;
 
         IF seen.repeated THEN
+            PERFORM confirm_early(r);
             SELECT CASE WHEN r.deleted OR NOT earlier.deleted THEN 'REPLACED' ELSE 'CREATED' END,
                    coalesce(earlier.version, 0)
             INTO v
@@ -97,7 +95,7 @@ BEGIN
                 PERFORM raise_head(r, seen.head);
                 INSERT INTO revisions SELECT (r).*;
                 IF w.request IS NOT NULL THEN
-                    INSERT INTO requests VALUES (r.version, w.request, coalesce(nullif(w.origin, 0), r.version))
+                    INSERT INTO requests VALUES (w.request, r.version, coalesce(nullif(w.origin, 0), r.version))
                     ON CONFLICT DO NOTHING;
                 END IF;
             END IF;

@@ -21,7 +21,8 @@ CREATE TABLE revisions (
     digest bytea,
     links bytea NOT NULL,
     data bytea COMPRESSION lz4 NOT NULL,
-    copied boolean NOT NULL  -- The harness brought it here, so the peer has no need of it.
+    -- `commit` at either site, `copy` by the harness, or `early`: a tombstone from the journal, ahead of its row.
+    source text NOT NULL
 ) WITH (toast_tuple_target = 8160, autovacuum_vacuum_scale_factor = 0.02);
 CREATE INDEX ON revisions (version);
 -- The predicates that are always true keep a search by version alone off these indexes while statistics are missing.
@@ -38,14 +39,13 @@ CREATE TABLE heads (
     links bytea NOT NULL
 ) WITH (fillfactor = 85);
 
--- A row whose write is a loss counts as forgotten.
 CREATE TABLE requests (
-    version bigint PRIMARY KEY,
-    request bytea NOT NULL,
+    request bytea,
+    version bigint,
     answer bigint NOT NULL,
-    added timestamptz NOT NULL DEFAULT now()
+    added timestamptz NOT NULL DEFAULT now(),
+    PRIMARY KEY (request, version)
 );
-CREATE INDEX ON requests (request);
 CREATE INDEX ON requests (added);
 
 CREATE TABLE refusals (version bigint PRIMARY KEY, added timestamptz NOT NULL DEFAULT now());
@@ -68,6 +68,12 @@ CREATE INDEX ON losses (key, version) WHERE key IS NOT NULL;
 CREATE INDEX ON losses (request) WHERE request IS NOT NULL;
 
 CREATE TABLE voids (above bigint, below bigint, PRIMARY KEY (above, below));
+
+-- The request of a lost write is forgotten, whichever of the two was recorded first.
+CREATE VIEW remembered AS
+SELECT * FROM requests q
+WHERE NOT EXISTS (SELECT FROM losses WHERE version = q.version OFFSET 0)
+  AND NOT EXISTS (SELECT FROM voids WHERE above < q.version AND q.version < below);
 
 CREATE TABLE stranded (LIKE revisions INCLUDING COMPRESSION, PRIMARY KEY (version)) WITH (toast_tuple_target = 8160);
 CREATE INDEX ON stranded (key);
@@ -98,5 +104,6 @@ CREATE TYPE write AS (
 CREATE TYPE verdict AS (result text, version bigint);
 CREATE TYPE body_name AS (version bigint, key bytea, store text);
 
+-- What the harness copies here came from the peer, so only commits are sent there.
 DROP PUBLICATION IF EXISTS siteswitch;
-CREATE PUBLICATION siteswitch FOR TABLE revisions WHERE (NOT copied) WITH (publish = 'insert');
+CREATE PUBLICATION siteswitch FOR TABLE revisions WHERE (source = 'commit') WITH (publish = 'insert');
