@@ -1,0 +1,295 @@
+"""Real TLS on loopback, under the event loop that the nodes use."""
+
+import asyncio
+import functools
+import socket
+import ssl
+from contextlib import asynccontextmanager, suppress
+
+import pytest
+import trustme
+import uvloop
+
+from siteswitch import network
+from siteswitch.calls import NotDelivered, Unreachable
+from siteswitch.config import Config, ConfigError, Node, Place, RowsConfig, Secret, Tls
+from siteswitch.protocol.messages import AwaitCleared, Inherit, Ping, Progress, Renew, Seize, Sync
+from siteswitch.stores.base import StoreError
+
+PATIENCE_S = 60
+
+
+def on_uvloop(test):
+    return functools.wraps(test)(lambda **fixtures: uvloop.run(test(**fixtures)))
+
+
+def free_node():
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return Node(address=f"127.0.0.1:{probe.getsockname()[1]}")
+
+
+def issue(folder, name, signer, trusted):
+    tls = Tls(ca_file=folder / f"{name}-ca.pem", cert_file=folder / f"{name}.pem")
+    trusted.cert_pem.write_to_path(tls.ca_file)
+    signer.issue_cert("siteswitch").private_key_and_cert_chain_pem.write_to_path(tls.cert_file)
+    return tls
+
+
+def config_for(node, tls):
+    rows = [RowsConfig(primary="", password=Secret(""))]
+    places = {"east": Place(keepers={"peer": node}, rows=rows), "west": Place(keepers={}, rows=rows)}
+    return Config(format=1, first_writer="east", places=places, kinds={}, tls=tls)
+
+
+@pytest.fixture
+def authority():
+    return trustme.CA()
+
+
+@pytest.fixture
+def tls(tmp_path, authority):
+    return issue(tmp_path, "member", authority, authority)
+
+
+class Link:
+    """A relay that can drop traffic silently, or pass it slowly."""
+
+    def __init__(self):
+        self.dropping = False
+        self.pause_s = 0
+        self.connections = 0
+
+    async def relay(self, address, reader, writer):
+        self.connections += 1
+        far_reader, far_writer = await asyncio.open_connection(*address.split(":"))
+        await asyncio.gather(self.pump(reader, far_writer), self.pump(far_reader, writer))
+
+    async def pump(self, reader, writer):
+        with suppress(OSError, RuntimeError):
+            while data := await reader.read(1 << 16):
+                await asyncio.sleep(self.pause_s)
+                if not self.dropping:
+                    writer.write(data)
+        writer.close()
+
+
+@asynccontextmanager
+async def pair(tls, handler, caller_tls=None, link=None):
+    """Yields a function that calls `handler` through the network."""
+    node = dialled = free_node()
+    async with network.serve(config_for(node, tls), node, handler):
+        if link:
+            relay = await asyncio.start_server(functools.partial(link.relay, node.address), "127.0.0.1", 0)
+            dialled = Node(address=f"127.0.0.1:{relay.sockets[0].getsockname()[1]}")
+        net = network.TlsNetwork(config_for(dialled, caller_tls or tls))
+        yield lambda message, timeout_s=PATIENCE_S: net.call("peer", message, timeout_s)
+        await net.close()
+        if link:
+            relay.close()
+
+
+def text_call(text):
+    return Seize(text, (), None)
+
+
+class Recorder:
+    """Echoes a text, or waits as long as it is asked to."""
+
+    def __init__(self):
+        self.calls = []
+
+    async def __call__(self, call):
+        self.calls.append(call)
+        if isinstance(call, AwaitCleared):
+            await asyncio.sleep(call.wait_s)
+            return True
+        return Progress(call.operation, "echo") if isinstance(call, Seize) else None
+
+
+@on_uvloop
+async def test_calls_start_in_order_and_each_gets_its_own_reply(tls):
+    handler = Recorder()
+    calls = [text_call(str(number)) for number in range(5000)]
+    async with pair(tls, handler) as call:
+        assert await asyncio.gather(*map(call, calls)) == [Progress(c.operation, "echo") for c in calls]
+    assert handler.calls == calls
+
+
+@on_uvloop
+async def test_a_slow_call_holds_up_no_other(tls):
+    async with pair(tls, Recorder()) as call:
+        slow = asyncio.create_task(call(AwaitCleared(0, 3600)))
+        await asyncio.sleep(0)
+        assert await call(Sync()) is None
+        assert not slow.done()
+    with pytest.raises(Unreachable, match="stopping"):
+        await slow
+
+
+@on_uvloop
+async def test_a_call_that_times_out_may_have_run_and_its_late_reply_is_dropped(tls):
+    async with pair(tls, Recorder()) as call:
+        await call(Sync())
+        with pytest.raises(Unreachable) as failure:
+            await call(AwaitCleared(0, 0.3), 0.05)
+        assert not isinstance(failure.value, NotDelivered)
+        assert await call(AwaitCleared(0, 0.5)) is True
+
+
+@on_uvloop
+async def test_a_refused_connection_delivers_nothing_and_is_tried_again(tls):
+    node, handler = free_node(), Recorder()
+    net = network.TlsNetwork(config := config_for(node, tls))
+    for _ in range(2):
+        with pytest.raises(NotDelivered, match="ConnectionRefused"):
+            await net.call("peer", Ping(), PATIENCE_S)
+    async with network.serve(config, node, handler):
+        await asyncio.sleep(2 * network.RECONNECT_S)
+        await net.call("peer", Sync(), PATIENCE_S)
+        await net.close()
+    assert handler.calls == [Sync()]
+
+
+@on_uvloop
+async def test_a_call_given_up_before_the_handshake_ends_is_never_sent(tls):
+    handler, link = Recorder(), Link()
+    link.pause_s = 0.3
+    async with pair(tls, handler, link=link) as call:
+        cancelled = asyncio.create_task(call(text_call("cancelled")))
+        with pytest.raises(NotDelivered):
+            await call(text_call("late"), 0.05)
+        cancelled.cancel()
+        await call(Sync())
+    assert handler.calls == [Sync()]
+
+
+@on_uvloop
+async def test_a_silent_link_is_dropped_and_a_new_one_made(tls):
+    link = Link()
+    async with pair(tls, Recorder(), link=link) as call:
+        await call(Sync())
+        link.dropping = True
+        with pytest.raises(Unreachable, match="silent") as failure:
+            await call(Sync())
+        assert not isinstance(failure.value, NotDelivered)
+        with pytest.raises(NotDelivered, match="silent"):
+            await call(Sync())
+        link.dropping = False
+        assert await call(Sync()) is None
+    assert link.connections == 3
+
+
+@on_uvloop
+async def test_a_silent_link_is_dropped_even_if_every_call_gives_up_first(tls):
+    link = Link()
+    async with pair(tls, Recorder(), link=link) as call, asyncio.timeout(PATIENCE_S):
+        await call(Sync())
+        link.dropping = True
+        while link.connections == 1:
+            with pytest.raises(Unreachable):
+                await call(Sync(), 0.01)
+            await asyncio.sleep(0.2)
+
+
+@on_uvloop
+async def test_a_long_call_on_a_healthy_link_survives(tls):
+    async with pair(tls, Recorder()) as call:
+        assert await call(AwaitCleared(0, 1.5 * network.DEAD_TICKS * network.TICK_S)) is True
+
+
+@on_uvloop
+async def test_a_large_call_on_a_slow_link_survives(tls):
+    link = Link()
+    link.pause_s = 0.1
+    async with pair(tls, Recorder(), link=link) as call:
+        assert await call(Renew("x" * (3 << 20), "east", 0, 0)) is None
+    assert link.connections == 1
+
+
+@pytest.mark.parametrize(
+    ("error", "logged"),
+    [(KeyError("why"), True), (Unreachable("why"), False), (NotDelivered("why"), False), (StoreError("why"), False)],
+)
+@on_uvloop
+async def test_a_handler_that_fails_is_unreachable(tls, caplog, error, logged):
+    async def handler(call):
+        raise error
+
+    async with pair(tls, handler) as call:
+        with pytest.raises(Unreachable, match="why") as failure:
+            await call(Sync())
+    assert not isinstance(failure.value, NotDelivered)
+    assert bool(caplog.records) == logged
+
+
+@on_uvloop
+async def test_a_message_of_the_wrong_shape_fails_alone(tls):
+    async with pair(tls, Recorder()) as call:
+        with pytest.raises(Unreachable, match="ValidationError"):
+            await call(Inherit("operation", "not an order"))
+        with pytest.raises(Unreachable, match="cannot be read"):
+            await call(Ping())
+        assert await call(Sync()) is None
+
+
+@on_uvloop
+async def test_an_oversized_call_or_reply_fails_alone(tls):
+    huge = "x" * network.MAX_FRAME_BYTES
+
+    async def handler(call):
+        return [huge] if isinstance(call, Ping) else None
+
+    async with pair(tls, handler) as call:
+        with pytest.raises(NotDelivered, match="over the limit"):
+            await call(text_call(huge))
+        with pytest.raises(Unreachable, match="over the limit"):
+            await call(Ping())
+        assert await call(Sync()) is None
+
+
+@on_uvloop
+async def test_calls_fail_rather_than_queue_without_end(tls):
+    link, large = Link(), text_call("x" * (8 << 20))
+    async with pair(tls, Recorder(), link=link) as call:
+        await call(Sync())
+        link.pause_s = 1
+        outcomes = []
+        for _ in range(24):
+            outcomes += await asyncio.gather(call(large, 0.01), return_exceptions=True)
+        link.dropping, link.pause_s = True, 0
+    assert any(isinstance(outcome, NotDelivered) and "waiting for the link" in str(outcome) for outcome in outcomes)
+
+
+@pytest.mark.parametrize("stranger_is", ["caller", "server"])
+@on_uvloop
+async def test_a_certificate_from_another_authority_gets_nothing(tls, authority, tmp_path, stranger_is):
+    handler, stranger = Recorder(), issue(tmp_path, "stranger", trustme.CA(), authority)
+    server_tls, caller_tls = (tls, stranger) if stranger_is == "caller" else (stranger, tls)
+    async with pair(server_tls, handler, caller_tls) as call:
+        with pytest.raises(Unreachable):
+            await call(Sync())
+    assert handler.calls == []
+
+
+@pytest.mark.parametrize(("certified", "wire"), [(False, network.WIRE), (True, "siteswitch/999")])
+@on_uvloop
+async def test_a_caller_with_no_certificate_or_another_wire_gets_nothing(tls, caplog, certified, wire):
+    context = ssl.create_default_context(cafile=tls.ca_file)
+    context.set_alpn_protocols([wire])
+    if certified:
+        context.load_cert_chain(tls.cert_file)
+    node, received = free_node(), b""
+    async with network.serve(config_for(node, tls), node, Recorder()):
+        with suppress(OSError, RuntimeError):
+            reader, writer = await asyncio.open_connection(
+                *node.address.split(":"), ssl=context, server_hostname="siteswitch"
+            )
+            writer.write(bytes(13))  # An empty call, which a member would be told is malformed.
+            received = await reader.read(1)
+    assert received == b""
+    assert (f"does not speak {network.WIRE}" in caplog.text) == certified
+
+
+def test_a_node_needs_a_certificate(tls):
+    with pytest.raises(ConfigError, match="cert_file"):
+        network.TlsNetwork(config_for(free_node(), Tls(ca_file=tls.ca_file)))
