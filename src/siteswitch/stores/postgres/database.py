@@ -25,12 +25,11 @@ _SETTINGS = {
     "default_transaction_isolation": "read committed",
     "client_min_messages": "warning",
     "client_connection_check_interval": "1s",
-    # Every query here is a series of index lookups. A plan made while a table was empty must still be one.
+    # Every query here is a series of index lookups, with no join whose method the planner could choose. A plan made
+    # while a table was empty must still be one.
     "plan_cache_mode": "force_generic_plan",
     "enable_seqscan": "off",
     "enable_bitmapscan": "off",
-    "enable_hashjoin": "off",
-    "enable_mergejoin": "off",
     "max_parallel_workers_per_gather": "0",
     "jit": "off",
     "work_mem": "32MB",

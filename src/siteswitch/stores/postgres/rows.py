@@ -83,7 +83,7 @@ class PostgresRows:
         return [columns.to_revision(found[version]) for version in dict.fromkeys(versions) if version in found]
 
     async def history(self, key: Key) -> list[Revision]:
-        sql = "SELECT * FROM revisions WHERE key = $1 ORDER BY version DESC"
+        sql = "SELECT * FROM revisions WHERE key = $1 ORDER BY version + 0 DESC"
         return [columns.to_revision(row) for row in await self._primary.fetch(sql, columns.from_key(key))]
 
     async def holds(self, objects: Sequence[ObjectId]) -> set[Version]:

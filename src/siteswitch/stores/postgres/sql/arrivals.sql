@@ -26,7 +26,7 @@ BEGIN
     -- A key's first arrival was not queued, since it had nothing below it. Now it may have.
     INSERT INTO retirements
     SELECT kind, above.version, r.key
-    FROM (SELECT version, deleted FROM revisions WHERE key = r.key AND version > r.version ORDER BY version LIMIT 1)
+    FROM (SELECT version, deleted FROM history WHERE key = r.key AND version > r.version ORDER BY version LIMIT 1)
          AS above, unnest(ARRAY[false, true]) kind
     WHERE above.deleted OR NOT kind;
     IF r.deleted AND r.version > head.last_delete THEN

@@ -70,13 +70,11 @@ CREATE FUNCTION record_lines(new_lines finding_line[]) RETURNS void LANGUAGE plp
 BEGIN
     PERFORM take_turn();
     WITH changed AS (
-        MERGE INTO findings f USING unnest(new_lines) l ON f.key = l.key AND f.operation = l.operation
-        WHEN NOT MATCHED THEN INSERT
-            VALUES (l.key, l.operation, l.version, l.stage, l.finding, l.state, l.packed, nextval('changes'))
-        WHEN MATCHED AND (f.version, f.stage) < (l.version, l.stage) THEN UPDATE SET
-            version = l.version, stage = l.stage, finding = l.finding, state = l.state, packed = l.packed,
-            change = nextval('changes')
-        RETURNING WITH (OLD AS was) l.operation, l.finding, l.state, was.finding AS old_finding, was.state AS old_state
+        INSERT INTO findings AS f SELECT *, nextval('changes') FROM unnest(new_lines)
+        ON CONFLICT (key, operation) DO UPDATE SET (version, stage, finding, state, packed, change) =
+            (excluded.version, excluded.stage, excluded.finding, excluded.state, excluded.packed, excluded.change)
+        WHERE (f.version, f.stage) < (excluded.version, excluded.stage)
+        RETURNING operation, finding, state, old.finding AS old_finding, old.state AS old_state
     )
     INSERT INTO counts AS c
     SELECT operation, finding, state, sum(step) FROM (

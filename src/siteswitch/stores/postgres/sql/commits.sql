@@ -5,6 +5,12 @@ BEGIN
     RETURN (SELECT tombstones >= tombstones_floor AND rows >= rows_floor FROM floors);
 END $$;
 
+-- The added 0 keeps the planner off the index by version, as in `history`.
+CREATE FUNCTION newest_loss(of_key bytea) RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (SELECT coalesce(max(version + 0), 0) FROM losses WHERE key = of_key);
+END $$;
+
 -- Every rule of a commit but the fence. `head` is all nulls if the key has none.
 CREATE FUNCTION judge(w write, head heads) RETURNS verdict LANGUAGE plpgsql AS $$
 DECLARE
@@ -16,15 +22,12 @@ DECLARE
 BEGIN
     IF w.request IS NOT NULL THEN
         SELECT (SELECT answer FROM remembered WHERE request = w.request ORDER BY version LIMIT 1),
-               -- Adding 0 keeps the planner from walking the version index in search of a maximum.
-               (SELECT max(version + 0) FROM losses WHERE request = w.request)
+               (SELECT max(version + 0) FROM losses WHERE key = r.key AND request = w.request)
         INTO first_answer, lost_try;
         IF first_answer IS NOT NULL THEN
             RETURN ('DUPLICATE'::text, first_answer);
-        ELSIF w.origin = 0 AND lost_try IS NOT NULL THEN
-            IF latest > lost_try OR EXISTS (SELECT FROM losses WHERE key = r.key AND version > lost_try) THEN
-                RETURN ('CONDITION_FAILED'::text, latest);
-            END IF;
+        ELSIF w.origin = 0 AND lost_try IS NOT NULL AND greatest(latest, newest_loss(r.key)) > lost_try THEN
+            RETURN ('CONDITION_FAILED'::text, latest);
         END IF;
     END IF;
 
@@ -35,15 +38,13 @@ BEGIN
         RETURN ('CONDITION_FAILED'::text, latest);
     END IF;
 
-    IF r.deleted AND w.below IS NULL AND NOT present THEN
-        IF NOT EXISTS (SELECT FROM losses WHERE key = r.key AND version > latest) THEN
-            RETURN ('NOT_FOUND'::text, latest);
-        END IF;
+    IF r.deleted AND w.below IS NULL AND NOT present AND newest_loss(r.key) <= latest THEN
+        RETURN ('NOT_FOUND'::text, latest);
     END IF;
 
     IF latest > r.version THEN
         IF r.conditional OR num_nonnulls(w.must_exist, w.one_of, w.below) > 0
-            OR EXISTS (SELECT FROM revisions WHERE key = r.key AND version > r.version AND conditional)
+            OR EXISTS (SELECT FROM history WHERE key = r.key AND version > r.version AND conditional)
         THEN
             RETURN ('OVERTAKEN'::text, latest);
         END IF;
@@ -85,7 +86,7 @@ BEGIN
                    coalesce(earlier.version, 0)
             INTO v
             FROM (SELECT) one LEFT JOIN (
-                SELECT version, deleted FROM revisions WHERE key = r.key AND version < r.version
+                SELECT version, deleted FROM history WHERE key = r.key AND version < r.version
                 ORDER BY version DESC LIMIT 1) earlier ON true;
         ELSIF seen.barred OR (r.version >> 43) IS DISTINCT FROM open_epoch THEN
             v := ('FENCED'::text, coalesce((seen.head).version, 0));
@@ -129,12 +130,13 @@ BEGIN
 END $$;
 
 CREATE FUNCTION settle(versions bigint[]) RETURNS bigint[] LANGUAGE plpgsql AS $$
+DECLARE
+    present bigint[];
 BEGIN
     PERFORM close_gate(), make_durable();
-    INSERT INTO refusals
-    SELECT v FROM unnest(versions) v WHERE NOT EXISTS (SELECT FROM revisions WHERE version = v)
-    ON CONFLICT DO NOTHING;
-    RETURN ARRAY(SELECT version FROM revisions WHERE version = ANY (versions));
+    present := ARRAY(SELECT version FROM revisions WHERE version = ANY (versions));
+    INSERT INTO refusals SELECT unnest(versions) EXCEPT SELECT unnest(present) ON CONFLICT DO NOTHING;
+    RETURN present;
 END $$;
 
 -- With no slice, all of the lane's marks move or none does.

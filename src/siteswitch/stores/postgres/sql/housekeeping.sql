@@ -31,16 +31,16 @@ BEGIN
     LOOP
         SELECT last_delete, greatest(
             CASE WHEN last_delete <= deleted_through THEN last_delete ELSE
-                (SELECT max(version + 0) FROM revisions WHERE key = due.key AND version <= deleted_through AND deleted)
+                (SELECT max(version) FROM history WHERE key = due.key AND version <= deleted_through AND deleted)
             END,
-            (SELECT version FROM revisions WHERE key = due.key AND version <= superseded_through
+            (SELECT version FROM history WHERE key = due.key AND version <= superseded_through
              ORDER BY version DESC OFFSET keep - 1 LIMIT 1))
         INTO newest_delete, cut FROM heads WHERE key = due.key;
 
         IF cut > 0 THEN
             FOR gone IN
                 DELETE FROM revisions WHERE ctid = ANY (ARRAY(
-                    SELECT ctid FROM revisions WHERE key = due.key AND version < cut AND version <> newest_delete
+                    SELECT place FROM history WHERE key = due.key AND version < cut AND version <> newest_delete
                     ORDER BY version LIMIT most - removed))
                 RETURNING version, (version, key, store)::body_name AS body
             LOOP
@@ -88,11 +88,15 @@ BEGIN
 END $$;
 
 CREATE FUNCTION swept(bodies body_name[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    b body_name;
 BEGIN
     PERFORM lock_housekeeping();
-    MERGE INTO garbage g USING (SELECT DISTINCT * FROM unnest(bodies)) b
-    ON (g.version, g.key, g.store) = (b.version, b.key, b.store)
-    WHEN MATCHED AND (NOT g.recurring OR g.added < now() - interval '1 day') THEN DELETE
-    WHEN MATCHED THEN UPDATE SET
-        due = least(now() + greatest(interval '10 seconds', 3 * (now() - g.added)), g.added + interval '1 day');
+    FOREACH b IN ARRAY bodies LOOP
+        UPDATE garbage SET due = least(now() + greatest('2 seconds', 3 * (now() - added)), added + '1 day')
+        WHERE (version, key, store) = (b.version, b.key, b.store) AND recurring AND now() < added + '1 day';
+        IF NOT FOUND THEN
+            DELETE FROM garbage WHERE (version, key, store) = (b.version, b.key, b.store);
+        END IF;
+    END LOOP;
 END $$;

@@ -9,18 +9,11 @@ BEGIN
          kept AS (INSERT INTO stranded SELECT * FROM moved)
     SELECT array_agg(DISTINCT key) INTO keys FROM moved;
 
-    MERGE INTO heads h
-    USING (
-        SELECT k, top.* FROM unnest(keys) k LEFT JOIN LATERAL (
-            SELECT version, deleted, store, size, digest, links FROM revisions WHERE key = k
-            ORDER BY version DESC LIMIT 1) top ON true
-    ) top ON h.key = top.k
-    WHEN MATCHED AND top.version IS NULL THEN DELETE
-    WHEN MATCHED THEN UPDATE SET
-        version = top.version, deleted = top.deleted,
-        store = top.store, size = top.size, digest = top.digest, links = top.links,
-        last_delete = CASE WHEN h.last_delete = 0 THEN 0 ELSE
-            (SELECT coalesce(max(version + 0), 0) FROM revisions WHERE key = top.k AND deleted) END;
+    DELETE FROM heads WHERE key = ANY (keys);
+    INSERT INTO heads
+    SELECT k, top.version, top.deleted, (SELECT coalesce(max(version), 0) FROM history WHERE key = k AND deleted),
+           top.store, top.size, top.digest, top.links
+    FROM unnest(keys) k, LATERAL (SELECT * FROM history WHERE key = k ORDER BY version DESC LIMIT 1) top;
     PERFORM make_durable();
 END $$;
 
@@ -30,9 +23,8 @@ BEGIN
     PERFORM lock_housekeeping();
     PERFORM close_gate();
     PERFORM lock_keys(ARRAY(SELECT key FROM unnest(lost)));
-    MERGE INTO losses old_loss USING unnest(lost) l ON old_loss.version = l.version
-    WHEN NOT MATCHED THEN INSERT VALUES (l.*)
-    WHEN MATCHED AND l.certain AND NOT old_loss.certain THEN UPDATE SET certain = true;
+    INSERT INTO losses SELECT * FROM unnest(lost)
+    ON CONFLICT (version) DO UPDATE SET certain = true WHERE excluded.certain AND NOT losses.certain;
     PERFORM set_aside(ARRAY(SELECT version FROM unnest(lost)));
 END $$;
 

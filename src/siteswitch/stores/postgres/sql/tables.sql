@@ -25,8 +25,12 @@ CREATE TABLE revisions (
     source text NOT NULL
 ) WITH (toast_tuple_target = 8160, autovacuum_vacuum_scale_factor = 0.02);
 CREATE INDEX ON revisions (version);
--- The predicates that are always true keep a search by version alone off these indexes while statistics are missing.
-CREATE INDEX ON revisions (key, version) WHERE key IS NOT NULL;
+
+-- For every search by key. The added 0 leaves each search only one index that fits. Given a choice while the table is
+-- nearly empty, the planner may take the wrong one, and keep to it as the table grows.
+CREATE INDEX ON revisions (key, (version + 0));
+CREATE VIEW history AS
+SELECT ctid AS place, key, version + 0 AS version, deleted, conditional, store, size, digest, links FROM revisions;
 
 CREATE TABLE heads (
     key bytea PRIMARY KEY,
@@ -64,8 +68,7 @@ CREATE TABLE losses (
     certain boolean NOT NULL,
     released boolean NOT NULL
 );
-CREATE INDEX ON losses (key, version) WHERE key IS NOT NULL;
-CREATE INDEX ON losses (request) WHERE request IS NOT NULL;
+CREATE INDEX ON losses (key, request);
 
 CREATE TABLE voids (above bigint, below bigint, PRIMARY KEY (above, below));
 
