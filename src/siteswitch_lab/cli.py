@@ -1,0 +1,199 @@
+"""`siteswitch lab`."""
+
+import json
+import signal
+from collections.abc import Callable
+from functools import wraps
+from pathlib import Path
+from typing import Any
+
+import click
+from rich.console import Console
+from rich.table import Table
+
+from siteswitch_lab import binaries
+from siteswitch_lab.errors import LabError, UsageError
+from siteswitch_lab.lab import Lab
+from siteswitch_lab.link.conditions import STORES
+from siteswitch_lab.plan import PLACES, SITES
+
+_PATH = click.Path(path_type=Path)
+_STORE = click.argument("store", type=click.Choice(STORES))
+_TARGETS = click.argument("targets", metavar="TARGET...", nargs=-1, required=True)
+_FOLDER = click.option(
+    "--dir",
+    "folder",
+    type=click.Path(file_okay=False, path_type=Path),
+    required=True,
+    envvar="SITESWITCH_LAB_DIR",
+    show_envvar=True,
+    help="The lab's folder.",
+)
+
+
+@click.group()
+def lab() -> None:
+    """Start two simulated data centers, and break them."""
+
+
+def _command(*parameters: Callable[..., Any]) -> Callable[[Callable[..., Any]], click.Command]:
+    """A subcommand. With `--json`, it prints what its function returns, or the outcome, as one object."""
+
+    def register(function: Callable[..., Any]) -> click.Command:
+        @wraps(function)
+        def run(as_json: bool, **values: Any) -> None:
+            signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that a terminated `up` cleans up.
+            try:
+                result = function(**values)
+            except (LabError, OSError) as error:
+                if as_json:
+                    click.echo(json.dumps({"outcome": "failed", "reason": str(error)}))
+                failure = click.ClickException(str(error))
+                failure.exit_code = 2 if isinstance(error, UsageError) else 1
+                raise failure from error
+            if as_json:
+                click.echo(json.dumps(result or {"outcome": "done"}))
+            elif result:
+                _show(result)
+
+        command: Any = click.option("--json", "as_json", is_flag=True, help="Print one JSON object.")(run)
+        for parameter in reversed(parameters):
+            command = parameter(command)
+        return lab.command(function.__name__)(command)
+
+    return register
+
+
+def _show(info: dict[str, Any]) -> None:
+    console = Console(markup=False, highlight=False)
+    nodes = Table("Node", "Address", "Process", box=None, pad_edge=False)
+    for node in info["nodes"]:
+        nodes.add_row(node["name"], node["address"], str(node["pid"] or "not running here"))
+    console.print(nodes, "")
+    lines = {f"Lorewiki, {site}": info["sites"][site]["urls"][0] for site in SITES}
+    lines |= {"Console": info["console"], "Configuration": info["config"]}
+    lines["Tokens, passwords"] = "see `siteswitch lab info --json`"
+    for title, value in lines.items():
+        click.echo(f"{title + ':':19}{value}")
+
+
+@_command(
+    _FOLDER,
+    click.option("--size", type=click.Choice(["small", "ha"]), default="small", help="`ha` replicates everything."),
+    click.option("--witness/--no-witness", default=True, help="Whether a third place holds the journal too."),
+    click.option("--pages", type=click.IntRange(0), default=0, help="Load Page-0, Page-1, ... into both sites."),
+    click.option("--media", type=click.IntRange(0), default=0, help="Load File-0, File-1, ... into both sites."),
+    click.option("--rtt-ms", type=float, default=80, show_default=True, help="The round trip between places."),
+    click.option("--mbit", type=float, default=1000, show_default=True, help="The cap each way between two places."),
+    click.option("--shards", type=int, default=1, help="Databases in each site."),
+    click.option("--web", type=int, help="Web processes in each site. By default 2 to 6, by the number of cores."),
+    click.option("--stores-only", is_flag=True, help="Start the stores and the link, and no harness or Lorewiki."),
+)
+def up(folder: Path, **options: Any) -> dict[str, Any]:
+    """Fetch what is missing, start everything, and return when it is ready."""
+    return Lab.up(folder, **options).info()
+
+
+@_command(_FOLDER)
+def down(folder: Path) -> None:
+    """Stop everything. The disks and logs stay."""
+    Lab(folder).down()
+
+
+@_command(_FOLDER)
+def info(folder: Path) -> dict[str, Any]:
+    """Show the nodes and how to reach them."""
+    return Lab(folder).info()
+
+
+@_command()
+def fetch() -> None:
+    """Fetch the servers into the cache, and do nothing else."""
+    click.echo(f"The servers are in {binaries.fetch()}", err=True)
+
+
+@_command(_FOLDER, _TARGETS)
+def kill(folder: Path, targets: tuple[str, ...]) -> None:
+    """SIGKILL nodes or whole places, all at once."""
+    Lab(folder).kill(*targets)
+
+
+@_command(_FOLDER, _TARGETS)
+def pause(folder: Path, targets: tuple[str, ...]) -> None:
+    """Freeze nodes or whole places."""
+    Lab(folder).pause(*targets)
+
+
+@_command(_FOLDER, _TARGETS)
+def resume(folder: Path, targets: tuple[str, ...]) -> None:
+    """Wake what was paused."""
+    Lab(folder).resume(*targets)
+
+
+@_command(_FOLDER, _TARGETS)
+def start(folder: Path, targets: tuple[str, ...]) -> None:
+    """Start what was killed or wiped."""
+    Lab(folder).start(*targets)
+
+
+@_command(_FOLDER, _TARGETS)
+def wipe(folder: Path, targets: tuple[str, ...]) -> None:
+    """Kill nodes or whole places, and empty their disks."""
+    Lab(folder).wipe(*targets)
+
+
+@_command(_FOLDER, _TARGETS)
+def snapshot(folder: Path, targets: tuple[str, ...]) -> None:
+    """Copy the disks of nodes or whole places, for `restore`."""
+    Lab(folder).snapshot(*targets)
+
+
+@_command(_FOLDER, _TARGETS)
+def restore(folder: Path, targets: tuple[str, ...]) -> None:
+    """Kill nodes or whole places, and start them on their last snapshot."""
+    Lab(folder).restore(*targets)
+
+
+@_command(
+    _FOLDER,
+    click.argument("places", metavar="PLACE PLACE", type=click.Choice(PLACES), nargs=2),
+    click.option("--one-way", is_flag=True, help="Drop only what the first place sends to the second."),
+)
+def cut(folder: Path, places: tuple[str, str], one_way: bool) -> None:
+    """Silently drop the traffic between two places. Cuts add up."""
+    Lab(folder).cut(*places, one_way=one_way)
+
+
+@_command(_FOLDER)
+def heal(folder: Path) -> None:
+    """End all cuts."""
+    Lab(folder).heal()
+
+
+@_command(
+    _FOLDER,
+    click.option("--rtt-ms", type=float, help="The round trip between places."),
+    click.option("--jitter-ms", type=float, help="A random extra of up to this much on the round trip."),
+    click.option("--mbit", type=float, help="The cap each way, shared by all traffic between two places."),
+)
+def link(folder: Path, **settings: float | None) -> None:
+    """Change the delay or the bandwidth between places."""
+    Lab(folder).link(**settings)
+
+
+@_command(_FOLDER, _STORE, click.argument("seconds", type=float))
+def lag(folder: Path, store: Any, seconds: float) -> None:
+    """Make a store's copy trail by up to about that long. 0 ends it."""
+    Lab(folder).lag(store, seconds)
+
+
+@_command(_FOLDER, _STORE)
+def stall(folder: Path, store: Any) -> None:
+    """Stop everything that carries a store's data between the sites."""
+    Lab(folder).stall(store)
+
+
+@_command(_FOLDER, _STORE)
+def unstall(folder: Path, store: Any) -> None:
+    """End a stall."""
+    Lab(folder).unstall(store)

@@ -1,0 +1,100 @@
+"""The product's configuration files. They alone send traffic over the link: in each, other places are at proxies."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import tomli_w
+
+from siteswitch_lab.folder import Folder, write_private
+from siteswitch_lab.plan import HARNESS_ROLES, PRODUCT_ROLES, SITES, Node, Plan
+
+USER = "siteswitch"
+DATABASE = KEYSPACE = BUCKET = "lorewiki"
+REGION = "garage"
+
+_KINDS = {"page": {"body": "content", "render": "lorewiki.render:render"}, "media": {"body": "blobs"}}
+
+
+def path_of(folder: Folder, name: str) -> Path:
+    """The file of a harness or web node, or of a place as a whole."""
+    return folder.conf / f"{name}.toml"
+
+
+def write_all(folder: Folder) -> None:
+    plan = folder.plan
+    files = {folder.config: _config(folder, None) | {"token": f"file:{folder.secrets / 'operator'}"}}
+    files |= {path_of(folder, place): _config(folder, place) for place in plan.places}
+    for node in plan.local:
+        if node.role in PRODUCT_ROLES:
+            files[path_of(folder, node.name)] = _config(folder, node.place, node)
+    for path, config in files.items():
+        write_private(path, tomli_w.dumps(config))
+
+
+def stores(plan: Plan, site: str, at: Callable[[Node], str], secret: Callable[[str], str]) -> dict[str, Any]:
+    """How to connect to a site's stores, given how to write an address and a secret."""
+
+    def url(nodes: list[Node], wanted: str = "") -> str:
+        query = f"?target_session_attrs={wanted}" if wanted else ""
+        return f"postgresql://{USER}@{','.join(map(at, nodes))}/{DATABASE}{query}"
+
+    def shard(nodes: list[Node]) -> dict[str, str]:
+        if plan.has_patroni(site):
+            return {"primary": url(nodes, "read-write"), "replica": url(nodes, "prefer-standby")}
+        return {"primary": url(nodes[:1])} | ({"replica": url(nodes[1:])} if nodes[1:] else {})
+
+    return {
+        "rows": [shard(plan.shard(site, n)) | {"password": secret("rows")} for n in range(plan.options.shards)],
+        "content": {
+            "hosts": [at(node) for node in plan.select(site, "content")],
+            "datacenter": site,
+            "keyspace": KEYSPACE,
+            "user": USER,
+            "password": secret("content"),
+        },
+        "blobs": {
+            "endpoints": [f"http://{at(node)}" for node in plan.select(site, "blobs")],
+            "bucket": BUCKET,
+            "region": REGION,
+            "access_key": secret("blobs-key"),
+            "secret_key": secret("blobs-secret"),
+        },
+        "cache": {"nodes": [at(node) for node in plan.select(site, "cache")], "password": secret("cache")},
+    }
+
+
+def _config(folder: Folder, home: str | None, reader: Node | None = None) -> dict[str, Any]:
+    plan = folder.plan
+
+    def at(node: Node, service: str = "main") -> str:
+        if node.role == "cache" and reader and reader.role == "auditor":
+            # Even at its own site, so that the lab can hold the evictions that follow replication.
+            return f"{plan.proxy_host(reader.place, node)}:{node.port()}"
+        return f"{plan.host_from(home, node)}:{node.port(service)}"
+
+    def secret(name: str) -> str:
+        return f"file:{folder.secrets / name}"
+
+    places: dict[str, dict[str, Any]] = {place: {} for place in plan.places}
+    for node in plan.nodes:
+        if node.role in HARNESS_ROLES:
+            addresses = {"address": at(node), "http": at(node, "http")}
+            places[node.place].setdefault(f"{node.role}s", {})[node.name] = addresses
+    for site in SITES:
+        # There is no load balancer, so each web process redirects to its own counterpart, which spreads the load.
+        web = plan.select(site, "web")
+        places[site]["url"] = f"http://{web[reader.index % len(web) if reader else 0].address}"
+        places[site] |= stores(plan, site, at, secret)
+    return {
+        "format": 1,
+        "first_writer": SITES[0],
+        "kinds": _KINDS,
+        "tls": {
+            "ca_file": str(folder.ca_file),
+            "cert_file": str(folder.secrets / "node.pem"),
+            "key_file": str(folder.secrets / "node.key"),
+        },
+        "tokens": {role: {"role": role, "secret": secret(role)} for role in ("viewer", "operator")},
+        "places": places,
+    }

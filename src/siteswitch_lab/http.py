@@ -1,0 +1,28 @@
+"""The lab's own few HTTP calls. They never go through a proxy that the environment names."""
+
+import json
+import ssl
+import urllib.request
+from http.client import HTTPException
+from typing import Any
+
+
+def get(request: str | urllib.request.Request, tls: ssl.SSLContext | None = None, seconds: float = 5) -> bytes:
+    """The body of a successful answer. Anything else is an `OSError`."""
+    opener = urllib.request.OpenerDirector()
+    opener.add_handler(urllib.request.HTTPSHandler(context=tls) if tls else urllib.request.HTTPHandler())
+    try:
+        with opener.open(request, timeout=seconds) as answer:
+            body: bytes = answer.read()
+    except HTTPException as error:
+        raise OSError(repr(error)) from error
+    if answer.status != 200:
+        raise OSError(f"HTTP {answer.status}: {body[:300].decode(errors='replace')}")
+    return body
+
+
+def call(url: str, body: object = None, *, token: str = "", tls: ssl.SSLContext | None = None) -> Any:
+    """GET, or POST if there is a body, with JSON both ways."""
+    headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {token}"} if token else {})
+    data = None if body is None else json.dumps(body).encode()
+    return json.loads(get(urllib.request.Request(url, data, headers), tls))

@@ -1,0 +1,138 @@
+"""Bringing a lab up, and taking it down."""
+
+import errno
+import os
+import random
+import socket
+from collections.abc import Callable
+from pathlib import Path
+
+from siteswitch_lab import binaries, configs, credentials, http, processes
+from siteswitch_lab.errors import UsageError
+from siteswitch_lab.folder import Folder, write_private
+from siteswitch_lab.link import control
+from siteswitch_lab.link.conditions import Conditions
+from siteswitch_lab.locks import locked
+from siteswitch_lab.nodes import Nodes
+from siteswitch_lab.plan import PRODUCT_ROLES, SITES, Node, Options, Plan, on_one_machine
+from siteswitch_lab.progress import step
+from siteswitch_lab.servers.garage import Garage
+from siteswitch_lab.waiting import in_parallel, wait_for
+
+_BULK_FILES = 2000
+"""Above this, loading without fsync and then restarting Garage is quicker."""
+_READY_SECONDS = 120
+
+
+def up_on_one_machine(folder: Folder, options: Options, link: Conditions) -> None:
+    def same(plan: Plan) -> bool:
+        return plan.block is not None and plan.options == options
+
+    up(folder, lambda: on_one_machine(options, _free_block(options)), same, link=control.checked(link))
+
+
+def up(
+    folder: Folder,
+    make_plan: Callable[[], Plan],
+    same: Callable[[Plan], bool],
+    *,
+    link: Conditions | None = None,
+    secrets: Path | None = None,
+) -> None:
+    """Make a new lab, or start the same one again on its disks. A failure leaves no process that was not there."""
+    binaries.fetch()
+    folder.path.mkdir(parents=True, exist_ok=True)
+    with locked(folder.path / "up.lock"):
+        again = folder.ready.exists()
+        if again and not same(folder.plan):
+            raise UsageError(
+                f"{folder.path} holds a lab with other options. Take it down and remove it, or use another."
+            )
+        if not again:
+            if folder.plan_file.exists():
+                down(folder)
+            folder.create(make_plan())
+        was_running = any(server.roots() for server in Nodes(folder, folder.plan.local).servers)
+        try:
+            if again:
+                _start_again(folder, link)
+            else:
+                credentials.install(folder, secrets)
+                configs.write_all(folder)
+                _start_new(folder, link)
+        except BaseException:
+            if not was_running:
+                down(folder)
+            raise
+
+
+def down(folder: Folder) -> None:
+    nodes = Nodes(folder, folder.plan.local)
+    if folder.run.exists():
+        processes.forbid_launches(folder)
+        processes.kill(processes.freeze(lambda: filter(None, [processes.pid_of(folder, control.NAME)])))
+        nodes.kill()
+
+
+def _free_block(options: Options) -> tuple[int, int]:
+    """One of about 15,000 at random. A running lab's link holds its addresses, even while its nodes are dead."""
+    while True:
+        block = random.SystemRandom().randrange(16, 255), random.SystemRandom().randrange(0, 256, 4)
+        plan = on_one_machine(options, block)
+        try:
+            socket.create_server((plan.proxy_host("west", plan.nodes[0]), plan.nodes[0].port())).close()
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+        else:
+            return block
+
+
+def _start_new(folder: Folder, link: Conditions | None) -> None:
+    plan = folder.plan
+    stores = Nodes(folder, [node for node in plan.local if node.role not in PRODUCT_ROLES])
+    unsynced = [s for s in stores.servers if isinstance(s, Garage) and plan.block and plan.options.media > _BULK_FILES]
+    for server in unsynced:
+        server.fsync = False
+    with step("Starting the stores"):
+        stores.start()
+        in_parallel(lambda server: server.settle(), stores.servers)
+    if not plan.options.stores_only or plan.options.pages or plan.options.media:
+        from siteswitch_lab import loading  # It imports the stores' drivers, which no other command needs.
+
+        with step(f"Loading {plan.options.pages:,} pages and {plan.options.media:,} files"):
+            loading.load(folder)
+    if unsynced:
+        with step("Syncing the files"):
+            blobs = Nodes(folder, [server.node for server in unsynced])
+            blobs.kill()
+            os.sync()
+            blobs.start()
+    _set_link(folder, link)
+    if not plan.options.stores_only:
+        with step("Starting the harness and Lorewiki"):
+            Nodes(folder, plan.local).start()
+            _wait_for_web(folder, "readable", plan.select(role="web"))
+            _wait_for_web(folder, "writable", plan.select(SITES[0], "web"))
+    write_private(folder.ready, "")
+
+
+def _start_again(folder: Folder, link: Conditions | None) -> None:
+    """Who writes, and when, is then up to the product."""
+    with step("Starting the lab again, on its disks"):
+        Nodes(folder, folder.plan.local).start()
+        _set_link(folder, link)
+
+
+def _set_link(folder: Folder, link: Conditions | None) -> None:
+    if link:
+        with control.changing(folder) as conditions:
+            conditions.rtt_ms, conditions.mbit = link.rtt_ms, link.mbit
+
+
+def _wait_for_web(folder: Folder, state: str, nodes: list[Node]) -> None:
+    names = [node.name for node in folder.plan.local]
+    for node in nodes:
+        if node.name in names:
+            url = f"http://{node.address}/{state}"
+            wait_for(folder, url, lambda: http.get(url) is not None, needs=names, seconds=_READY_SECONDS)  # noqa: B023

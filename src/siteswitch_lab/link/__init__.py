@@ -1,0 +1,1 @@
+"""The link between places: one process that relays every TCP connection from one place to another."""

@@ -1,0 +1,136 @@
+"""All the link's listeners, pipes and gates."""
+
+import asyncio
+import itertools
+import socket
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+
+from siteswitch_lab import http
+from siteswitch_lab.folder import Folder
+from siteswitch_lab.link import conditions
+from siteswitch_lab.link.conditions import STORES
+from siteswitch_lab.link.gate import Gate
+from siteswitch_lab.link.pipe import Pipe
+from siteswitch_lab.link.relay import Caller, Path, limit_buffer
+from siteswitch_lab.plan import HARNESS_ROLES, SITES, Node
+from siteswitch_lab.servers.cassandra import broadcast_host
+
+_SENDER_IN_GREETING = slice(9, 13)
+"""Cassandra opens with a magic number, flags, a length, and then the caller's broadcast address."""
+
+
+class Network:
+    def __init__(self, folder: Folder) -> None:
+        self._folder, self._plan = folder, folder.plan
+        self._pipes = {pair: Pipe() for pair in itertools.product(self._plan.places, repeat=2)}
+        names = ["control", "rows", "content", "blobs", *(f"cache at {site}" for site in SITES)]
+        self._gates = {name: Gate(self._wake, partial(self._has_backlog, name)) for name in names}
+        self._callers: set[Caller] = set()
+        self._conditions = conditions.read(folder)
+        self._writers: set[str] = set()
+
+    async def serve(self) -> None:
+        self._apply()
+        plan = self._plan
+        for node, place in itertools.product(plan.nodes, plan.places):
+            if node.role == "cache" or (place != node.place and node.role in (*HARNESS_ROLES, *STORES)):
+                route = partial(self._fixed_route, self._path(place, place, node))
+                for service in ("main", "http") if node.role in HARNESS_ROLES else ("main",):
+                    await self._listen(plan.proxy_host(place, node), node, service, route)
+        for node in plan.select(role="content"):
+            await self._listen(broadcast_host(plan, node), node, "internode", partial(self._cassandra_route, node))
+        await asyncio.start_unix_server(self._answer, conditions.SOCKET_NAME)
+        while True:
+            await asyncio.sleep(0.2)
+            self._callers = {caller for caller in self._callers if not caller.finished}
+            if "cache" in self._conditions.stalls or self._conditions.lags.get("cache"):
+                self._writers = await asyncio.to_thread(self._find_writers)
+                self._apply()
+            else:
+                self._writers = set()
+
+    async def _listen(self, host: str, node: Node, service: str, route: Callable[[bytes], Path | None]) -> None:
+        def accept() -> Caller:
+            caller = Caller(node.name, (node.host, node.port(service)), route)
+            self._callers.add(caller)
+            return caller
+
+        listener = socket.create_server((host, node.port(service)))
+        limit_buffer(listener)
+        await asyncio.get_running_loop().create_server(accept, sock=listener, backlog=4096)
+
+    def _path(self, caller: str, place: str, node: Node) -> Path:
+        carries = node.role if node.role in STORES else "control"
+        if node.role == "cache":
+            gate = f"cache at {node.place}" if place == node.place else "control"
+        else:
+            gate = carries if place != node.place else "control"
+        return Path(caller, self._pipes[place, node.place], self._pipes[node.place, place], self._gates[gate], carries)
+
+    @staticmethod
+    def _fixed_route(path: Path, _greeting: bytes) -> Path:
+        return path
+
+    def _cassandra_route(self, node: Node, greeting: bytes) -> Path | None:
+        """A node has one address for all its peers, so only the greeting tells a neighbour from the other site."""
+        for peer in self._plan.select(role="content"):
+            if greeting[_SENDER_IN_GREETING] == socket.inet_aton(broadcast_host(self._plan, peer)):
+                return self._path(peer.name, peer.place, node)
+        return None
+
+    async def _answer(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        dead = msgspec.json.decode(await reader.readline(), type=set[str])
+        for caller in self._callers:
+            if caller.path and caller.path.caller in dead:
+                caller.die()
+            if caller.callee and caller.target in dead:
+                caller.callee.die()
+        self._conditions = conditions.read(self._folder)
+        self._apply()
+        traffic = {f"{a}>{b}": pipe.carried for (a, b), pipe in self._pipes.items() if a != b}
+        writer.write(msgspec.json.encode(traffic))
+        writer.close()
+
+    def _apply(self) -> None:
+        wanted = self._conditions
+        for store in STORES:
+            lag, stalled = wanted.lags.get(store, 0), store in wanted.stalls
+            if store != "cache":
+                self._gates[store].set(lag, stalled, wanted.rtt_ms / 1000)
+                continue
+            for site in SITES:
+                standby = site not in self._writers
+                self._gates[f"cache at {site}"].set(lag if standby else 0, stalled and standby, 0)
+        for (a, b), pipe in self._pipes.items():
+            if a != b:
+                pipe.set(wanted.rtt_ms / 2000, wanted.jitter_ms / 2000, wanted.mbit * 125_000, (a, b) in wanted.cuts)
+        self._wake()
+
+    def _wake(self) -> None:
+        for caller in list(self._callers):
+            caller.wake()
+            if caller.callee:
+                caller.callee.wake()
+
+    def _has_backlog(self, gate: str) -> bool:
+        return any(
+            caller.held or caller.callee.held
+            for caller in self._callers
+            if caller.callee and caller.gate is self._gates[gate] and not caller.finished
+        )
+
+    def _find_writers(self) -> set[str]:
+        """Asked as a load balancer would ask."""
+        writers = set()
+        for site in SITES:
+            for node in self._plan.select(site, "web"):
+                try:
+                    http.get(f"http://{node.address}/writable", seconds=0.5)
+                except OSError:
+                    continue
+                writers.add(site)
+                break
+        return writers

@@ -1,0 +1,84 @@
+"""Faults on processes and disks. Each acts on all its nodes at the same instant, and returns once it is in force."""
+
+import signal
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from siteswitch_lab import processes
+from siteswitch_lab.errors import UsageError
+from siteswitch_lab.folder import Folder, copy_disk
+from siteswitch_lab.link import control
+from siteswitch_lab.plan import Node
+from siteswitch_lab.servers import Server, server_for
+from siteswitch_lab.servers.base import frozen
+from siteswitch_lab.waiting import in_parallel
+
+
+class Nodes:
+    def __init__(self, folder: Folder, nodes: list[Node]) -> None:
+        self._folder, self._nodes = folder, nodes
+        self.servers = [server_for(folder, node) for node in nodes]
+
+    def start(self) -> None:
+        """Start those that are not running. A replica that a new primary has left behind is copied again."""
+        self._folder.stopped.unlink(missing_ok=True)
+        if self._folder.plan.block:
+            control.start(self._folder)
+        stopped = [server for server in self.servers if not processes.pid_of(self._folder, server.node.name)]
+        replicas = Nodes(self._folder, [node for server in stopped if server.is_empty() for node in server.followers()])
+        running = [server for server in replicas.servers if server.roots()]
+        replicas.wipe()
+        in_parallel(Server.start, stopped + running)
+
+    def pause(self) -> None:
+        processes.freeze(self._roots)
+
+    def resume(self) -> None:
+        processes.send(processes.family(self._roots()), signal.SIGCONT)
+
+    def kill(self) -> None:
+        running = [server for server in self.servers if server.roots()]
+        processes.kill(processes.freeze(self._roots))
+        for server in running:
+            server.release()
+        plan = self._folder.plan
+        places = [place for place in plan.places if all(n in self._nodes for n in plan.local if n.place == place)]
+        control.forget(self._folder, [*places, *(node.name for node in self._nodes)])
+
+    def wipe(self) -> None:
+        with self._locked():
+            self.kill()
+            for server in self.servers:
+                server.erase()
+
+    def snapshot(self) -> None:
+        with self._locked(), frozen(self.servers):
+            in_parallel(lambda server: copy_disk(server.disk, self._snapshot_of(server)), self.servers)
+
+    def restore(self) -> None:
+        """Kill them, put the last snapshot's disks back, and start them."""
+        for server in self.servers:
+            if not self._snapshot_of(server).exists():
+                raise UsageError(f"{server.node.name} has no snapshot. Take one with `siteswitch lab snapshot`.")
+        with self._locked():
+            self.kill()
+            in_parallel(lambda server: copy_disk(self._snapshot_of(server), server.disk), self.servers)
+        # A replica cannot follow a primary back in time.
+        replicas = Nodes(self._folder, [node for server in self.servers for node in server.followers()])
+        running = [server.node for server in replicas.servers if server.roots()]
+        replicas.wipe()
+        Nodes(self._folder, self._nodes + running).start()
+
+    def _snapshot_of(self, server: Server) -> Path:
+        return self._folder.copies / f"{server.node.name}.snapshot"
+
+    def _roots(self) -> list[int]:
+        return [pid for server in self.servers for pid in server.roots()]
+
+    @contextmanager
+    def _locked(self) -> Iterator[None]:
+        with ExitStack() as locks:
+            for server in sorted(self.servers, key=lambda server: server.node.name):
+                locks.enter_context(server.lock())
+            yield

@@ -1,0 +1,154 @@
+"""What a lab consists of: its nodes and their addresses. A plan never changes once the lab is up."""
+
+import os
+from collections import Counter
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from siteswitch_lab.errors import UsageError
+
+SITES = ("east", "west")
+PLACES = (*SITES, "witness")
+
+Size = Literal["small", "ha"]
+Role = Literal["keeper", "scribe", "auditor", "controller", "web", "rows", "content", "blobs", "cache", "etcd"]
+HARNESS_ROLES: tuple[Role, ...] = ("keeper", "scribe", "auditor", "controller")
+PRODUCT_ROLES: tuple[Role, ...] = (*HARNESS_ROLES, "web")
+
+# Each role's first port for each service; more nodes of the role on one host count up from there. None is a well-known
+# port, which a server of the machine's own might hold on every address.
+_PORTS: dict[Role, dict[str, int]] = {
+    "keeper": {"main": 13000, "http": 13100},
+    "scribe": {"main": 13200, "http": 13300},
+    "auditor": {"main": 13400, "http": 13500},
+    "controller": {"main": 13600, "http": 13700},
+    "web": {"main": 13800},
+    "rows": {"main": 13900, "patroni": 14000},
+    "content": {"main": 14100, "internode": 14200},
+    "blobs": {"main": 14300, "peer": 14400, "admin": 14500},
+    "cache": {"main": 14600},
+    "etcd": {"main": 14700, "peer": 14800},
+}
+_NODES_PER_ROLE_AND_HOST = 100
+
+Count = Annotated[int, Meta(ge=0)]
+
+
+class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    size: Size = "small"
+    witness: bool = True
+    shards: Annotated[int, Meta(ge=1, le=16)] = 1
+    pages: Count = 0
+    media: Count = 0
+    stores_only: bool = False
+    web: Annotated[int, Meta(ge=1, le=32)] | None = None
+    """Web processes in each site. By default, it follows the number of cores."""
+
+
+class Node(Struct, frozen=True, kw_only=True):
+    name: str
+    place: str
+    role: Role
+    index: int
+    """Its number among the nodes of its role and place."""
+    host: str
+    slot: int
+    """Its number among the nodes of its role and host."""
+
+    def port(self, service: str = "main") -> int:
+        return _PORTS[self.role][service] + self.slot
+
+    def at(self, service: str = "main") -> str:
+        return f"{self.host}:{self.port(service)}"
+
+    @property
+    def address(self) -> str:
+        return self.at()
+
+
+class Plan(Struct, frozen=True, kw_only=True):
+    format: Literal[1] = 1
+    options: Options
+    nodes: list[Node]
+    block: tuple[int, int] | None = None
+    """(A, B) on one machine: nodes are at 127.A.B.*, and each place reaches the others at one of the next three."""
+    here: str | None = None
+    """On many machines, the host that this folder belongs to."""
+
+    @property
+    def places(self) -> list[str]:
+        return [place for place in PLACES if any(node.place == place for node in self.nodes)]
+
+    @property
+    def local(self) -> list[Node]:
+        """The nodes that run on this machine."""
+        here = [node for node in self.nodes if self.here in (None, node.host)]
+        return [node for node in here if not (self.options.stores_only and node.role in PRODUCT_ROLES)]
+
+    def select(self, place: str | None = None, role: str | None = None) -> list[Node]:
+        return [node for node in self.nodes if place in (None, node.place) and role in (None, node.role)]
+
+    def shard(self, site: str, shard: int) -> list[Node]:
+        """The database nodes of one shard. Without Patroni, the first is the primary."""
+        nodes = self.select(site, "rows")
+        size = len(nodes) // self.options.shards
+        return nodes[shard * size : (shard + 1) * size]
+
+    def shard_of(self, node: Node) -> int:
+        return node.index * self.options.shards // len(self.select(node.place, "rows"))
+
+    def has_patroni(self, site: str) -> bool:
+        return bool(self.select(site, "etcd"))
+
+    def host_from(self, place: str | None, node: Node) -> str:
+        """Where a process in `place` dials the node. Clients and operators are in no place."""
+        return node.host if place in (None, node.place) else self.proxy_host(str(place), node)
+
+    def proxy_host(self, place: str, node: Node) -> str:
+        if self.block is None:
+            return node.host
+        return f"127.{self.block[0]}.{self.block[1] + 1 + PLACES.index(place)}.{node.host.rpartition('.')[2]}"
+
+    def targets(self, *names: str) -> list[Node]:
+        """The nodes on this machine that have these names or are in these places."""
+        for name in names:
+            if not any(name in (node.name, node.place) for node in self.local):
+                places = ", ".join(dict.fromkeys(node.place for node in self.local))
+                raise UsageError(f"No node or place here is named {name!r}. Give {places} or a node from `lab info`.")
+        return [node for node in self.local if node.name in names or node.place in names]
+
+
+def peer_of(site: str) -> str:
+    return SITES[1 - SITES.index(site)]
+
+
+def cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def name_nodes(wanted: list[tuple[str, Role, str]]) -> list[Node]:
+    """Give each (place, role, host) a name and ports."""
+    counts: Counter[tuple[str, Role]] = Counter()
+    nodes = []
+    for place, role, host in wanted:
+        index, slot = counts[place, role], counts[host, role]
+        if slot >= _NODES_PER_ROLE_AND_HOST:
+            raise UsageError(f"{host} can hold at most {_NODES_PER_ROLE_AND_HOST} nodes of the role {role}.")
+        nodes.append(Node(name=f"{place}-{role}-{index}", place=place, role=role, index=index, host=host, slot=slot))
+        counts.update([(place, role), (host, role)])
+    return nodes
+
+
+def on_one_machine(options: Options, block: tuple[int, int]) -> Plan:
+    site: dict[Role, int] = {"keeper": 1, "scribe": 1, "auditor": 2, "controller": 1, "content": 1, "blobs": 1}
+    if options.size == "ha":
+        site = {"keeper": 3, "scribe": 2, "auditor": 3, "controller": 2, "content": 3, "blobs": 3, "etcd": 3}
+    site["cache"] = 2 if options.size == "ha" else 1
+    site["rows"] = 2 * options.shards
+    site["web"] = options.web or max(2, min(6, cores() // 4))
+    roles = [(place, role) for place in SITES for role, count in site.items() for _ in range(count)]
+    if options.witness:
+        roles += [("witness", "keeper")] * site["keeper"]
+    wanted = [(place, role, f"127.{block[0]}.{block[1]}.{2 + n}") for n, (place, role) in enumerate(roles)]
+    return Plan(options=options, nodes=name_nodes(wanted), block=block)

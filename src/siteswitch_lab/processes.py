@@ -1,0 +1,126 @@
+"""Processes that outlive the command that started them.
+
+A process is known by its id, its start time and the machine's boot together, so a reused id is never signalled.
+"""
+
+import os
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from siteswitch_lab.errors import LabError
+from siteswitch_lab.folder import Folder
+from siteswitch_lab.locks import locked
+
+_DEATH_SECONDS = 60
+
+
+class _Status(NamedTuple):
+    state: str
+    parent: int
+    threads: int
+    started: str
+
+    @property
+    def ended(self) -> bool:
+        """A killed process keeps its sockets and files until its last thread has gone."""
+        return self.state in "ZX" and self.threads <= 1
+
+
+def _status(pid: int) -> _Status | None:
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].decode().split()
+    except OSError:
+        return None
+    status = _Status(fields[0], int(fields[1]), int(fields[17]), fields[19])
+    return None if status.ended else status
+
+
+def _identity(pid: int) -> str | None:
+    status = _status(pid)
+    return status and f"{pid} {status.started} {Path('/proc/sys/kernel/random/boot_id').read_text()}"
+
+
+def _all_pids() -> list[int]:
+    return [int(entry.name) for entry in os.scandir("/proc") if entry.name.isdigit()]
+
+
+def launch(folder: Folder, name: str, command: list[str], environment: dict[str, str], cwd: Path) -> None:
+    with locked(folder.run / "launch.lock"), folder.log(name).open("ab") as log:
+        if folder.stopped.exists():
+            raise LabError("The lab was taken down meanwhile.")
+        process = subprocess.Popen(
+            command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment, cwd=cwd, start_new_session=True
+        )
+        (folder.run / f"{name}.pid").write_text(_identity(process.pid) or "")
+    threading.Thread(target=process.wait, daemon=True).start()
+
+
+def forbid_launches(folder: Folder) -> None:
+    with locked(folder.run / "launch.lock"):
+        folder.stopped.touch()
+
+
+def pid_of(folder: Folder, name: str) -> int | None:
+    """None unless it is running or paused."""
+    try:
+        recorded = (folder.run / f"{name}.pid").read_text()
+        pid = int(recorded.partition(" ")[0])
+    except (FileNotFoundError, ValueError):
+        return None
+    return pid if _identity(pid) == recorded else None
+
+
+def started_as(command: list[str]) -> list[int]:
+    """The processes whose arguments begin with exactly these."""
+    wanted = b"".join(os.fsencode(word) + b"\0" for word in command)
+    found = []
+    for pid in _all_pids():
+        with suppress(OSError):
+            if Path(f"/proc/{pid}/cmdline").read_bytes().startswith(wanted):
+                found.append(pid)
+    return found
+
+
+def family(roots: Iterable[int]) -> set[int]:
+    """These processes and all their descendants."""
+    parents = {pid: status.parent for pid in _all_pids() if (status := _status(pid))}
+    members = set(roots)
+    while children := {pid for pid, parent in parents.items() if parent in members} - members:
+        members |= children
+    return members
+
+
+def send(pids: Iterable[int], number: signal.Signals) -> None:
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def is_paused(pid: int) -> bool:
+    status = _status(pid)
+    return status is not None and status.state == "T"
+
+
+def freeze(roots: Callable[[], Iterable[int]]) -> set[int]:
+    """Stop these processes and their descendants, those forked meanwhile included, and return them all."""
+    frozen: set[int] = set()
+    while running := family({*roots(), *frozen}) - frozen:
+        send(running, signal.SIGSTOP)
+        frozen |= running
+    return frozen
+
+
+def kill(frozen: set[int]) -> None:
+    """Since all are frozen first, none sees another die."""
+    send(frozen, signal.SIGKILL)
+    deadline = time.monotonic() + _DEATH_SECONDS
+    while frozen := {pid for pid in frozen if _status(pid)}:
+        if time.monotonic() > deadline:
+            raise LabError(f"The processes {sorted(frozen)} are still there {_DEATH_SECONDS} s after SIGKILL.")
+        time.sleep(0.005)

@@ -1,0 +1,164 @@
+"""Apache Cassandra: one cluster over both sites, each site a data center.
+
+Nodes know each other by their broadcast addresses, which on one machine belong to the link.
+"""
+
+import asyncio
+import json
+import secrets
+from typing import Any
+
+from siteswitch_lab.binaries import cassandra_jars, program
+from siteswitch_lab.configs import KEYSPACE, USER
+from siteswitch_lab.plan import SITES, Node, Plan, cores, peer_of
+from siteswitch_lab.servers.base import ClusterMember
+
+_EXPORTS = [
+    *("java.base/jdk.internal.misc", "java.base/java.lang.ref", "java.sql/java.sql", "jdk.unsupported/sun.misc"),
+    *("java.management.rmi/com.sun.jmx.remote.internal.rmi", "java.management/com.sun.jmx.remote.security"),
+    *("java.rmi/sun.rmi.registry", "java.rmi/sun.rmi.server"),
+]
+_OPENS = [
+    "jdk.management/com.sun.management.internal",
+    *(f"java.base/jdk.internal.{name}" for name in ("loader", "ref", "reflect", "math", "module", "util.jar")),
+    *(f"java.base/java.{name}" for name in ("io", "nio", "util", "lang", "lang.module", "lang.reflect")),
+    "java.base/sun.nio.ch",
+]
+_PROPERTIES = {
+    "cassandra-foreground": "yes",
+    "jdk.attach.allowAttachSelf": "true",
+    "io.netty.tryReflectionSetAccessible": "true",
+    "java.net.preferIPv4Stack": "true",
+    "chronicle.analytics.disable": "true",
+    "cassandra.skip_wait_for_gossip_to_settle": "0",
+    "cassandra.ring_delay_ms": "1000",
+    "cassandra.superuser_setup_delay_ms": "200",
+    # A node must start even if the link is cut, and so cannot agree on the schema first.
+    "cassandra.skip_schema_check": "true",
+    # The password is 256 random bits, so a slow hash would only slow each new connection.
+    "cassandra.auth_bcrypt_gensalt_log2_rounds": "4",
+}
+_LOGGING = """<configuration>
+  <appender name="out" class="ch.qos.logback.core.ConsoleAppender">
+    <encoder><pattern>%date{ISO8601} %-5level %logger{0} %msg%n</pattern></encoder>
+  </appender>
+  <root level="INFO"><appender-ref ref="out"/></root>
+</configuration>
+"""
+
+
+def broadcast_host(plan: Plan, node: Node) -> str:
+    return plan.proxy_host(peer_of(node.place), node)
+
+
+class Cassandra(ClusterMember):
+    @property
+    def _members(self) -> list[Node]:
+        return self.plan.select(role="content")
+
+    def command(self) -> list[str]:
+        rack = f"dc={self.node.place}\nrack=rack\nprefer_local=true\n"
+        properties = _PROPERTIES | {
+            "cassandra.config": self.write_settings("yaml", json.dumps(self._settings(), indent=2)).as_uri(),
+            "cassandra-rackdc.properties": self.write_settings("properties", rack).as_uri(),
+            "logback.configurationFile": str(self.write_settings("xml", _LOGGING)),
+            "cassandra.storagedir": str(self.disk),
+            "java.io.tmpdir": str(self.folder.run),
+        }
+        return [
+            program("java"),
+            *("-Xmx1g", "-Xss256k", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50", "-XX:+ExitOnOutOfMemoryError"),
+            *("-XX:-UsePerfData", f"-XX:ActiveProcessorCount={min(8, cores())}"),
+            f"-javaagent:{cassandra_jars() / 'jamm-0.4.0.jar'}",
+            *(f"--add-exports={package}=ALL-UNNAMED" for package in _EXPORTS),
+            *(f"--add-opens={package}=ALL-UNNAMED" for package in _OPENS),
+            *(f"-D{name}={value}" for name, value in properties.items()),
+            *("-cp", str(cassandra_jars() / "*"), "org.apache.cassandra.service.CassandraDaemon"),
+        ]
+
+    def _settings(self) -> dict[str, Any]:
+        node, members = self.node, self._members
+        seeds = ",".join(f"{broadcast_host(self.plan, seed)}:{seed.port('internode')}" for seed in members)
+        share = 2**64 // len(self.plan.select(node.place, "content"))
+        return {
+            "cluster_name": "lorewiki",
+            "partitioner": "org.apache.cassandra.dht.Murmur3Partitioner",
+            "endpoint_snitch": "GossipingPropertyFileSnitch",
+            "seed_provider": [
+                {"class_name": "org.apache.cassandra.locator.SimpleSeedProvider", "parameters": [{"seeds": seeds}]}
+            ],
+            "listen_address": node.host,
+            "broadcast_address": broadcast_host(self.plan, node),
+            "rpc_address": node.host,
+            "storage_port": node.port("internode"),
+            "native_transport_port": node.port(),
+            "num_tokens": 1,
+            "initial_token": str(-(2**63) + 1 + node.index * share + SITES.index(node.place)),
+            "auto_bootstrap": False,
+            "auto_snapshot": False,
+            "block_for_peers_timeout_in_secs": 0,
+            "inter_dc_tcp_nodelay": True,
+            "commitlog_sync": "batch",
+            "commitlog_total_space": "512MiB",
+            "max_hints_size_per_host": "256MiB",
+            "file_cache_size": "64MiB",
+            "networking_cache_size": "64MiB",
+            "authenticator": "PasswordAuthenticator",
+            "authorizer": "CassandraAuthorizer",
+            # Every node holds the accounts and reads its own copy, so that logging in never crosses the link.
+            "default_keyspace_rf": len(members),
+            "auth_write_consistency_level": "ALL",
+            "auth_read_consistency_level": "ONE",
+            "dynamic_snitch": False,
+        }
+
+    def provision(self) -> None:
+        from acsylla.errors import CassException
+
+        password, retry = self.folder.secret("content"), (CassException, OSError)
+        self.wait("to listen", self.listens)
+        if self.node == self._members[0]:
+            self.wait("to make the account", self._make_account, retry)
+            copies = ", ".join(f"'{site}': {min(3, len(self.plan.select(site, 'content')))}" for site in SITES)
+            statements = (
+                f"ALTER ROLE cassandra WITH LOGIN = false AND PASSWORD = '{secrets.token_hex(32)}'",
+                f"CREATE KEYSPACE IF NOT EXISTS {KEYSPACE} WITH replication = "
+                f"{{'class': 'NetworkTopologyStrategy', {copies}}}",
+            )
+            self.wait("to make the keyspace", lambda: self._execute(USER, password, *statements) == 0, retry)
+        query = f"SELECT keyspace_name FROM system_schema.keyspaces WHERE keyspace_name = '{KEYSPACE}'"
+        self.wait("to see the keyspace", lambda: self._execute(USER, password, query), retry)
+
+    def _make_account(self) -> bool:
+        from acsylla.errors import CassException
+
+        password = self.folder.secret("content")
+        create = f"CREATE ROLE IF NOT EXISTS {USER} WITH SUPERUSER = true AND LOGIN = true AND PASSWORD = '{password}'"
+        try:
+            self._execute("cassandra", "cassandra", create)
+        except CassException:
+            self._execute(USER, password)  # An earlier try may have closed the default account already.
+        return True
+
+    def _execute(self, user: str, password: str, *statements: str) -> int:
+        """Run these at this node, and count the last one's rows."""
+        import acsylla
+
+        async def execute() -> int:
+            cluster = acsylla.create_cluster(
+                [self.node.host],
+                port=self.node.port(),
+                username=user,
+                password=password,
+                whitelist_hosts=self.node.host,
+                request_timeout=30,
+                log_level="disabled",
+            )
+            session = await cluster.create_session()
+            try:
+                counts = [(await session.execute(acsylla.create_statement(text))).count() for text in statements]
+            finally:
+                await session.close()
+            return int(counts[-1]) if counts else 0
+
+        return asyncio.run(execute())

@@ -1,0 +1,85 @@
+"""Garage: one separate cluster in each site, with a copy of each object on up to three nodes."""
+
+import hashlib
+from typing import Any
+
+import tomli_w
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from siteswitch_lab.binaries import program
+from siteswitch_lab.configs import BUCKET, REGION
+from siteswitch_lab.folder import write_private
+from siteswitch_lab.http import call
+from siteswitch_lab.plan import Node
+from siteswitch_lab.servers.base import ClusterMember
+
+
+class Garage(ClusterMember):
+    fsync = True
+
+    @property
+    def _members(self) -> list[Node]:
+        return self.plan.select(self.node.place, "blobs")
+
+    def command(self) -> list[str]:
+        metadata = self.disk / "metadata"
+        if not (metadata / "node_key").exists():
+            metadata.mkdir(exist_ok=True)
+            key = self._key(self.node)
+            write_private(metadata / "node_key", key.private_bytes_raw() + key.public_key().public_bytes_raw())
+        settings = {
+            "metadata_dir": str(metadata),
+            "data_dir": str(self.disk / "blocks"),
+            "metadata_fsync": self.fsync,
+            "data_fsync": self.fsync,
+            "replication_factor": min(3, len(self._members)),
+            "rpc_bind_addr": self.node.at("peer"),
+            "rpc_public_addr": self.node.at("peer"),
+            "rpc_secret": self.folder.secret("blobs-peer"),
+            "bootstrap_peers": self._contacts(),
+            "s3_api": {"s3_region": REGION, "api_bind_addr": self.node.address},
+            "admin": {
+                "api_bind_addr": self.node.at("admin"),
+                "admin_token": self.folder.secret("blobs-admin"),
+                "metrics_require_token": True,
+            },
+        }
+        return [program("garage"), "--config", str(self.write_settings("toml", tomli_w.dumps(settings))), "server"]
+
+    def environment(self) -> dict[str, str]:
+        return super().environment() | {"RUST_LOG": "warn", "NO_COLOR": "1", "TOKIO_WORKER_THREADS": "4"}
+
+    def provision(self) -> None:
+        if self.node == self._members[0]:
+            self.wait("to make its bucket", self._make_bucket)
+        self.wait(
+            "to see its bucket", lambda: self._admin(f"GetKeyInfo?id={self.folder.secret('blobs-key')}")["buckets"]
+        )
+
+    def _make_bucket(self) -> bool:
+        if not all(peer["success"] for peer in self._admin("ConnectClusterNodes", self._contacts())):
+            return False
+        if not self._admin("GetClusterLayout")["version"]:
+            roles = [{"id": self._id(n), "zone": n.name, "capacity": 1 << 40, "tags": []} for n in self._members]
+            self._admin("UpdateClusterLayout", {"roles": roles})
+            self._admin("ApplyClusterLayout", {"version": 1})
+        key = {"accessKeyId": self.folder.secret("blobs-key")}
+        if not self._admin("ListKeys"):
+            self._admin("ImportKey", key | {"secretAccessKey": self.folder.secret("blobs-secret")})
+        bucket = (self._admin("ListBuckets") or [self._admin("CreateBucket", {"globalAlias": BUCKET})])[0]
+        self._admin("AllowBucketKey", {**key, "bucketId": bucket["id"], "permissions": {"read": True, "write": True}})
+        return True
+
+    def _admin(self, endpoint: str, body: object = None) -> Any:
+        return call(f"http://{self.node.at('admin')}/v2/{endpoint}", body, token=self.folder.secret("blobs-admin"))
+
+    def _key(self, node: Node) -> Ed25519PrivateKey:
+        """Derived from a shared secret, so that nodes know each other's identities before they first run."""
+        seed = hashlib.sha256(f"{self.folder.secret('blobs-peer')} {node.name}".encode()).digest()
+        return Ed25519PrivateKey.from_private_bytes(seed)
+
+    def _id(self, node: Node) -> str:
+        return self._key(node).public_key().public_bytes_raw().hex()
+
+    def _contacts(self) -> list[str]:
+        return [f"{self._id(node)}@{node.at('peer')}" for node in self._members if node != self.node]

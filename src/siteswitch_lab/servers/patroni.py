@@ -1,0 +1,98 @@
+"""PostgreSQL under Patroni: a synchronous replica in the same site takes over, with the logical slots."""
+
+import base64
+import json
+import shlex
+import sys
+from contextlib import suppress
+from typing import Any
+
+from siteswitch_lab.binaries import prefix, program
+from siteswitch_lab.configs import DATABASE, USER
+from siteswitch_lab.http import call
+from siteswitch_lab.servers import etcd
+from siteswitch_lab.servers.postgres import ACCESS_RULES, Database, slot_of, unprivileged
+
+
+class Patroni(Database):
+    @property
+    def _scope(self) -> str:
+        return f"{self.node.place}-{self.plan.shard_of(self.node)}"
+
+    def prepare(self) -> list[str]:
+        if self.is_empty():
+            self.disk.rmdir()  # Patroni makes it again, as the user that PostgreSQL runs as.
+            self._forget_lost_cluster()
+        self.prepare_disk()
+        path = self.write_settings("yaml", json.dumps(self._settings(), indent=2))
+        return unprivileged(sys.executable, "-m", "patroni", str(path))
+
+    def finish(self) -> None:
+        """When PostgreSQL starts is up to Patroni, which may first have to wait for etcd or for a primary."""
+
+    def settle(self) -> None:
+        def protected() -> bool:
+            roles = {member["role"] for member in call(f"http://{self.node.at('patroni')}/cluster")["members"]}
+            return "leader" in roles and ("sync_standby" in roles or len(self.members) == 1)
+
+        self.wait("to have a primary and a synchronous replica", protected)
+
+    def _forget_lost_cluster(self) -> None:
+        """Once every disk of the shard is empty, Patroni would wait for good for the old cluster's primary."""
+        others = [Patroni(self.folder, node) for node in self.members if node != self.node]
+        if all(other.node in self.plan.local and other.is_empty() and not other.roots() for other in others):
+            first, last = (base64.b64encode(f"/service/{self._scope}{end}".encode()).decode() for end in "/0")
+            members = self.plan.select(self.node.place, "etcd")
+            with suppress(OSError):  # Then etcd is starting too, as a rule on empty disks of its own.
+                etcd.ask(self.folder, members, "kv/deleterange", {"key": first, "range_end": last})
+
+    def _settings(self) -> dict[str, Any]:
+        account = {"username": USER, "password": self.folder.secret("rows")}
+        return {
+            "scope": self._scope,
+            "name": self.node.name,
+            "restapi": {
+                "listen": self.node.at("patroni"),
+                "connect_address": self.node.at("patroni"),
+                "authentication": {"username": USER, "password": self.folder.secret("patroni")},
+            },
+            "etcd3": {
+                "hosts": [node.address for node in self.plan.select(self.node.place, "etcd")],
+                "protocol": "https",
+                "cacert": str(self.folder.ca_file),
+                "cert": str(self.folder.secrets / "node.pem"),
+                "key": str(self.folder.secrets / "node.key"),
+            },
+            "bootstrap": {
+                "dcs": {
+                    "ttl": 20,  # Patroni's least.
+                    "loop_wait": 1,
+                    "retry_timeout": 5,
+                    "synchronous_mode": True,
+                    "failsafe_mode": True,
+                    "ignore_slots": [{"type": "logical"}],
+                    "postgresql": {"use_pg_rewind": True, "parameters": self.parameters()},
+                },
+                "initdb": [{"encoding": "UTF8"}, {"locale": "C"}],
+                "post_bootstrap": shlex.join([program("psql"), "-X", "-c", f"CREATE DATABASE {DATABASE}"]),
+            },
+            "postgresql": {
+                "listen": self.node.address,
+                "connect_address": self.node.address,
+                "data_dir": str(self.disk),
+                "bin_dir": str(prefix() / "bin"),
+                "pgpass": str(self.folder.run / f"{self.node.name}.pgpass"),
+                "authentication": {"superuser": account, "replication": account},
+                "pg_hba": ACCESS_RULES,
+                "basebackup": [{"checkpoint": "fast"}],
+                "remove_data_directory_on_rewind_failure": True,
+                "remove_data_directory_on_diverged_timelines": True,
+                "parameters": {
+                    "sync_replication_slots": "on",
+                    # The other site gets no row that a takeover here could lose. It is set for each node, because
+                    # pg_rewind copies the peer's value.
+                    "synchronized_standby_slots": ",".join(slot_of(n) for n in self.members if n != self.node),
+                },
+            },
+            "watchdog": {"mode": "off"},
+        }

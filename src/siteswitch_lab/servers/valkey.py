@@ -1,0 +1,19 @@
+"""A cache node. It keeps nothing on disk, and evicts only entries that can expire."""
+
+from siteswitch_lab.binaries import program
+from siteswitch_lab.servers.base import Server
+
+
+class Valkey(Server):
+    def prepare(self) -> list[str]:
+        settings = {
+            "bind": self.node.host,
+            "port": self.node.port(),
+            "requirepass": self.folder.secret("cache"),
+            "save": '""',
+            "appendonly": "no",
+            "maxmemory": "512mb",
+            "maxmemory-policy": "volatile-lru",
+        }
+        path = self.write_settings("conf", "".join(f"{name} {value}\n" for name, value in settings.items()))
+        return [program("valkey-server"), str(path), "--dir", str(self.disk)]

@@ -1,0 +1,50 @@
+"""Labs for tests. Each has its own addresses and folder, so tests may run in parallel.
+
+`lab.run("status")` runs an operator's command with `--json --yes`, and returns its exit code and what it printed.
+"""
+
+import shutil
+from contextlib import ExitStack, contextmanager
+
+import pytest
+
+from siteswitch_lab.lab import Lab
+
+
+@contextmanager
+def _temporary_lab(tmp_path_factory, **options):
+    """The disks are large, so they go afterwards. The logs stay."""
+    folder = tmp_path_factory.mktemp("lab")
+    try:
+        with Lab.up(folder, **options) as lab:
+            yield lab
+    finally:
+        for part in ("data", "copies"):
+            shutil.rmtree(folder / part, ignore_errors=True)
+
+
+@pytest.fixture(scope="session")
+def stores_lab(tmp_path_factory):
+    """Both sites' stores, with no schema, and the link. Shared, so undo any fault that you cause."""
+    with _temporary_lab(tmp_path_factory, stores_only=True) as lab:
+        yield lab
+
+
+@pytest.fixture(scope="module")
+def module_lab(tmp_path_factory):
+    """A whole small lab with 100 pages and 100 files, shared by the tests of one module."""
+    with _temporary_lab(tmp_path_factory, pages=100, media=100, web=2) as lab:
+        yield lab
+
+
+@pytest.fixture
+def make_lab(tmp_path_factory):
+    """Takes the options of `Lab.up`. Its labs go down after the test."""
+    with ExitStack() as labs:
+        yield lambda **options: labs.enter_context(_temporary_lab(tmp_path_factory, **{"web": 2, **options}))
+
+
+@pytest.fixture
+def lab(make_lab):
+    """A whole small lab, empty, for this test alone."""
+    return make_lab()
