@@ -1,0 +1,87 @@
+"""The brief's emergency: rows arrive, their content and files do not, and then the writer is lost."""
+
+import socket
+import time
+from collections import Counter
+
+import click
+
+from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, load_writes
+from siteswitch_lab.judge.options import Finite
+from siteswitch_lab.judge.record import Record, Step, epoch_of
+from siteswitch_lab.judge.trial import RECOVERY_SECONDS, Trial
+from siteswitch_lab.judge.verdicts import PLANNED
+from siteswitch_lab.judge.workload import Workload
+
+STALLED = ("content", "blobs")
+AROUND_SECONDS = 4
+SPARE_SECONDS = 25  # Keys for the load that runs before the stall and during the failover.
+
+
+@benchmark
+@click.option("--stall-s", type=Finite(1, 300), default=30.0, show_default=True, help="Before the writer is killed.")
+def emergency(rate: float, stall_s: float) -> Benchmark:
+    """Stall content and blobs under edits to distinct keys, kill the writer, fail over, and repair."""
+
+    def script(trial: Trial) -> None:
+        old = trial.writer
+        with trial.load():
+            time.sleep(AROUND_SECONDS)
+            for store in STALLED:
+                trial.fault("stall", store)
+            time.sleep(stall_s)
+            trial.fault("kill", old)
+            failover = trial.failover()
+            time.sleep(AROUND_SECONDS)
+        trial.survey(failover)
+        for store in STALLED:
+            trial.fault("unstall", store)
+        trial.fault("start", old)
+        _wait_for_stores(trial, old)
+        trial.rejoin()
+
+    keys = max(1000, int(rate * (stall_s + SPARE_SECONDS)))
+    return Benchmark(Workload(range(keys), range(keys // 15), rate, zipf=None), script, _figures, untested=(PLANNED,))
+
+
+def _wait_for_stores(trial: Trial, site: str) -> None:
+    deadline = trial.now() + RECOVERY_SECONDS
+    for node in trial.info["nodes"]:
+        while (
+            node["place"] == site and node["role"] in ("rows", "content", "blobs", "cache") and trial.now() < deadline
+        ):
+            host, _, port = node["address"].rpartition(":")
+            try:
+                socket.create_connection((host, int(port)), timeout=1).close()
+                break
+            except OSError:
+                time.sleep(0.1)
+
+
+def _figures(record: Record) -> Figures:
+    failovers = [step for step in record.commands("failover") if step.result.get("outcome") == "done"]
+    if not failovers:
+        return {}
+    failover, reports = failovers[0], record.commands("report")
+    epoch = failover.result["epoch"]
+    opened = [c.end for c in load_writes(record) if c.acknowledged and epoch_of(c.version) >= epoch]
+    surveyed = {(call.kind, call.key): call.status for call in record.calls if call.phase == "survey"}
+    return {
+        "open_writes_seconds": round(min(opened) - failover.start, 3) if opened else None,
+        "report_seconds": round(failover.end - failover.start, 3),
+        "export_seconds": round(reports[0].end - reports[0].start, 3),
+        "findings": dict(Counter(line.finding for line in reports[0].findings)),
+        "keys_unavailable_before_repair": sum(status == 503 for status in surveyed.values()),
+        **_repair_figures(record.steps, record.commands("rejoin")),
+        "findings_at_the_end": dict(Counter(line.state for line in reports[-1].findings)),
+    }
+
+
+def _repair_figures(steps: list[Step], rejoins: list[Step]) -> Figures:
+    if not rejoins or rejoins[-1].result.get("outcome") != "done":
+        return {"repair_seconds": None}
+    started = next(step for step in steps if step.role == "fault" and step.name == "start")
+    return {
+        "stores_up_seconds": round(rejoins[0].start - started.start, 3),
+        "repair_seconds": round(rejoins[-1].end - rejoins[0].start, 3),
+    }

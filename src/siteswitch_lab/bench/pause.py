@@ -1,0 +1,61 @@
+"""The write pause of a planned switch: the longest gap between acknowledged writes, as clients see it."""
+
+import time
+
+import click
+
+from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, latency_ms, load_writes, spread
+from siteswitch_lab.judge.options import Finite
+from siteswitch_lab.judge.pauses import Pauses
+from siteswitch_lab.judge.record import Call, Record
+from siteswitch_lab.judge.trial import Trial
+from siteswitch_lab.judge.verdicts import PRECISE, REPORT
+from siteswitch_lab.judge.workload import Workload
+
+AFTERMATH_SECONDS = 2.0  # A gap this soon after the command has returned is still the switch's.
+WARM_UP_SECONDS = 5
+
+
+@benchmark
+@click.option("--switches", type=click.IntRange(1, 100), default=20, show_default=True)
+@click.option("--apart-s", type=Finite(4, 60), default=5.0, show_default=True, help="Steady load between switches.")
+@click.option("--pages", type=click.IntRange(100, 1_000_000), default=20_000, show_default=True, help="To edit.")
+def pause(rate: float, switches: int, apart_s: float, pages: int) -> Benchmark:
+    """Switch back and forth under the standard load, and measure each write pause."""
+
+    def script(trial: Trial) -> None:
+        with trial.load():
+            time.sleep(WARM_UP_SECONDS)
+            for _ in range(switches):
+                trial.require(trial.command("switch", "--to", trial.standby), "done", "aborted")
+                time.sleep(apart_s)
+
+    return Benchmark(Workload(range(pages), range(pages // 10), rate), script, _figures, untested=(REPORT, PRECISE))
+
+
+def _figures(record: Record) -> Figures:
+    pauses, writes, steps = Pauses(record.calls), load_writes(record), record.commands("switch")
+    spans = [(step.start, step.end + AFTERMATH_SECONDS) for step in steps]
+    before = [(step.start - AFTERMATH_SECONDS, step.start) for step in steps]
+    worst_kind = [pauses.worst_kind(span) for span in spans]
+    worst_group = [pauses.worst_group(span) for span in spans]
+    during = [call for start, end in spans for call in writes if start <= call.start < end]
+    return {
+        "pause_seconds": worst_kind,
+        "pause": spread(worst_kind),
+        "pause_by_kind_seconds": [pauses.by_kind(span) for span in spans],
+        "group_pause_seconds": worst_group,
+        "group_pause": spread(worst_group),
+        "gap_with_no_switch": spread([pauses.worst_kind((start, end - 0.5)) for start, end in before]),
+        "claimed_pause_seconds": [step.result.get("write_pause_seconds") for step in steps],
+        "command_seconds": [round(step.end - step.start, 3) for step in steps],
+        "aborted": sum(step.result.get("outcome") == "aborted" for step in steps),
+        "client_errors_during_switches": sum(map(_is_error, during)),
+        "latency_during_switches_ms": latency_ms(during),
+        "steady_latency_ms": latency_ms([call for start, end in before for call in writes if start <= call.end < end]),
+    }
+
+
+def _is_error(call: Call) -> bool:
+    # Finding nothing to delete, or losing a race for a hot key, happens with or without a switch.
+    return not call.acknowledged and call.status not in (404, 409)

@@ -1,0 +1,1 @@
+"""Drills: load and faults on a real lab, judged from the clients' record."""

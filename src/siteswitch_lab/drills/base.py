@@ -1,0 +1,74 @@
+"""What a drill is, and the moves that many of them share."""
+
+import time
+from collections import Counter
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+
+from siteswitch_lab.judge.record import Step
+from siteswitch_lab.judge.trial import Trial
+from siteswitch_lab.judge.verdicts import PRECISE, REPORT, Promise
+from siteswitch_lab.judge.workload import Workload
+
+COPIED_STORES = ("rows", "content", "blobs")
+NO_FAILOVER = (REPORT, PRECISE)
+
+
+@dataclass(frozen=True)
+class Drill:
+    name: str
+    script: Callable[[Trial], None]
+    untested: Collection[Promise] = ()
+
+    @property
+    def story(self) -> str:
+        return (self.script.__doc__ or "").partition("\n")[0]
+
+
+def workload(rate: float, seed: int = 0) -> Workload:
+    """The standard mix, with conditions and resends, on few enough keys to read them all after every failover."""
+    pages = max(1000, int(rate * 10))
+    return Workload(range(pages), range(pages // 10), rate, conditional_share=0.1, idempotent_share=0.2, seed=seed)
+
+
+def stall(trial: Trial, *stores: str) -> None:
+    for store in stores:
+        trial.fault("stall", store)
+
+
+def unstall(trial: Trial, *stores: str) -> None:
+    for store in stores:
+        trial.fault("unstall", store)
+
+
+def lose_writer(trial: Trial, seconds_behind: float, *stores: str, **load: float) -> Step:
+    """Stall those stores under load, kill the writing site, fail over, and read every key."""
+    with trial.load(**load):
+        time.sleep(3)
+        stall(trial, *stores)
+        time.sleep(seconds_behind)
+        trial.fault("kill", trial.writer)
+        failover = trial.failover()
+        time.sleep(3)
+    trial.survey(failover)
+    unstall(trial, *stores)
+    return failover
+
+
+def findings(trial: Trial, failover: Step) -> Counter[str]:
+    return Counter(line.finding for line in trial.report(failover).findings)
+
+
+def repair(trial: Trial) -> None:
+    """Start the lost site and rejoin it, with clients reading there from its first instant."""
+    with trial.load():
+        trial.fault("start", trial.standby)
+        trial.rejoin()
+
+
+def switch_under_load(trial: Trial) -> None:
+    with trial.load():
+        trial.settle()
+        time.sleep(3)
+        trial.switch()
+        time.sleep(3)

@@ -1,0 +1,22 @@
+"""From a record to a verdict on each promise."""
+
+from siteswitch_lab.judge.checks import answers, deletes, effects, fence, freshness, repair, reports, switches
+from siteswitch_lab.judge.history import History
+from siteswitch_lab.judge.record import Record
+from siteswitch_lab.judge.verdicts import PROMISES, SCENARIO, Ledger, Verdict
+
+
+def judge(record: Record) -> list[Verdict]:
+    history, ledger = History(record), Ledger()
+    for module in (fence, switches, reports, deletes, answers, freshness, effects, repair):
+        module.check(history, ledger)
+    for step in record.steps:
+        if step.role == "expectation":
+            ledger.note(SCENARIO, "expectations", 1)
+            if not step.result["held"]:
+                ledger.offend(SCENARIO, None, f"at {step.start:.1f} s, expected: {step}")
+        elif step.role == "premise" and not step.result["held"]:
+            ledger.doubt(SCENARIO, f"the run did not bring this about: {step}")
+    # The plan is written before the run, so a promise cannot be dropped for want of evidence.
+    untested = {name for step in record.steps if step.role == "plan" for name in step.result["untested"]}
+    return [ledger.verdict(promise, tested=promise.name not in untested) for promise in PROMISES]

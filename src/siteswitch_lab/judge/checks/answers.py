@@ -1,0 +1,83 @@
+"""Every body served is the whole body of the write that its version names, and a page never hides a lost file."""
+
+from collections import defaultdict
+
+from siteswitch_lab.judge.history import History, KeyHistory, Staircase
+from siteswitch_lab.judge.record import Call, epoch_of, show_version
+from siteswitch_lab.judge.verdicts import INTERFACE, NO_WRONG_DATA, Ledger
+
+_READ_STATUSES = (200, 404, 503)
+
+
+def check(history: History, ledger: Ledger) -> None:
+    for call in history.record.calls:
+        if call.flaw:
+            promise = NO_WRONG_DATA if call.method == "GET" and call.status == 200 else INTERFACE
+            ledger.offend(promise, (call.kind, call.key), f"{call.site} at {call.sent:.3f} s: {call.flaw}")
+        elif call.method == "GET" and call.status > 0 and call.status not in _READ_STATUSES:
+            why = f"{call.site} answered a read with {call.status} at {call.sent:.3f} s"
+            ledger.offend(INTERFACE, (call.kind, call.key), why)
+    unavailable = 0
+    for key, key_history in history.keys.items():
+        owners = {call.version: call.write for call in key_history.acknowledged}
+        if key_history.opening:
+            owners[key_history.opening.version] = key_history.opening.write
+        else:
+            ledger.doubt(NO_WRONG_DATA, f"{key[1]} could not be read before the load")
+        for read in key_history.reads:
+            unavailable += read.status == 503
+            if read.status == 200 and not read.flaw:
+                ledger.evidence["bodies traced to their write"] += 1
+                if why := _wrong(key_history, read, owners):
+                    served = f"{read.site} served {show_version(read.version)} at {read.sent:.3f} s"
+                    ledger.offend(NO_WRONG_DATA, key, f"{served} {why}")
+    ledger.note(NO_WRONG_DATA, "reads answered as unavailable", unavailable)
+    for failover in history.failovers:
+        _check_listed_files(history, failover.site, failover.step.start, ledger)
+
+
+def _wrong(key_history: KeyHistory, read: Call, owners: dict[int, int]) -> str:
+    if owners.setdefault(read.version, read.write) != read.write:
+        return "with the body of another version"
+    write, opening = key_history.writes.get(read.write), key_history.opening
+    source = write.calls[0] if write else opening
+    if source is None:
+        return ""
+    if source.write != read.write or (write and write.began > read.end):
+        return "with a body that nobody had sent"
+    if None not in (read.media, source.media) and read.media != source.media:
+        return "with another list of files"
+    return ""
+
+
+def _check_listed_files(history: History, site: str, since: float, ledger: Ledger) -> None:
+    """A site that served a page holds its files, so until the next repair or move they cannot read as older."""
+    changes = (s for name in ("switch", "failover", "reconcile") for s in history.record.commands(name))
+    until = min((step.start for step in changes if step.start > since), default=float("inf"))
+    shown: defaultdict[str, list[Call]] = defaultdict(list)
+    for key_history in history.keys.values():
+        for read in key_history.reads:
+            served = read.status == 200 and read.site == site and since < read.sent
+            if served and read.media and read.write in key_history.writes:
+                for name in read.media:
+                    shown[name].append(read)
+    for name, pages in shown.items():
+        if (file := history.keys.get(("media", name))) is None:
+            continue
+        uploaded = Staircase((call.end, call.version) for call in file.acknowledged)
+        needs = []
+        for page in pages:
+            put = history.keys["page", page.key].writes[page.write].calls[0]
+            version = uploaded.before(put.sent)
+            if put.version == page.version and not put.attempt and epoch_of(version) == epoch_of(put.version):
+                needs.append((page.end, version, page.key))
+        needed = Staircase((moment, version) for moment, version, _ in needs)
+        for read in file.reads:
+            version = needed.before(read.sent)
+            if read.site != site or read.end > until or read.status not in (200, 404) or read.version >= version:
+                continue
+            if not file.may_be_absent(version, read.end):
+                title = min(need for need in needs if need[1] == version)[2]
+                why = f"{site} served it, though it lacks {name} at {show_version(version)}, which the page lists"
+                ledger.offend(NO_WRONG_DATA, ("page", title), why)
+                break

@@ -1,0 +1,82 @@
+"""A failover's report is timely, complete and mostly right.
+
+Its omissions of lost writes are found by `freshness`. This module adds keys that are unavailable with no line to
+explain it, and lines that the clients' record shows to be false.
+"""
+
+from siteswitch_lab.judge.history import Failover, History, KeyHistory
+from siteswitch_lab.judge.record import Call, Finding, Key, Step, parse_version
+from siteswitch_lab.judge.verdicts import INTERFACE, PRECISE, REPORT, Ledger
+
+MAX_REPORT_SECONDS = 300
+MAX_FALSE_SHARE = 0.02
+
+
+def check(history: History, ledger: Ledger) -> None:
+    for failover in history.failovers:
+        step = failover.step
+        if not failover.reports or not step.result.get("complete"):
+            ledger.offend(REPORT, None, f"`{step}` gave no complete report: {step.result.get('reason')}")
+            continue
+        if (seconds := step.end - step.start) > MAX_REPORT_SECONDS:
+            ledger.offend(REPORT, None, f"`{step}` took {seconds:.0f} s to finish its report")
+        if len(failover.lines) != len(failover.reports[0].findings):
+            ledger.offend(INTERFACE, None, f"the report of `{step}` has several lines for one key")
+        for key in failover.lines.keys() - failover.last_lines.keys():
+            ledger.offend(REPORT, key, f"its line vanished from the report of `{step}`")
+        ledger.note(REPORT, "keys reported", len(failover.lines))
+        surveys = (s for s in history.record.steps if s.role == "survey" and s.args == [failover.site])
+        if survey := next((s for s in surveys if s.result["epoch"] == failover.epoch), None):
+            _check_survey(history, failover, survey, ledger)
+        else:
+            ledger.doubt(REPORT, f"the keys were not read after `{step}`")
+
+
+def _check_survey(history: History, failover: Failover, survey: Step, ledger: Ledger) -> None:
+    later = [report for report in failover.reports if report.start >= survey.end]
+    still_open = {(line.kind, line.key) for line in later[0].findings if line.state == "open"} if later else set()
+    reported = {key for other in history.failovers if other.epoch <= failover.epoch for key in other.lines}
+    surveyed = unread = 0
+    alarms = [key for key in failover.lines if key not in history.keys]
+    for key, key_history in history.keys.items():
+        reads = [r for r in key_history.reads if r.phase == "survey" and survey.start <= r.sent <= survey.end]
+        read = max(reads, key=lambda r: r.sent, default=None)
+        line = failover.lines.get(key)
+        if line and _false_alarm(history, key_history, line, read, still_open=key in still_open):
+            alarms.append(key)
+        if read is None or read.status not in (200, 404, 503):
+            unread += any(write.began < failover.step.end for write in key_history.writes.values())
+            continue
+        surveyed += 1
+        if read.status == 503 and key not in reported and not _lists_one_of(key_history, reported):
+            ledger.offend(REPORT, key, f"it stays unavailable at {read.site} ({read.sent:.3f} s), and is in no report")
+    ledger.evidence["failovers surveyed"] += 1
+    ledger.evidence["keys surveyed"] += surveyed
+    ledger.note(PRECISE, "keys reported", 0)
+    ledger.note(PRECISE, "false alarms", len(alarms))
+    if unread:
+        ledger.doubt(REPORT, f"{unread} written keys got no answer after `{failover.step}`")
+    if len(alarms) > MAX_FALSE_SHARE * len(failover.lines):
+        for key in alarms:
+            line = failover.lines[key]
+            ledger.offend(PRECISE, key, f"`{failover.step}` reported {line.version} as {line.finding}, and it is not")
+
+
+def _lists_one_of(key_history: KeyHistory, reported: set[Key]) -> bool:
+    sources = [write.calls[0] for write in key_history.writes.values() if not write.refused]
+    sources += [key_history.opening] if key_history.opening else []
+    return any(("media", name) in reported for call in sources for name in call.media or ())
+
+
+def _false_alarm(
+    history: History, key_history: KeyHistory, line: Finding, read: Call | None, *, still_open: bool
+) -> bool:
+    version = parse_version(line.version)
+    if not any(call.version == version for call in key_history.acknowledged):
+        # Unanswered and refused writes do not count, nor do a repair's own.
+        unacknowledged = any(not call.acknowledged for write in key_history.writes.values() for call in write.calls)
+        return not unacknowledged and sum(key_history.key in f.lines for f in history.failovers) == 1
+    if read is None or read.status != 200 or read.version != version:
+        return False
+    # A repair gives a lost write a new version, so this one was never lost. Missing content may have been repaired.
+    return line.finding in ("lost", "maybe_lost") or (line.finding == "dangling" and still_open)

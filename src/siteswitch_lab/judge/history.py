@@ -1,0 +1,205 @@
+"""A record, indexed for judging: what each key went through, who wrote in each epoch, and what was reported."""
+
+import math
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from functools import cache
+
+from siteswitch_lab.judge.record import (
+    EPOCH_STRIDE,
+    NO_VERSION,
+    Call,
+    Finding,
+    Key,
+    Record,
+    Step,
+    epoch_of,
+    parse_version,
+)
+
+
+class Staircase:
+    """The highest of some values, as of any moment."""
+
+    def __init__(self, points: Iterable[tuple[float, int]]) -> None:
+        self._times: list[float] = []
+        self._values: list[int] = []
+        for moment, value in sorted(points):
+            if not self._values or value > self._values[-1]:
+                self._times.append(moment)
+                self._values.append(value)
+
+    def before(self, moment: float) -> int:
+        index = bisect_left(self._times, moment)
+        return self._values[index - 1] if index else NO_VERSION
+
+    def reached(self, value: int) -> float:
+        index = bisect_left(self._values, value)
+        return self._times[index] if index < len(self._times) else math.inf
+
+
+@dataclass(slots=True)
+class Write:
+    """One write, with all its resends."""
+
+    calls: list[Call]
+    versions: set[int] = field(default_factory=set)  # Each under which it was acknowledged or read.
+
+    @property
+    def refused(self) -> bool:
+        return all(call.refused for call in self.calls)
+
+    @property
+    def began(self) -> float:
+        return min(call.start for call in self.calls)
+
+
+@dataclass(slots=True)
+class KeyHistory:
+    key: Key
+    opening: Call | None = None  # How the key was found before the load.
+    writes: dict[int, Write] = field(default_factory=dict)
+    acknowledged: list[Call] = field(default_factory=list)
+    reads: list[Call] = field(default_factory=list)
+    unknown_delete_from: float = math.inf  # From then on, "not found" may always be right.
+
+    def may_be_absent(self, at_least: int, moment: float) -> bool:
+        """Could a delete at or above that version have taken effect by then?"""
+        return self.unknown_delete_from < moment or any(
+            call.method == "DELETE" and call.version >= at_least and self.writes[call.write].began < moment
+            for call in reversed(self.acknowledged)
+        )
+
+
+@dataclass
+class Failover:
+    step: Step
+    site: str
+    epoch: int
+    first_exposed_epoch: int  # Writes of earlier epochs were drained by a planned switch, and cannot be lost now.
+    reports: list[Step]  # In order of time. The first is the one that the promise is about.
+    lines: dict[Key, Finding]
+    last_lines: dict[Key, Finding]
+
+    def exposes(self, version: int) -> bool:
+        return self.first_exposed_epoch <= epoch_of(version) < self.epoch
+
+    def admits_loss(self, key: Key, version: int) -> bool:
+        """Whether the report allows the key to read as older than this version."""
+        line = self.lines.get(key)
+        if line is None or not self.exposes(version) or parse_version(line.version) < version:
+            return False
+        # A dangling or stale key has its row, so it is current or unavailable, unless an operator rolls it back.
+        return line.finding not in ("dangling", "stale") or self.gave_up(key)
+
+    def gave_up(self, key: Key) -> bool:
+        return key in self.last_lines and self.last_lines[key].state == "given_up"
+
+
+def _lines(report: Step) -> dict[Key, Finding]:
+    return {(line.kind, line.key): line for line in report.findings}
+
+
+class History:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.keys: dict[Key, KeyHistory] = {}
+        # For each epoch, when each site was first seen to write in it.
+        self.claims: defaultdict[int, dict[str, float]] = defaultdict(dict)
+        self.first_acknowledgements: list[Call] = []
+        for call in record.calls:
+            self._add(call)
+        for history in self.keys.values():
+            _link(history)
+        for step in record.steps:
+            epoch, writer = step.result.get("epoch"), step.result.get("writer")
+            if step.name in ("switch", "failover") and step.result.get("outcome") == "done" and epoch and writer:
+                self._claim(epoch, writer, step.end)
+        self.sites = sorted({call.site for call in record.calls})
+        self.tenure = {
+            site: Staircase((claim[site], epoch) for epoch, claim in self.claims.items() if site in claim)
+            for site in self.sites
+        }
+        self.failovers = self._failovers()
+        self.writer_of = cache(self._writer_of)
+
+    def _add(self, call: Call) -> None:
+        key = (call.kind, call.key)
+        history = self.keys.get(key) or self.keys.setdefault(key, KeyHistory(key))
+        if call.method != "GET":
+            history.writes.setdefault(call.write, Write([])).calls.append(call)
+            if call.acknowledged and call.version != NO_VERSION:
+                history.acknowledged.append(call)
+                if not call.attempt:  # A resend is answered with the first success, whoever gave that.
+                    self.first_acknowledgements.append(call)
+                    self._claim(epoch_of(call.version), call.site, call.end)
+        elif call.phase != "opening":
+            history.reads.append(call)
+        elif call.status in (200, 404):
+            history.opening = call
+
+    def _claim(self, epoch: int, site: str, moment: float) -> None:
+        claim = self.claims[epoch]
+        claim[site] = min(moment, claim.get(site, math.inf))
+
+    def _writer_of(self, epoch: int) -> str | None:
+        return next(iter(self.claims.get(epoch, ())), None)
+
+    def _failovers(self) -> list[Failover]:
+        moves = [s for name in ("switch", "failover") for s in self.record.commands(name)]
+        moved = sorted(
+            (s for s in moves if s.result.get("outcome") in ("done", "needs_attention")), key=lambda s: s.end
+        )
+        failovers, exposed, writer = [], 0, self._writer_of(min(self.claims, default=0))
+        for step in moved:
+            epoch, site = step.result.get("epoch"), step.result.get("writer")
+            if not epoch or not site:
+                continue
+            if step.name == "switch" and site != writer:
+                exposed = self._tenure_began(site, epoch)
+            elif step.name == "failover":
+                operation = str(step.result.get("operation"))
+                reports = [s for s in self.record.commands("report") if operation in s.args and s.exit_code in (0, 5)]
+                first, last = (_lines(reports[0]), _lines(reports[-1])) if reports else ({}, {})
+                failovers.append(Failover(step, site, epoch, exposed, reports, first, last))
+            writer = site
+        return failovers
+
+    def _tenure_began(self, site: str, epoch: int) -> int:
+        return 1 + max((e for e, claim in self.claims.items() if e < epoch and site not in claim), default=0)
+
+    def loss_admitted_from(self, key: Key, version: int) -> float:
+        """When the first failover began whose report lists this version as gone; infinity if none does."""
+        for failover in self.failovers:
+            if failover.admits_loss(key, version):
+                return failover.step.start
+        return math.inf
+
+    def gave_up(self, key: Key) -> bool:
+        return any(failover.gave_up(key) for failover in self.failovers)
+
+    def origin(self, history: KeyHistory, read: Call) -> int:
+        """The version, at most, that a body first had. A repair writes an old body again under a new one."""
+        write = history.writes.get(read.write)
+        if write is None:
+            return history.opening.version if history.opening and history.opening.write == read.write else read.version
+        first = min(write.versions)
+        tried = {call.site for call in write.calls if not call.refused}
+        if self.writer_of(epoch_of(first)) in (*tried, None):
+            return first
+        # It was never answered, and is now seen under an epoch of a site that it was not sent to.
+        return epoch_of(first) * EPOCH_STRIDE - 1
+
+
+def _link(history: KeyHistory) -> None:
+    history.acknowledged.sort(key=lambda call: call.version)
+    for call in history.acknowledged:
+        history.writes[call.write].versions.add(call.version)
+    for read in history.reads:
+        if read.status == 200 and read.write in history.writes:
+            history.writes[read.write].versions.add(read.version)
+    for write in history.writes.values():
+        if write.calls[0].method == "DELETE" and not all(call.acknowledged or call.refused for call in write.calls):
+            history.unknown_delete_from = min(history.unknown_delete_from, write.began)

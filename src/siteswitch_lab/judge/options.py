@@ -1,0 +1,63 @@
+"""Command-line options and the ending that `demo`, `drill` and `bench` share."""
+
+import json
+import math
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, NoReturn, TypeVar
+
+import click
+
+from siteswitch_lab.errors import LabError
+from siteswitch_lab.judge.record import RecordError
+from siteswitch_lab.judge.runs import EXIT_CODES
+
+Command = TypeVar("Command", bound=Callable[..., Any])
+
+
+class Finite(click.FloatRange):
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        number = super().convert(value, param, ctx)
+        return self.fail("nan is not a number.", param, ctx) if math.isnan(number) else number
+
+
+as_json = click.option("--json", "as_json", is_flag=True, help="Print one JSON object on standard output.")
+existing_lab = click.option(
+    "--dir",
+    "existing",
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help="Use this running lab, and overwrite its Page-N and File-N. The default is a lab of its own.",
+)
+size = click.option(
+    "--size", type=click.Choice(["small", "ha"]), default="small", show_default=True, help="Of the lab."
+)
+runs_folder = click.option(
+    "--runs",
+    "runs_folder",
+    type=click.Path(file_okay=False, writable=True, path_type=Path),
+    default="runs",
+    show_default=True,
+    help="Where to leave the record, the verdicts and the plots.",
+)
+
+
+def rate(default: float) -> Callable[[Command], Command]:
+    return click.option("--rate", type=Finite(20, 20_000), default=default, show_default=True, help="Writes a second.")
+
+
+def finish(result: dict[str, Any], *, as_json: bool) -> NoReturn:
+    if as_json:
+        click.echo(json.dumps(result))
+    sys.exit(EXIT_CODES[result["verdict"]])
+
+
+@contextmanager
+def inconclusive_on_error(*, as_json: bool) -> Iterator[None]:
+    """A lab that would not start, or a record that cannot be read, proves nothing either way."""
+    try:
+        yield
+    except (LabError, RecordError, OSError) as error:
+        click.echo(f"Inconclusive: {error}", err=True)
+        finish({"verdict": "inconclusive", "reason": str(error)}, as_json=as_json)

@@ -1,0 +1,205 @@
+"""One run on a lab. Whatever is done through a `Trial` goes into its record, which is all that the checker sees."""
+
+import dataclasses
+import threading
+import time
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from siteswitch_lab.judge import bodies, clients, record
+from siteswitch_lab.judge.client import Target
+from siteswitch_lab.judge.operator import Operator
+from siteswitch_lab.judge.record import Call, Key, Method, Phase, Step
+from siteswitch_lab.judge.verdicts import Promise
+from siteswitch_lab.judge.watch import Watch, is_steady
+from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.lab import Lab
+
+SAMPLE_SECONDS = 0.5
+RECOVERY_SECONDS = 240
+REREADS = 5
+
+
+class StuckError(Exception):
+    """The site did not get to where the next step needs it. The record already says so."""
+
+
+class Trial:
+    def __init__(self, lab: Lab, folder: Path, workload: Workload, tell: Callable[[Step], None]) -> None:
+        self.lab, self.folder, self.workload = lab, folder, workload
+        self.info = lab.info()
+        self.target = Target({name: site["urls"] for name, site in self.info["sites"].items()}, time.monotonic())
+        self.now = self.target.now
+        self.writer = ""
+        self.failovers: list[Step] = []
+        self._tell = tell
+        self._operator = Operator(Path(self.info["config"]), self.now)
+        self._watch = Watch(self.info)
+        self._reported: set[Key] = set()
+        self._loads = 0
+        self._lock = threading.Lock()
+
+    @property
+    def standby(self) -> str:
+        return self.target.other(self.writer)
+
+    def note(self, step: Step) -> Step:
+        with self._lock:
+            record.append(self.folder / "steps.jsonl", [step], Step)
+            self._tell(step)
+        return step
+
+    @contextmanager
+    def running(self, name: str, untested: Collection[Promise]) -> Iterator[None]:
+        """Read every key before the block, watch the lag during it, and read every key at both sites after it."""
+        plan = {"untested": [promise.name for promise in untested], "seed": self.workload.seed}
+        self.note(Step("plan", name, [], 0, 0, result=plan))
+        stop = threading.Event()
+        sampler = threading.Thread(target=self._sample, args=(stop,))
+        sampler.start()
+        try:
+            self.settle(drained=True)
+            self._read_all("opening", [self.writer], lambda reads: reads[0].status in (200, 404))
+            yield
+            self._close()
+        finally:
+            stop.set()
+            sampler.join()
+
+    def _sample(self, stop: threading.Event) -> None:
+        while not stop.wait(SAMPLE_SECONDS):
+            start, status = self.now(), self._watch.status()
+            self.note(Step("sample", "status", [], start, self.now(), result=status))
+
+    def _close(self) -> None:
+        self.settle(drained=True)
+        for failover in self.failovers:
+            self.report(failover)
+        self.command("conflicts", "list")
+
+        def agree(reads: list[Call]) -> bool:
+            return reads[0].status in (200, 404) and len({(read.status, read.version) for read in reads}) == 1
+
+        self._read_all("closing", list(self.target.urls), agree)
+
+    # Clients
+
+    @contextmanager
+    def load(self, **changes: Any) -> Iterator[None]:
+        self._loads += 1
+        workload = dataclasses.replace(self.workload, seed=self.workload.seed * 1000 + self._loads, **changes)
+        with clients.generate(self.target, workload, self.writer, self.folder / f"calls-load{self._loads}"):
+            yield
+
+    def send(self, method: Method, keys: Collection[Key], site: str | None = None) -> list[Call]:
+        """A few requests of the script's own, by default to the writer."""
+        calls = [Call(method, *key, site or self.writer, start=self.now()) for key in keys]
+        for call in calls if method != "GET" else ():
+            call.write = bodies.fresh_write()
+        clients.send(self.target, calls)
+        record.append(self.folder / "calls-script.jsonl", calls, Call)
+        return calls
+
+    def survey(self, failover: Step) -> list[Call]:
+        """Read every key at the new writer while the loss is unrepaired, to hold the report against."""
+        site, epoch = failover.result["writer"], failover.result["epoch"]
+
+        def explained(reads: list[Call]) -> bool:
+            read = reads[0]
+            return read.status in (200, 404) or (read.status == 503 and (read.kind, read.key) in self._reported)
+
+        reads = self._read_all("survey", [site], explained, {"epoch": epoch})
+        self.report(failover)
+        return reads
+
+    def _read_all(
+        self,
+        phase: Phase,
+        sites: list[str],
+        final: Callable[[list[Call]], bool],
+        result: dict[str, Any] | None = None,
+    ) -> list[Call]:
+        """Keys whose answers are not `final` are read again a few times, since "unavailable" may be momentary."""
+        start, keys = self.now(), self.workload.keys()
+        last: dict[Key, dict[str, Call]] = {}
+        for attempt in range(REREADS):
+            time.sleep(attempt * 0.5)
+            for site in sites:
+                reads = clients.sweep(self.target, site, phase, keys)
+                record.append(self.folder / "calls-sweeps.jsonl", reads, Call)
+                for read in reads:
+                    last.setdefault((read.kind, read.key), {})[site] = read
+            if not (keys := [key for key in keys if key in last and not final(list(last[key].values()))]):
+                break
+        self.note(Step("survey", phase, sites, start, self.now(), result={"keys": len(last), **(result or {})}))
+        return [read for reads_at in last.values() for read in reads_at.values()]
+
+    # The operator
+
+    def command(self, name: str, *args: str, kill_first_after: float | None = None) -> Step:
+        step = self.note(self._operator.run(name, *args, kill_first_after=kill_first_after))
+        if name in ("switch", "failover") and step.result.get("outcome") == "done" and "--dry-run" not in args:
+            self.writer = step.result.get("writer") or self.writer
+        return step
+
+    def switch(self, *args: str) -> Step:
+        """A planned switch that must succeed."""
+        return self.require(self.command("switch", "--to", self.standby, *args), "done")
+
+    def failover(self, *, kill_first_after: float | None = None) -> Step:
+        site = self.standby
+        step = self.command("failover", "--to", site, "--via", site, kill_first_after=kill_first_after)
+        self.failovers.append(self.require(step, "done"))
+        self.report(step)
+        return step
+
+    def report(self, failover: Step) -> Step:
+        step = self.note(self._operator.report(str(failover.result["operation"])))
+        self._reported.update((line.kind, line.key) for line in step.findings)
+        return step
+
+    def rejoin(self, *, kill_first_after: float | None = None) -> Step:
+        """A site that has just been started may be turned away at first, so ask until it is taken."""
+        deadline = self.now() + RECOVERY_SECONDS
+        while True:
+            step = self.command("rejoin", "--site", self.standby, kill_first_after=kill_first_after)
+            if step.result.get("outcome") not in ("refused", "unknown") or self.now() > deadline:
+                return self.require(step, "done")
+            time.sleep(2)
+
+    def settle(self, *, drained: bool = False) -> None:
+        deadline = self.now() + RECOVERY_SECONDS
+        while not is_steady(status := self._watch.status(), drained=drained):
+            if self.now() > deadline:
+                self.expect(False, f"one site writes and the other has caught up, within {RECOVERY_SECONDS} s", status)
+                raise StuckError
+            time.sleep(0.25)
+        self.writer = status["writer"]
+
+    # Faults
+
+    def fault(self, name: str, *args: str | float, **options: bool | float) -> None:
+        """Any of the lab's faults, by the name of its command."""
+        start = self.now()
+        getattr(self.lab, name)(*args, **options)
+        words = [*map(str, args), *(f"{option}={value}" for option, value in options.items())]
+        self.note(Step("fault", name, words, start, self.now()))
+
+    # What this run in particular must show
+
+    def expect(self, held: bool, what: str, seen: object = None) -> None:
+        args = [] if held or seen is None else [f"(saw {seen})"]
+        self.note(Step("expectation", what, args, self.now(), self.now(), result={"held": held}))
+
+    def premise(self, held: bool, what: str) -> None:
+        """Without this, the run did not test what it set out to, and is inconclusive."""
+        self.note(Step("premise", what, [], self.now(), self.now(), result={"held": held}))
+
+    def require(self, step: Step, *outcomes: str) -> Step:
+        held = step.result.get("outcome") in outcomes
+        self.expect(held, f"`{step}` ends as {' or '.join(outcomes)}", step.result)
+        if not held:
+            raise StuckError
+        return step

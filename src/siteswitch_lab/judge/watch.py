@@ -1,0 +1,44 @@
+"""The controllers' own account of the site, over their HTTP API. It paces a run and is plotted, but is never judged."""
+
+import http.client
+import json
+import ssl
+from typing import Any
+from urllib.parse import urlsplit
+
+
+class Watch:
+    def __init__(self, info: dict[str, Any]) -> None:
+        port = urlsplit(info["console"]).port
+        hosts = [node["address"].partition(":")[0] for node in info["nodes"] if node["role"] == "controller"]
+        self._addresses = [(host, port) for host in hosts]
+        self._tls = ssl.create_default_context(cafile=info["ca_file"])
+        self._headers = {"Authorization": f"Bearer {info['tokens']['viewer']}"}
+
+    def status(self) -> dict[str, Any]:
+        """Empty if no controller answers."""
+        for address in list(self._addresses):
+            connection = http.client.HTTPSConnection(*address, timeout=4, context=self._tls)
+            try:
+                connection.request("GET", "/api/status", headers=self._headers)
+                response = connection.getresponse()
+                if response.status == 200:
+                    status: dict[str, Any] = json.load(response)
+                    return status
+            except (OSError, http.client.HTTPException):
+                pass
+            finally:
+                connection.close()
+            self._addresses = [other for other in self._addresses if other != address] + [address]
+        return {}
+
+
+def is_steady(status: dict[str, Any], *, drained: bool) -> bool:
+    """One site writes, the other follows closely, and no operation runs."""
+    sites = status.get("sites", {}).values()
+    if sorted(site["state"] for site in sites) != ["standby", "writer"] or status["operation"] is not None:
+        return False
+    stores = next(site for site in sites if site["state"] == "standby")["stores"].values()
+    if drained:
+        return all(store["behind_keys"] == 0 for store in stores)
+    return all(store["behind_seconds"] is not None and store["behind_seconds"] < 3 for store in stores)

@@ -1,0 +1,472 @@
+"""An honest run, written out by hand, passes. Each kind of violation, planted in it, fails exactly its own promise."""
+
+import pytest
+
+from siteswitch_lab.judge import plot
+from siteswitch_lab.judge.checker import judge
+from siteswitch_lab.judge.record import (
+    EPOCH_STRIDE,
+    NO_ANSWER,
+    NO_VERSION,
+    SEED,
+    Call,
+    Finding,
+    Record,
+    Step,
+    show_version,
+)
+from siteswitch_lab.judge.verdicts import overall
+
+SITES = ("east", "west")
+NAMED = ("victim", "lost", "clash", "dangling", "deleted")
+
+
+class Run:
+    """East writes, a switch moves to west, west is lost, east takes over, and west is repaired."""
+
+    def __init__(self, filler=60):
+        self.calls, self.steps, self.lines = [], [], []
+        self.clock, self.epoch, self.writer, self.serial = 0.0, 1, "east", 1000
+        self.filler = [f"filler-{n}" for n in range(filler)]
+        self.shown = {}
+        for number, key in enumerate([*NAMED, *self.filler, "File"], 1):
+            self.shown[key] = self.call("GET", key, "east", phase="opening", status=200, write=SEED, version=number)
+        self.seeded = dict(self.shown)
+
+    def call(self, method, key, site, **fields):
+        start, self.clock = self.clock + 0.01, self.clock + 0.02
+        kind = "media" if key == "File" else "page"
+        self.calls.append(Call(method, kind, key, site, start=start, sent=start, end=self.clock, **fields))
+        return self.calls[-1]
+
+    def step(self, role, name, *args, seconds=1, findings=(), exit_code=0, **result):
+        start, self.clock = self.clock + 0.01, self.clock + seconds
+        self.steps.append(Step(role, name, list(args), start, self.clock, exit_code, result, list(findings)))
+        return self.steps[-1]
+
+    def version(self, epoch=None):
+        self.serial += 1
+        return (epoch or self.epoch) * EPOCH_STRIDE + self.serial
+
+    def write(self, key, method="PUT", *, status=200, site=None, epoch=None, **fields):
+        version = self.version(epoch)
+        answer = {"version": version, "epoch": epoch or self.epoch} if status == 200 else {}
+        call = self.call(method, key, site or self.writer, status=status, **{"write": self.serial, **answer, **fields})
+        if status == 200:
+            self.shown[key] = call
+        return call
+
+    def read(self, key, source=None, *, site=None, **fields):
+        source = source or self.shown[key]
+        if source.method == "DELETE":
+            answer = {"status": 404}
+        else:
+            answer = {"status": 200, "write": source.write, "version": source.version, "media": source.media}
+        return self.call("GET", key, site or self.writer, **{**answer, **fields})
+
+    def replay(self, key, source):
+        self.shown[key] = Call("PUT", "page", key, self.writer, write=source.write, version=self.version())
+
+    def list(self, call, finding, state):
+        self.lines.append((call.kind, call.key, show_version(call.version), finding, state))
+
+    def report(self, *, repaired=False):
+        lines = [Finding(*line[:4], line[4] if repaired else "open") for line in self.lines]
+        self.step("command", "report", "--operation", "7", findings=lines)
+
+    def sweep(self, phase, sites, unavailable=(), **result):
+        start = self.clock
+        for site in sites:
+            for key in self.shown:
+                self.read(key, site=site, phase=phase, **({"status": 503} if key in unavailable else {}))
+        self.step("survey", phase, *sites, keys=len(self.shown), **result).start = start
+
+    def churn(self):
+        for key in self.filler:
+            self.read(key)
+            self.write(key, redirects=1)
+            self.read(key)
+        for key in self.filler[:5]:
+            self.write(key, "DELETE")
+            for site in SITES:
+                self.read(key, site=site)
+
+    def move(self, name, site, **result):
+        self.epoch, self.writer = self.epoch + 2, site
+        return self.step("command", name, "--to", site, outcome="done", epoch=self.epoch, writer=site, **result)
+
+    def play(self, **hooks):
+        def hook(name):
+            hooks.pop(name, lambda run: None)(self)
+
+        self.unavailable, self.conflicts = ["dangling"], [{"kind": "page", "key": "clash"}]
+        self.churn()
+        hook("before_switch")
+        self.move("switch", "west")
+        hook("after_switch")
+        self.churn()
+        self.lost = self.write("lost")
+        self.clash = self.write("clash")
+        self.list(self.lost, "lost", "restored")
+        self.list(self.clash, "lost", "conflict")
+        self.list(self.write("dangling"), "dangling", "restored")
+        self.list(self.write("deleted", "DELETE"), "resurrected", "removed")
+        self.shown.update(lost=self.seeded["lost"], clash=self.seeded["clash"])
+        hook("before_failover")
+        self.step("fault", "kill", "west")
+        self.failover = self.move("failover", "east", operation=7, complete=True)
+        self.report()
+        self.write("clash")
+        hook("after_failover")
+        self.sweep("survey", ["east"], self.unavailable, epoch=self.epoch)
+        self.report()
+        self.step("fault", "start", "west")
+        self.step("command", "rejoin", "--site", "west", outcome="done")
+        self.replay("lost", self.lost)
+        hook("after_repair")
+        self.report(repaired=True)
+        self.step("command", "conflicts", "list", conflicts=self.conflicts)
+        self.sweep("closing", SITES)
+        hook("at_the_end")
+        assert not hooks
+        return judge(Record(self.calls, self.steps))
+
+
+def failures(verdicts):
+    return {v.name: v.offending_keys for v in verdicts if v.verdict != "pass"}
+
+
+def test_an_honest_run_passes_every_promise():
+    verdicts = Run().play()
+    assert failures(verdicts) == {}
+    assert overall(verdicts) == "pass"
+
+
+def remember(run):
+    run.old = run.shown["victim"]
+    run.new = run.write("victim")
+
+
+def lose(run):
+    remember(run)
+    run.shown["victim"] = run.old
+
+
+def lose_and_list(run, finding="lost", state="restored"):
+    lose(run)
+    run.list(run.new, finding, state)
+
+
+def restore(run):
+    run.replay("victim", run.new)
+
+
+def read_old(run, **fields):
+    run.read("victim", run.old, **fields)
+
+
+def delete(run):
+    run.old = run.write("victim")
+    run.write("victim", "DELETE")
+
+
+def show_refused(run):
+    run.read("victim", run.write("victim", status=503), status=200, version=run.version())
+    run.write("victim")
+
+
+def unanswered_but_read(run):
+    put = run.write("victim", status=NO_ANSWER)
+    run.read("victim", put, version=run.version())
+
+
+def refuse_for_a_minute(run):
+    for _ in range(130):
+        run.clock += 0.5
+        run.write("victim", status=503)
+
+
+def take_effect_twice(run):
+    first = run.write("victim")
+    run.write("victim", write=first.write, attempt=1)
+
+
+def lose_a_listed_file(run):
+    upload = run.write("File")
+    run.write("victim", media=("File",))
+    run.list(upload, "lost", "restored")
+    run.shown["File"], run.upload = run.seeded["File"], upload
+
+
+def list_the_older_of_two(run):
+    lose_and_list(run)
+    run.new = run.write("victim")
+    run.shown["victim"] = run.old
+
+
+def strand_two(run):
+    run.older = run.write("victim")
+    run.new = run.write("victim")
+    run.list(run.new, "lost", "restored")
+    run.shown["victim"] = run.seeded["victim"]
+
+
+def strand_unanswered(run):
+    run.new = run.write("victim", status=NO_ANSWER)
+    run.lines.append(("page", "victim", show_version(run.version()), "maybe_lost", "restored"))
+
+
+VICTIM = ["page/victim"]
+PLANTED = {
+    "two sites write in one epoch": (
+        {"before_switch": lambda run: run.write("victim", site="west")},
+        {"one_writer": VICTIM},
+    ),
+    "the old site acknowledges after the fence": (
+        {"after_switch": lambda run: run.write("victim", site="east", epoch=1)},
+        {"one_writer": VICTIM},
+    ),
+    "a refused write is seen": ({"before_switch": show_refused}, {"one_writer": VICTIM}),
+    "a switch loses a write": ({"before_switch": remember, "after_switch": read_old}, {"planned_switch": VICTIM}),
+    "a switch refuses writes for over a minute": ({"after_switch": refuse_for_a_minute}, {"planned_switch": []}),
+    "a lost write is not reported": (
+        {"before_failover": remember, "after_failover": read_old},
+        {"complete_report": VICTIM},
+    ),
+    "an unanswered write that someone read is lost and not reported": (
+        {"before_failover": unanswered_but_read},
+        {"complete_report": VICTIM},
+    ),
+    "an unavailable key is not reported": (
+        {"before_failover": lambda run: run.unavailable.append("victim")},
+        {"complete_report": VICTIM},
+    ),
+    "the report names an older version than the one lost": (
+        {"before_failover": list_the_older_of_two, "after_repair": lambda run: run.shown.update(victim=run.new)},
+        {"complete_report": VICTIM},
+    ),
+    "the report is late": (
+        {"at_the_end": lambda run: setattr(run.failover, "start", run.failover.end - 301)},
+        {"complete_report": []},
+    ),
+    "the report is incomplete": (
+        {"at_the_end": lambda run: run.failover.result.update(complete=False)},
+        {"complete_report": [], "few_false_alarms": []},
+    ),
+    "the standby serves deleted data": (
+        {"before_switch": lambda run: (delete(run), read_old(run, site="west"))},
+        {"deletes_last": VICTIM},
+    ),
+    "the old site serves deleted data on its return": (
+        {"after_failover": delete, "after_repair": lambda run: read_old(run, site="west")},
+        {"deletes_last": VICTIM},
+    ),
+    "a repair replays across a delete": (
+        {
+            "before_failover": lose_and_list,
+            "after_failover": lambda run: run.write("victim", "DELETE"),
+            "after_repair": restore,
+        },
+        {"deletes_last": VICTIM, "sites_agree": VICTIM},
+    ),
+    "a repair replays an unanswered write across a delete": (
+        {
+            "before_failover": strand_unanswered,
+            "after_failover": lambda run: run.write("victim", "DELETE"),
+            "after_repair": restore,
+        },
+        {"deletes_last": VICTIM, "sites_agree": VICTIM},
+    ),
+    "a torn body": ({"before_switch": lambda run: run.read("victim", flaw="torn")}, {"no_wrong_data": VICTIM}),
+    "an old body under the new version": (
+        {"before_switch": lambda run: (remember(run), run.read("victim", write=SEED))},
+        {"no_wrong_data": VICTIM},
+    ),
+    "a page that exists is not found at the standby": (
+        {"before_switch": lambda run: run.read("victim", site="west", status=404)},
+        {"no_wrong_data": VICTIM},
+    ),
+    "a dangling row is served as its older version": (
+        {
+            "before_failover": lambda run: lose_and_list(run, "dangling"),
+            "after_repair": lambda run: run.shown.update(victim=run.new),
+        },
+        {"no_wrong_data": VICTIM},
+    ),
+    "a page hides its lost file": (
+        {"before_failover": lose_a_listed_file, "after_repair": lambda run: run.replay("File", run.upload)},
+        {"no_wrong_data": VICTIM},
+    ),
+    "the writer misses its own write": (
+        {"before_switch": lambda run: (remember(run), read_old(run))},
+        {"fresh_reads": VICTIM},
+    ),
+    "a refused delete takes effect": (
+        {
+            "before_switch": lambda run: (
+                remember(run),
+                run.write("victim", "DELETE", status=503),
+                run.read("victim", status=404),
+            )
+        },
+        {"fresh_reads": VICTIM},
+    ),
+    "a resend takes effect again": ({"before_switch": take_effect_twice}, {"writes_once": VICTIM}),
+    "a resend is forgotten": (
+        {"before_switch": lambda run: run.write("victim", status=412, write=run.write("victim").write, attempt=1)},
+        {"writes_once": VICTIM},
+    ),
+    "If-Match is ignored": (
+        {"before_switch": lambda run: (remember(run), run.write("victim", expects=run.old.version))},
+        {"writes_once": VICTIM},
+    ),
+    "If-None-Match is ignored": (
+        {"before_switch": lambda run: run.write("victim", expects=NO_VERSION)},
+        {"writes_once": VICTIM},
+    ),
+    "a false alarm": (
+        {"before_failover": lambda run: run.list(run.write("victim"), "lost", "restored")},
+        {"few_false_alarms": VICTIM},
+    ),
+    "a lost write is never restored": ({"before_failover": lose_and_list}, {"sites_agree": VICTIM}),
+    "a repair overwrites a newer write": (
+        {"before_failover": lose_and_list, "after_failover": lambda run: run.write("victim"), "after_repair": restore},
+        {"sites_agree": VICTIM},
+    ),
+    "a repair replays the older of two stranded writes": (
+        {"before_failover": strand_two, "after_repair": lambda run: run.replay("victim", run.older)},
+        {"sites_agree": VICTIM},
+    ),
+    "a stranded write is dropped, not kept as a conflict": (
+        {"before_failover": lose_and_list, "after_failover": lambda run: run.write("victim")},
+        {"sites_agree": VICTIM},
+    ),
+    "a conflict is not listed": ({"after_repair": lambda run: run.conflicts.clear()}, {"sites_agree": ["page/clash"]}),
+    "a finding stays open": (
+        {"before_failover": lambda run: lose_and_list(run, state="open"), "after_repair": restore},
+        {"sites_agree": VICTIM},
+    ),
+    "the sites differ in the end": (
+        {"after_repair": remember, "at_the_end": lambda run: read_old(run, site="west", phase="closing")},
+        {"sites_agree": VICTIM},
+    ),
+    "a wrong exit code": (
+        {"at_the_end": lambda run: run.step("command", "audit", outcome="refused", exit_code=0)},
+        {"interface": []},
+    ),
+    "an aborted switch moves the site": (
+        {
+            "after_repair": lambda run: (
+                run.step("command", "switch", "--to", "west", outcome="aborted", exit_code=4),
+                run.write("victim", site="west", epoch=9),
+            )
+        },
+        {"planned_switch": VICTIM},
+    ),
+    "a step of the scenario goes wrong": (
+        {"at_the_end": lambda run: run.step("expectation", "the drain ends", held=False)},
+        {"scenario": []},
+    ),
+}
+
+
+@pytest.mark.parametrize("name", PLANTED)
+def test_a_planted_violation_is_caught(name):
+    hooks, expected = PLANTED[name]
+    verdicts = Run().play(**hooks)
+    assert failures(verdicts) == expected
+    assert overall(verdicts) == "fail"
+
+
+def overtaken(run):
+    slow, fast = run.write("victim"), run.write("victim")
+    slow.end = fast.end + 0.001
+    run.read("victim", fast)
+
+
+def unanswered_delete(run):
+    run.shown["victim"] = run.write("victim", "DELETE", status=NO_ANSWER)
+
+
+def resend_lost(run):
+    run.write("victim", write=run.new.write, attempt=1)
+
+
+def read_during_delete(run):
+    delete(run)
+    tombstone = run.calls[-1]
+    read_old(run)
+    tombstone.end = run.clock
+
+
+def slow_old_acknowledgement(run):
+    run.new.end = run.clock + 0.001
+
+
+ALLOWED = {
+    "an overtaken write is acknowledged late": {"before_switch": overtaken},
+    "the standby trails": {"before_switch": lambda run: (remember(run), read_old(run, site="west"))},
+    "a read overlaps a delete": {"before_switch": read_during_delete},
+    "an unanswered delete takes effect at the failover": {"before_failover": unanswered_delete},
+    "a write from before the fence is acknowledged after it": {
+        "before_switch": remember,
+        "after_switch": slow_old_acknowledgement,
+    },
+    "the old writer still serves what it had": {
+        "after_failover": lambda run: (remember(run), read_old(run, site="west"))
+    },
+    "a deleted key is created again": {
+        "before_switch": lambda run: (delete(run), run.write("victim", expects=NO_VERSION))
+    },
+    "the resend of a lost write commits": {"before_failover": lose_and_list, "after_failover": resend_lost},
+    "an unanswered write is replayed": {"before_failover": strand_unanswered, "after_repair": restore},
+    "a page that lists a lost file is unavailable": {
+        "before_failover": lambda run: (lose_a_listed_file(run), run.unavailable.append("victim")),
+        "after_repair": lambda run: run.replay("File", run.upload),
+    },
+    "the operator gives up on a lost write": {"before_failover": lambda run: lose_and_list(run, state="given_up")},
+    "writes stop while a site is frozen": {
+        "after_switch": lambda run: (
+            run.step("fault", "pause", "west"),
+            refuse_for_a_minute(run),
+            run.step("fault", "resume", "west"),
+        )
+    },
+}
+
+
+@pytest.mark.parametrize("name", ALLOWED)
+def test_what_the_interface_allows_is_not_an_offence(name):
+    assert failures(Run().play(**ALLOWED[name])) == {}
+
+
+def test_an_empty_record_is_inconclusive():
+    assert overall(judge(Record([], []))) == "inconclusive"
+
+
+def test_too_few_writes_are_inconclusive():
+    assert overall(Run(filler=6).play()) == "inconclusive"
+
+
+@pytest.mark.parametrize(("phase", "promise"), [("survey", "complete_report"), ("closing", "sites_agree")])
+def test_one_written_key_left_unread_is_inconclusive(phase, promise):
+    def drop(run):
+        run.calls = [call for call in run.calls if (call.phase, call.key) != (phase, "filler-9")]
+
+    assert {v.name: v.verdict for v in Run().play(at_the_end=drop) if v.verdict != "pass"} == {promise: "inconclusive"}
+
+
+def test_an_untested_promise_still_fails_on_an_offence():
+    def plan(run):
+        run.step("plan", "drill", untested=["one_writer", "planned_switch"])
+
+    verdicts = {v.name: v.verdict for v in Run().play(before_switch=show_refused, at_the_end=plan)}
+    assert (verdicts["one_writer"], verdicts["planned_switch"]) == ("fail", "not_tested")
+
+
+def test_the_page_keeps_what_the_site_said_as_text():
+    run = Run()
+    verdicts = run.play(before_switch=lambda run: run.read("victim", flaw="<script>"))
+    page = plot.page("<script>", Record(run.calls, run.steps), verdicts)
+    assert "<script>" not in page
+    assert page.count("<svg") == 4

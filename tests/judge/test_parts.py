@@ -1,0 +1,91 @@
+"""The record's format, the tracing of bodies, the mix of the load, and the measure of a pause."""
+
+from collections import Counter
+
+import pytest
+from markdown_it import MarkdownIt
+
+from siteswitch_lab import seed
+from siteswitch_lab.judge import bodies, record
+from siteswitch_lab.judge.pauses import Pauses
+from siteswitch_lab.judge.record import NO_VERSION, SEED, UNTRACED, Call, RecordError, Step
+from siteswitch_lab.judge.workload import Chooser, Workload
+
+render = MarkdownIt().render
+
+
+def test_a_record_survives_the_disk(tmp_path):
+    calls = [
+        Call("PUT", "page", "Page-1", "east", media=("File-1",), expects=NO_VERSION),
+        Call("GET", "media", "F", "west"),
+    ]
+    steps = [Step("fault", "kill", ["east"], 1.0, 2.0)]
+    for call in calls:
+        record.append(tmp_path / "calls-0.jsonl", [call], Call)
+    record.append(tmp_path / "steps.jsonl", steps, Step)
+    assert record.load(tmp_path) == record.Record(calls, steps)
+
+
+@pytest.mark.parametrize("content", ['{"format": 2}\n', '{"format": 1}\n{"role": "fau', ""])
+def test_a_record_of_another_format_or_a_torn_one_is_refused(tmp_path, content):
+    (tmp_path / "steps.jsonl").write_text(content)
+    with pytest.raises(RecordError):
+        record.load(tmp_path)
+
+
+def test_versions_order_by_epoch_then_sequence():
+    assert record.parse_version('"2-1"') > record.parse_version("1-999999") > record.parse_version("1-20") > NO_VERSION
+    assert record.parse_version('W/"1-2"') == record.parse_version("") == NO_VERSION
+
+
+def test_whole_bodies_are_traced_to_their_write():
+    text, seeded = bodies.page_text("Page-1", 77), seed.page_text(1)
+    assert 1900 < len(text) < 2200
+    assert (
+        bodies.trace_page("Page-1", text, render(text)) == bodies.trace_page("Page-1", None, render(text)) == (77, "")
+    )
+    assert bodies.trace_page("Page-1", seeded, render(seeded)) == (SEED, "")
+    assert bodies.trace_file("File-1", bodies.file_bytes("File-1", 77)) == (77, "")
+    assert bodies.trace_file("File-1", seed.file_bytes(1)) == (SEED, "")
+
+
+def test_wrong_bodies_are_not():
+    text, other = bodies.page_text("Page-1", 77), bodies.page_text("Page-1", 78)
+    answers = [
+        bodies.trace_page("Page-2", text, render(text)),
+        bodies.trace_page("Page-1", text[:-40], render(text)),
+        bodies.trace_page("Page-1", text, render(other)),
+        bodies.trace_page("Page-1", None, render(text)[:1000]),
+        bodies.trace_page("Page-1", None, render(seed.page_text(2))),
+        bodies.trace_file("File-2", bodies.file_bytes("File-1", 77)),
+        bodies.trace_file("File-1", bodies.file_bytes("File-1", 77)[:-1]),
+        bodies.trace_file("File-1", b""),
+    ]
+    assert all(write == UNTRACED and flaw for write, flaw in answers)
+
+
+def test_the_standard_mix():
+    chooser = Chooser(Workload(range(1000), range(100)), 0, 1)
+    writes = [chooser.next_write() for _ in range(100_000)]
+    mix = Counter("delete" if method == "DELETE" else key[0] for method, key in writes)
+    assert mix == pytest.approx({"page": 90_000, "media": 5000, "delete": 5000}, abs=10)
+    keys = Counter(key[1] for _, key in writes)
+    assert keys["Page-0"] / keys["Page-9"] == pytest.approx(10**0.8, rel=0.15)
+
+
+def test_distinct_keys_are_distinct_across_workers():
+    workload = Workload(range(4000), range(400), zipf=None)
+    choosers = [Chooser(workload, index, 4) for index in range(4)]
+    assert len({chooser.next_write()[1] for chooser in choosers for _ in range(900)}) == 3600
+
+
+def test_a_pause_is_the_worst_kinds_whole_gap():
+    def acknowledged(method, tenths):
+        return [Call(method, "page", "Page-0", "east", status=200, end=n / 10) for n in tenths]
+
+    refused = Call("DELETE", "page", "Page-0", "east", status=503, end=5.0)
+    pauses = Pauses(
+        [*acknowledged("PUT", [*range(50), *range(53, 100)]), *acknowledged("DELETE", [10, 40, 60, 70]), refused]
+    )
+    assert pauses.by_kind((4.8, 5.5)) == {"page": 0.4, "delete": 2.0}
+    assert (pauses.worst_kind((4.8, 5.5)), pauses.worst_group((4.8, 5.5))) == (2.0, 0.4)
