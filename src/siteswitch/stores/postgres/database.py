@@ -54,11 +54,11 @@ class Database:
         user, at, hosts = parts.netloc.rpartition("@")
         self.name = f"PostgreSQL at {hosts}{parts.path}"
         self.password = password
-        self._urls = [parts._replace(netloc=user + at + host).geturl() for host in hosts.split(",")]
-        self.url = self._urls[0]
+        self.urls = [parts._replace(netloc=user + at + host).geturl() for host in hosts.split(",")]
+        self.url = self.urls[0]
         """The URL of the node that last accepted a connection."""
         self._schema = schema
-        self._role: Any = "any" if role == "standby" and len(self._urls) == 1 else role
+        self._role: Any = "any" if role == "standby" and len(self.urls) == 1 else role
         self._turns = asyncio.Semaphore(_CONNECTIONS)
         self._idle: list[asyncpg.Connection] = []
         self._chores: set[asyncio.Task[None]] = set()
@@ -139,7 +139,7 @@ class Database:
             if not (connection := self._idle.pop()).is_closed():
                 return connection
         # All nodes are tried at once: tried in turn, a paused one would hide those listed after it.
-        attempts = {asyncio.create_task(self._connect(url)): url for url in self._urls}
+        attempts = {asyncio.create_task(self._connect(url)): url for url in self.urls}
         pending = set(attempts)
         try:
             async with asyncio.timeout(TIMEOUT_S):

@@ -1,6 +1,6 @@
 """Keeps one shard subscribed to the same shard at the other site."""
 
-from urllib.parse import quote, urlencode, urlsplit
+from urllib.parse import quote, urlsplit
 
 from siteswitch.stores.postgres.database import TIMEOUT_S, Database
 
@@ -23,13 +23,12 @@ async def follow(here: Database, peer: Database) -> None:
     if not sound:
         await peer.fetch("SELECT make_slot($1)", next_slot)
         await here.fetch("SELECT subscribe($1, $2)", next_slot, _address(peer), timeout_s=2 * TIMEOUT_S)
-    elif not subscription["streaming"]:
+    elif slot and not slot["active"]:
         await here.fetch("SELECT reconnect($1)", _address(peer))
 
 
 def _address(peer: Database) -> str:
     """Names only the node that leads now, since PostgreSQL would wait for ever on a paused one in a list."""
     url = urlsplit(peer.url)
-    # The sender's timeout frees the slot from a dead connection, and makes it send a keepalive every 10 s.
-    extra = urlencode({"password": peer.password.reveal(), "options": "-c wal_sender_timeout=20s"}, quote_via=quote)
-    return url._replace(query=f"{url.query}&{extra}" if url.query else extra).geturl()
+    password = f"password={quote(peer.password.reveal(), safe='')}"
+    return url._replace(query=f"{url.query}&{password}" if url.query else password).geturl()

@@ -190,7 +190,7 @@ class PostgresRows:
         return [columns.to_head(row) for row in rows]
 
     async def problems(self) -> list[Problem]:
-        found = [tuple(row) for row in await self._primary.fetch(script("problems"), self._replica is not None)]
+        found = [tuple(row) for row in await self._primary.fetch(script("problems"), len(self._primary.urls) > 1)]
         if await self._primary.value("SELECT to_regclass('subscription') IS NULL"):
             found.append(("The harness's tables are missing.", "Start this site's auditors, which create them."))
         elif not await self._primary.value("SELECT attached AND streaming FROM subscription"):

@@ -1,4 +1,4 @@
--- What is wrong with a shard's primary, and the fix. $1 says whether the site has a replica.
+-- What is wrong with a shard's primary, and the fix. $1 says whether another node can take over from it.
 WITH s AS (SELECT jsonb_object_agg(name, setting) AS setting FROM pg_settings)
 SELECT problem, fix FROM s, LATERAL (VALUES
     ((setting->>'server_version_num')::integer < 180000,
@@ -19,7 +19,7 @@ SELECT problem, fix FROM s, LATERAL (VALUES
     ($1 AND setting->>'synchronous_standby_names' = '',
      'No replica is synchronous, so a failover inside the site can lose acknowledged writes.',
      'Turn on synchronous_mode and synchronous_mode_strict in Patroni, or set synchronous_standby_names.'),
-    ($1 AND setting->>'synchronized_standby_slots' = '',
+    (($1 OR setting->>'synchronous_standby_names' <> '') AND setting->>'synchronized_standby_slots' = '',
      'synchronized_standby_slots is empty, so the other site can receive a write that a failover here takes back.',
      'Set synchronized_standby_slots to the slot of the synchronous replica.')
 ) AS checks (failed, problem, fix)

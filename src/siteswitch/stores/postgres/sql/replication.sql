@@ -9,9 +9,10 @@ SELECT s.subslotname::text AS slot,
            SELECT FROM pg_subscription_rel WHERE srsubid = s.oid AND srrelid = to_regclass('siteswitch.revisions')
        ) AS attached,
        (SELECT remote_lsn FROM pg_replication_origin_status WHERE external_id = 'pg_' || s.oid) AS position,
+       -- An idle worker asks for a sign of life every 30 seconds.
        EXISTS (
            SELECT FROM pg_stat_subscription
-           WHERE subid = s.oid AND received_lsn IS NOT NULL AND last_msg_receipt_time > now() - interval '30 seconds'
+           WHERE subid = s.oid AND received_lsn IS NOT NULL AND last_msg_receipt_time > now() - interval '45 seconds'
        ) AS streaming
 FROM pg_control_system(), pg_database d LEFT JOIN pg_subscription s ON s.subdbid = d.oid AND s.subname = 'siteswitch'
 WHERE d.datname = current_database();
@@ -59,7 +60,7 @@ EXCEPTION WHEN OTHERS OR query_canceled THEN
     RAISE EXCEPTION 'cannot subscribe to the other site: %', SQLERRM;
 END $$;
 
--- For a stream that is silent though the peer answers. A worker sets no time limit on connecting, and notices a new
+-- For a slot that nobody reads though the peer answers. A worker sets no time limit on connecting, and notices a new
 -- address only once it is connected, so one that has hung is ended. PostgreSQL starts another.
 CREATE FUNCTION reconnect(peer text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE

@@ -1,0 +1,472 @@
+"""What is particular to PostgreSQL: triggers, locks, replication and connections, on servers of the tests' own."""
+
+import asyncio
+import contextlib
+import itertools
+import random
+import shutil
+import signal
+import socket
+import subprocess
+
+import asyncpg
+import pytest
+
+from siteswitch.config import RowsConfig, Secret
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.journal import Intent, Loss
+from siteswitch.protocol.keys import Result, Revision, Write
+from siteswitch.protocol.versions import pack
+from siteswitch.stores.base import Floors, NotSent, StoreError
+from siteswitch.stores.postgres import PostgresCasebook, PostgresRows
+from siteswitch_lab import binaries, processes
+from siteswitch_lab.servers.postgres import unprivileged
+
+pytestmark = pytest.mark.timeout(120)
+
+PASSWORD = "p'w\\ &%=$$"
+NO_FLOORS = Floors(0, 0)
+_sequence = itertools.count(1)
+
+
+def revision(name="a", epoch=1, **fields):
+    return Revision(("page", name), pack(epoch, next(_sequence)), **{"data": b"text", **fields})
+
+
+async def commit(rows, *revisions):
+    return await rows.commit([Write(each) for each in revisions], NO_FLOORS)
+
+
+async def until(probe):
+    async with asyncio.timeout(40):
+        while True:
+            with contextlib.suppress(StoreError, OSError, asyncpg.CannotConnectNowError):
+                if found := await probe():
+                    return found
+            await asyncio.sleep(0.05)
+
+
+def url(*ports):
+    return f"postgresql://postgres@{','.join(f'127.0.0.1:{port}' for port in ports)}/postgres"
+
+
+class Server:
+    def __init__(self, disk):
+        self.disk, self.process = disk, None
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            self.port = probe.getsockname()[1]
+
+    def create(self):
+        password = self.disk.with_suffix(".password")
+        password.write_text(PASSWORD)
+        shutil.rmtree(self.disk, ignore_errors=True)
+        options = ["-U", "postgres", f"--pwfile={password}", "--auth=scram-sha-256", "--locale=C", "-c", "timezone=GMT"]
+        command = unprivileged(binaries.program("initdb"), *options, "--no-sync", str(self.disk))
+        subprocess.run(command, check=True, capture_output=True)
+
+    async def start(self):
+        settings = {
+            "port": self.port,
+            "listen_addresses": "127.0.0.1",
+            "unix_socket_directories": "",
+            "wal_level": "logical",
+            "wal_retrieve_retry_interval": "100ms",
+            "log_timezone": "GMT",
+        }
+        options = [f"--{name}={value}" for name, value in settings.items()]
+        with self.disk.with_suffix(".log").open("ab") as log:
+            command = unprivileged(binaries.program("postgres"), "-D", str(self.disk), *options)
+            self.process = subprocess.Popen(command, stderr=log)
+        await until(lambda: self.sql("SELECT true"))
+
+    def stop(self):
+        self.resume()
+        self.process.send_signal(signal.SIGQUIT)
+        self.process.wait()
+
+    def pause(self):
+        processes.freeze(lambda: [self.process.pid])
+
+    def resume(self):
+        processes.send(processes.family([self.process.pid]), signal.SIGCONT)
+
+    def copy_to(self, disk):
+        shutil.rmtree(disk, ignore_errors=True)
+        subprocess.run(["cp", "-a", self.disk, disk], check=True)
+
+    async def connect(self):
+        return await asyncpg.connect(url(self.port), password=PASSWORD, server_settings={"search_path": "siteswitch"})
+
+    async def sql(self, *statements):
+        connection = await self.connect()
+        try:
+            return [await connection.fetchval(statement) for statement in statements][-1]
+        finally:
+            await connection.close()
+
+
+@pytest.fixture
+async def make(tmp_path):
+    """Makes servers, and adapters for them, and clears both away."""
+    binaries.fetch()
+    async with contextlib.AsyncExitStack() as stack:
+
+        class Maker:
+            async def server(self, name):
+                server = Server(tmp_path / name)
+                stack.callback(shutil.rmtree, tmp_path, ignore_errors=True) if name == "east" else None
+                server.create()
+                stack.callback(lambda: server.process and server.stop())
+                await server.start()
+                return server
+
+            def adapter(self, *ports, replica=None, kind=PostgresRows):
+                adapter = kind(RowsConfig(primary=url(*ports), password=Secret(PASSWORD), replica=replica))
+                stack.push_async_callback(adapter.close)
+                return adapter
+
+            async def shard(self, name):
+                server = await self.server(name)
+                server.rows = self.adapter(server.port)
+                await server.rows.install(2)
+                await server.rows.fence(1, writable=True)
+                return server
+
+        yield Maker()
+
+
+@pytest.fixture
+async def east(make):
+    return await make.shard("east")
+
+
+@pytest.fixture
+async def west(make, east):
+    server = await make.shard("west")
+    await asyncio.gather(server.rows.follow(east.rows), east.rows.follow(server.rows))
+    return server
+
+
+async def replicates(sender, receiver):
+    """Follow as an auditor would, until a new commit arrives."""
+    sent = []
+
+    async def arrived():
+        await receiver.rows.follow(sender.rows)
+        sent.append(revision("probe"))
+        await commit(sender.rows, sent[-1])
+        return await receiver.rows.revisions([each.version for each in sent])
+
+    return await until(arrived)
+
+
+@pytest.mark.parametrize("role", ["origin", "replica"])
+async def test_a_stray_script_changes_nothing(east, role):
+    written = revision()
+    await commit(east.rows, written)
+    for table in ("revisions", "heads"):
+        for change in ("INSERT INTO {0} TABLE {0}", "UPDATE {0} SET version = 9", "DELETE FROM {0}", "TRUNCATE {0}"):
+            with pytest.raises(asyncpg.InsufficientPrivilegeError, match="siteswitch refuses"):
+                await east.sql(f"SET session_replication_role = {role}", change.format(table))
+    assert await east.rows.history(written.key) == [written]
+
+
+async def test_nothing_commits_after_the_fence_returns(make, east):
+    acknowledged = set()
+
+    async def write(rows, epoch):
+        while True:
+            batch = [revision(f"{random.randrange(8)}", epoch) for _ in range(random.randint(1, 10))]
+            verdicts = await commit(rows, *batch)
+            acknowledged.update(r.version for r, verdict in zip(batch, verdicts, strict=True) if verdict.committed)
+            if verdicts[0].result == Result.FENCED:
+                return
+
+    clients = [make.adapter(east.port) for _ in range(3)]
+    for epoch in range(1, 21):
+        assert await east.rows.fence(epoch, writable=True)
+        writers = asyncio.gather(*(write(rows, epoch) for rows in clients * 4))
+        await asyncio.sleep(random.uniform(0.01, 0.1))
+        assert await east.rows.fence(epoch, writable=False)
+        final = await east.sql("SELECT count(*) FROM revisions")
+        await writers
+        assert final == len(acknowledged) == await east.sql("SELECT count(*) FROM revisions")
+    assert acknowledged
+
+
+async def test_settling_and_committing_agree_when_they_race(east):
+    for _ in range(200):
+        written = revision()
+        racers = [commit(east.rows, written), east.rows.settle([written.version])]
+        order = random.choice([1, -1])
+        [verdict], settled = (await asyncio.gather(*racers[::order]))[::order]
+        assert verdict.committed == (written.version in settled)
+
+
+async def test_the_fence_ends_a_straggler(east):
+    straggler = await east.connect()
+    await straggler.execute("BEGIN; SELECT pass_gate()")
+    assert await east.rows.fence(1, writable=True)
+    assert await straggler.fetchval("SELECT true")
+    assert await east.rows.fence(1, writable=False)
+    with pytest.raises((asyncpg.PostgresError, asyncpg.InterfaceError, OSError)):
+        await straggler.execute("COMMIT")
+
+
+async def test_a_commit_that_no_replica_holds_is_never_acknowledged(east):
+    await east.sql("ALTER SYSTEM SET synchronous_standby_names = 'gone'", "SELECT pg_reload_conf()")
+    await until(lambda: east.sql("SELECT current_setting('synchronous_standby_names') = 'gone'"))
+    await east.sql("CHECKPOINT")  # The checkpointer tells the other processes to wait.
+    written = revision()
+    cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+    for call in (
+        commit(east.rows, written),
+        commit(east.rows, written),
+        east.rows.settle([written.version]),
+        east.rows.holds([(written.key, written.version)]),
+    ):
+        task = asyncio.create_task(call)
+        await until(lambda: east.sql(cancel))
+        with pytest.raises(StoreError, match="replica may lack it") as raised:
+            await task
+        assert not isinstance(raised.value, NotSent)
+
+
+async def test_a_call_that_times_out_leaves_no_backend_waiting(east):
+    await east.sql("ALTER SYSTEM SET synchronous_standby_names = 'gone'", "SELECT pg_reload_conf()", "CHECKPOINT")
+    with pytest.raises(StoreError, match="no answer"):
+        await commit(east.rows, revision())
+    await until(lambda: east.sql("SELECT count(*) = 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"))
+
+
+async def test_both_sites_converge_while_the_harness_copies_the_same_revisions(east, west):
+    committed, lost = [], []
+
+    async def write(here, there):
+        for _ in range(60):
+            batch = [revision(f"{random.randrange(30)}", deleted=random.random() < 0.1) for _ in range(12)]
+            batch = [r for r, v in zip(batch, await commit(here.rows, *batch), strict=True) if v.committed]
+            committed.extend(batch)
+            if random.random() < 0.5:
+                deletes = [Intent(r.key, r.version, deleted=True) for r in batch if r.deleted]
+                await asyncio.gather(there.rows.apply(deletes), there.rows.copy_in(batch[::-1]))
+            if random.random() < 0.1:
+                lost.append(batch[0])
+                losses = [Loss(Intent(batch[0].key, batch[0].version), certain=True)]
+                await asyncio.gather(here.rows.strand(losses), there.rows.strand(losses))
+
+    await asyncio.gather(*(write(*pair) for pair in [(east, west), (west, east)] * 3))
+    await asyncio.gather(replicates(east, west), replicates(west, east))
+    live = sorted(set(committed) - set(lost), key=lambda r: r.version)
+    for site in (east, west):
+        heads = [head for head in await site.rows.scan(None, 100) if head.key[1] != "probe"]
+        assert {head.key: head.version for head in heads} == {r.key: r.version for r in live}
+        assert {h.key: h.last_delete for h in heads if h.last_delete} == {r.key: r.version for r in live if r.deleted}
+        histories = [r for head in heads for r in await site.rows.history(head.key)]
+        assert sorted(histories, key=lambda r: r.version) == live
+        assert set(await site.rows.stranded([head.key for head in heads])) == set(lost)
+        assert await site.sql("SELECT sum(apply_error_count) FROM pg_stat_subscription_stats") == 0
+        assert await site.sql("SELECT sum(deadlocks) FROM pg_stat_database") == 0
+
+
+async def test_an_early_tombstone_is_held_once_its_row_replicates(east, west):
+    first, delete = revision(), revision(deleted=True, data=b"")
+    await west.rows.apply([Intent(delete.key, delete.version, deleted=True)])
+    assert not await west.rows.holds([(delete.key, delete.version)])
+    await commit(east.rows, first, delete)
+    await until(lambda: west.rows.holds([(delete.key, delete.version)]))
+    assert await west.rows.retire(delete.version, 0, keep=3, limit=10) == 1
+    assert await west.rows.history(delete.key) == [delete]
+
+
+async def test_a_link_cut_in_the_middle_of_a_transaction_blocks_no_key(make, east):
+    async def relay(reader, writer):
+        from_server, to_server = await asyncio.open_connection("127.0.0.1", east.port)
+
+        async def pump(source, sink, budget):
+            with contextlib.closing(sink), contextlib.suppress(OSError):
+                while data := await source.read(4096):
+                    sink.write(data if (budget := budget - len(data)) > 0 else b"")
+
+        await asyncio.gather(pump(reader, to_server, 1 << 30), pump(from_server, writer, 200_000))
+
+    west = await make.shard("west")
+    link = await asyncio.start_server(relay, "127.0.0.1", 0)
+    await west.rows.follow(make.adapter(link.sockets[0].getsockname()[1]))
+    batch = [revision(f"{n}", data=random.randbytes(2000)) for n in range(500)]
+    await commit(east.rows, *batch)
+    stuck = "SELECT backend_xid IS NOT NULL FROM pg_stat_activity WHERE backend_type LIKE 'logical%apply worker'"
+    await until(lambda: west.sql(stuck))
+
+    await west.rows.copy_in(batch[:250])
+    await west.rows.strand([Loss(Intent(r.key, r.version), certain=True) for r in batch[250:]])
+    assert await west.rows.fence(2, writable=True)
+    assert all(v.committed for v in await commit(west.rows, *(revision(r.key[1], epoch=2) for r in batch)))
+    assert await west.sql(stuck)
+    link.close()
+
+
+async def lose_the_slot(east, west):
+    await west.sql("ALTER SUBSCRIPTION siteswitch DISABLE")
+    await until(lambda: east.sql("SELECT NOT active FROM slots"))
+    await east.sql("SELECT pg_drop_replication_slot(name) FROM slots")
+    await west.sql("ALTER SUBSCRIPTION siteswitch ENABLE")
+
+
+async def overflow_the_slot(east, west):
+    west.stop()
+    await east.sql("ALTER SYSTEM SET max_slot_wal_keep_size = 0", "SELECT pg_reload_conf()")
+    step = ["SELECT make_durable()", "SELECT pg_switch_wal()", "CHECKPOINT"]
+    await until(lambda: east.sql(*step, "SELECT NOT usable FROM slots"))
+    await east.sql("ALTER SYSTEM RESET max_slot_wal_keep_size", "SELECT pg_reload_conf()")
+    await west.start()
+
+
+async def wipe_a_disk(east, west):
+    east.stop()
+    east.create()
+    await east.start()
+
+
+async def drop_the_tables(east, west):
+    await east.sql("DROP SCHEMA siteswitch CASCADE")
+
+
+async def restore_a_disk(east, west):
+    backup = Server(east.disk.with_name("backup"))
+    east.stop()
+    east.copy_to(backup.disk)
+    await east.start()
+    for _ in range(3):
+        await east.sql("SELECT make_durable()", "SELECT pg_switch_wal()")
+    await asyncio.gather(replicates(east, west), replicates(west, east))
+    east.stop()
+    backup.copy_to(east.disk)
+    await east.start()
+
+
+@pytest.mark.parametrize("mishap", [lose_the_slot, overflow_the_slot, wipe_a_disk, drop_the_tables, restore_a_disk])
+async def test_following_repairs_the_stream(east, west, mishap):
+    await asyncio.gather(replicates(east, west), replicates(west, east))
+    await mishap(east, west)
+
+    async def reinstall():
+        await east.rows.install(2)
+        return await east.rows.fence(1, writable=True)
+
+    await until(reinstall)
+    await asyncio.gather(*(replicates(*pair) for pair in [(east, west), (west, east)] * 2))
+    for site, peer in [(east, west), (west, east)]:
+
+        async def one_slot_is_left(site=site, peer=peer):
+            await peer.rows.follow(site.rows)
+            return await site.sql("SELECT count(*) = 1 FROM pg_replication_slots")
+
+        await until(one_slot_is_left)
+
+
+async def test_racing_to_install_and_follow_leaves_one_working_stream(make, east):
+    west = await make.server("west")
+    racers = [make.adapter(west.port) for _ in range(5)]
+    await asyncio.gather(*(rows.install(2) for rows in racers))
+    await asyncio.gather(*(rows.follow(east.rows) for rows in racers))
+    written = revision()
+    await commit(east.rows, written)
+    assert await until(lambda: racers[0].history(written.key)) == [written]
+    before = await west.sql("SELECT slot FROM subscription")
+    await racers[1].follow(east.rows)
+    assert await east.sql("SELECT array_agg(name) FROM slots") == [before]
+
+
+async def test_a_paused_server_fails_calls_and_is_used_again_when_it_wakes(east, west):
+    east.pause()
+    cancelled = asyncio.create_task(east.rows.marks())
+    calls = [commit(east.rows, revision()), east.rows.heads([]), west.rows.follow(east.rows)]
+    assert all(isinstance(error, StoreError) for error in await asyncio.gather(*calls, return_exceptions=True))
+    cancelled.cancel()
+    await asyncio.gather(cancelled, return_exceptions=True)
+    assert (await commit(west.rows, revision()))[0].committed
+    east.resume()
+    assert await replicates(east, west)
+
+
+async def test_only_a_call_that_never_left_is_not_sent(east):
+    east.pause()
+    with pytest.raises(StoreError) as raised:
+        await commit(east.rows, revision())
+    assert not isinstance(raised.value, NotSent)
+    east.stop()
+    with pytest.raises(NotSent):
+        await commit(east.rows, revision())
+
+
+async def test_a_paused_node_hides_neither_the_primary_nor_its_revisions(make, east):
+    other = await make.server("other")
+    other.pause()
+    rows = make.adapter(other.port, east.port, replica=url(other.port))
+    written = revision()
+    await commit(rows, written)
+    for _ in range(500):  # A timeout for each would outlast the test.
+        assert await rows.revisions([written.version]) == [written]
+
+
+async def test_a_missing_schema_another_format_and_other_slices_are_errors(make, east):
+    with pytest.raises(StoreError, match="2 slices"):
+        await east.rows.install(3)
+    await east.sql("UPDATE format SET version = 2")
+    with pytest.raises(StoreError, match="format 2"):
+        await east.rows.install(2)
+    await east.sql("DROP SCHEMA siteswitch CASCADE")
+    with pytest.raises(StoreError):
+        await east.rows.heads([("page", "a")])
+    assert any("tables are missing" in found.problem for found in await east.rows.problems())
+
+
+async def test_problems_name_unsafe_settings(east, west):
+    await replicates(west, east)
+    await east.sql("ALTER SYSTEM SET max_slot_wal_keep_size = '1GB'", "SELECT pg_reload_conf()")
+    assert await east.rows.problems() == []
+    await east.sql("ALTER SYSTEM SET fsync = off", "SELECT pg_reload_conf()", "ALTER SUBSCRIPTION siteswitch DISABLE")
+    assert [found.problem.split()[0] for found in await east.rows.problems()] == ["fsync", "Rows"]
+
+
+async def test_plans_made_on_empty_tables_read_few_rows_from_full_ones(make, east):
+    count = 2000
+    rows, casebook = east.rows, make.adapter(east.port, kind=PostgresCasebook)
+    await casebook.install()
+    await commit(rows, revision())
+    await east.sql("ALTER SYSTEM SET autovacuum = off", "SELECT pg_reload_conf()", "VACUUM ANALYZE")
+    for _ in range(2):
+        older, lost, newer = ([revision(f"{n}") for n in range(count)] for _ in range(3))
+        for start in range(0, count, 500):
+            await rows.commit([Write(r, request=b"%d" % r.version) for r in newer[start : start + 500]], NO_FLOORS)
+        for start in range(0, count, 500):
+            await rows.copy_in(older[start : start + 500] + lost[start : start + 500])
+        await rows.strand([Loss(Intent(r.key, r.version, request=b"%d" % r.version), True) for r in lost])
+        await rows.holds([(r.key, r.version) for r in lost + newer])
+        await rows.settle([r.version for r in newer])
+        await rows.release([r.version for r in lost])
+        await rows.retire(newer[-1].version, newer[-1].version, keep=1, limit=2 * count)
+        await casebook.record([Finding("op", r.key, r.version, "lost", ("rows",)) for r in lost])
+    await asyncio.gather(rows.close(), casebook.close())
+    await until(lambda: east.sql("SELECT count(*) = 0 FROM pg_stat_activity WHERE application_name = 'siteswitch'"))
+    read = "SELECT (SELECT sum(seq_tup_read) FROM pg_stat_user_tables) + sum(idx_tup_read) FROM pg_stat_user_indexes"
+    assert count < await east.sql(read) < 100 * count
+
+
+async def test_a_cursor_from_before_a_restore_starts_again(make, east):
+    casebook, backup = make.adapter(east.port, kind=PostgresCasebook), Server(east.disk.with_name("backup"))
+    await casebook.install()
+    east.stop()
+    east.copy_to(backup.disk)
+    await east.start()
+    first, second = (Finding("op", ("page", name), 1, "lost", ("rows",)) for name in "ab")
+    await until(lambda: casebook.changes("", 1))
+    await casebook.record([first])
+    cursor, _, _ = await casebook.changes("", 10)
+    east.stop()
+    backup.copy_to(east.disk)
+    await east.start()
+    await until(lambda: casebook.changes("", 1))
+    await casebook.record([second])
+    assert (await casebook.changes(cursor, 10))[2] == [second]
