@@ -6,15 +6,19 @@ places may have files that differ in addresses and in nothing else.
 
 import os
 import tomllib
+from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta, Struct, field
 
+from siteswitch.config_mistakes import mistakes, suggest
+
 Role = Literal["keeper", "scribe", "auditor", "controller"]
 BodyStore = Literal["content", "blobs"]
-Address = Annotated[str, Meta(pattern=r"^.+:\d{1,5}$")]
+Address = Annotated[str, Meta(pattern=r"^[^\s/@]+:\d{1,5}$", description='"HOST:PORT"')]
 
 
 class ConfigError(Exception):
@@ -44,14 +48,14 @@ class Section(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     pass
 
 
-class Node(Section):
+class Node(Section, frozen=True):
     address: Address
     """Where other harness processes call it."""
     http: Address | None = None
     """Where it serves /metrics and, on a controller, the API and the console."""
 
 
-class RowsConfig(Section):
+class RowsConfig(Section, frozen=True):
     """One shard. Each value is a libpq URL without a password; `primary` may list every node that can lead."""
 
     primary: str
@@ -59,7 +63,7 @@ class RowsConfig(Section):
     replica: str | None = None
 
 
-class ContentConfig(Section):
+class ContentConfig(Section, frozen=True):
     hosts: list[Address]
     datacenter: str
     keyspace: str
@@ -67,7 +71,7 @@ class ContentConfig(Section):
     password: Secret
 
 
-class BlobsConfig(Section):
+class BlobsConfig(Section, frozen=True):
     endpoints: list[str]
     bucket: str
     region: str
@@ -75,12 +79,12 @@ class BlobsConfig(Section):
     secret_key: Secret
 
 
-class CacheConfig(Section):
+class CacheConfig(Section, frozen=True):
     nodes: list[Address]
     password: Secret
 
 
-class Place(Section):
+class Place(Section, frozen=True):
     """A site has everything here. The witness has only keepers."""
 
     keepers: dict[str, Node]
@@ -95,36 +99,41 @@ class Place(Section):
     cache: CacheConfig | None = None
 
     def nodes(self) -> dict[Role, dict[str, Node]]:
-        return {"keeper": self.keepers, "scribe": self.scribes, "auditor": self.auditors, "controller": self.controllers}
+        return {
+            "keeper": self.keepers,
+            "scribe": self.scribes,
+            "auditor": self.auditors,
+            "controller": self.controllers,
+        }
 
 
-class Kind(Section):
+class Kind(Section, frozen=True):
     body: BodyStore | None = None
     """The store that holds this kind's bodies."""
     render: str | None = None
     """`module:function` that makes a body again from its row's data, bytes to bytes."""
 
 
-class Tls(Section):
+class Tls(Section, frozen=True):
     ca_file: Path
     cert_file: Path | None = None
     """With `key_file`, a node's proof that it belongs. It names the host `siteswitch`. Operators need neither."""
     key_file: Path | None = None
 
 
-class Token(Section):
+class Token(Section, frozen=True):
     role: Literal["viewer", "operator"]
     secret: Secret
 
 
-class Retention(Section):
+class Retention(Section, frozen=True):
     revisions: Annotated[int, Meta(ge=1)] = 3
     """Revisions kept for each key, the current one included."""
     journal_records: Annotated[int, Meta(ge=0)] = 1_000_000
     """Records kept after both sites have verified them, so that a restored store can catch up without a full copy."""
 
 
-class Config(Section):
+class Config(Section, frozen=True):
     format: Literal[1]
     first_writer: str
     places: dict[str, Place]
@@ -163,19 +172,49 @@ class Config(Section):
             for role, nodes in place.nodes().items():
                 if name in nodes:
                     return place_name, role, nodes[name]
-        raise ConfigError(f"No node is named {name!r}.")
+        raise ConfigError(f"No node is named {name!r}. {suggest(name, self.node_names())}")
+
+    def node_names(self) -> list[str]:
+        return [name for place in self.places.values() for nodes in place.nodes().values() for name in nodes]
 
 
 def load(path: Path) -> Config:
     """Read a configuration file. Paths in it are relative to its folder."""
     folder = path.resolve().parent
 
-    def convert(kind: type, value: Any) -> Any:
+    def relative(kind: type, value: Any) -> Any:
         if not isinstance(value, str):
             raise TypeError("Expected `str`")
         return Secret(value, folder) if kind is Secret else folder / value
 
+    def convert(value: Any, expected: Any) -> Any:
+        return msgspec.convert(value, expected, dec_hook=relative)
+
     try:
-        return msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8-sig")), Config, dec_hook=convert)
-    except (OSError, ValueError, msgspec.ValidationError) as error:
-        raise ConfigError(f"{path}: {error}") from error
+        table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    except OSError as error:
+        raise ConfigError(f"{path}: {error.strerror}.") from error
+    except ValueError as error:
+        raise ConfigError(f"{path} is not TOML in UTF-8: {error}") from error
+    if not (found := mistakes(table, Config, convert)):
+        config: Config = convert(table, Config)
+        if not (found := list(_contradictions(config))):
+            return config
+    raise ConfigError("\n".join(f"{path}: {mistake}" for mistake in found))
+
+
+def _contradictions(config: Config) -> Iterator[str]:
+    for name, uses in Counter(config.node_names()).items():
+        if uses > 1:
+            yield f"{uses} nodes are named `{name}`. A name is a node's identity, so give each its own."
+    for name, place in config.places.items():
+        if not place.keepers:
+            yield f"`places.{name}.keepers` is empty. Add one keeper, or three."
+        for role, nodes in place.nodes().items():
+            for node_name, node in nodes.items():
+                if not all(0 < int(at.rpartition(":")[2]) < 1 << 16 for at in (node.address, node.http) if at):
+                    yield f"`places.{name}.{role}s.{node_name}` has a port outside 1 to 65535."
+    for name, kind in config.kinds.items():
+        for site in config.sites:
+            if kind.body and getattr(config.places[site], kind.body) is None:
+                yield f"`kinds.{name}.body` is `{kind.body}`, but there is no `places.{site}.{kind.body}`. Add it."

@@ -18,11 +18,11 @@ _STATES = get_args(get_type_hints(SiteStatus)["state"])
 _STATUS_WAIT_S = 5
 
 
-def handler(desk: Desk | None) -> Handler:
+def handler(desk: Desk | None, places: int) -> Handler:
     async def handle(_: web.Request) -> web.Response:
         body = generate_latest()
         if desk is not None:
-            body += generate_latest(_StatusGauges(await asyncio.wait_for(desk.status(), _STATUS_WAIT_S)))
+            body += generate_latest(_StatusGauges(await asyncio.wait_for(desk.status(), _STATUS_WAIT_S), places))
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     return handle
@@ -39,6 +39,7 @@ def _gauge(name: str, help_: str, labels: list[str], samples: dict[tuple[str, ..
 @dataclass
 class _StatusGauges(Collector):
     status: Status
+    places: int
 
     def collect(self) -> Iterator[GaugeMetricFamily]:
         status, sites = self.status, self.status.sites.items()
@@ -47,6 +48,7 @@ class _StatusGauges(Collector):
             ("at_risk_keys", "Keys that a failover would lose now.", status.at_risk_keys),
             ("open_findings", "Findings that are not yet repaired.", status.open_findings),
             ("conflicts", "Stranded writes that wait for an operator's choice.", status.conflicts),
+            ("places", "Places in the configuration.", self.places),
             ("places_answering", "Places whose keepers answer this controller.", len(status.places_answering)),
             ("operation_running", "1 while an operation runs.", status.operation is not None),
         ):

@@ -55,7 +55,7 @@ async def serve(config: Config, node: Node, desk: Desk | None) -> AsyncIterator[
 def _application(config: Config, desk: Desk | None) -> web.Application:
     app = web.Application(middlewares=[_problems], client_max_size=_MAX_BODY_BYTES)
     app.on_response_prepare.append(_protect)
-    app.router.add_get("/metrics", metrics.handler(desk))
+    app.router.add_get("/metrics", metrics.handler(desk, len(config.places)))
     if desk is None:
         return app
     gate, routes = Gate(config, desk), [*operations.routes, *findings.routes]

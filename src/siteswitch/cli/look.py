@@ -59,7 +59,8 @@ def check(session: Session, offline: bool) -> None:
     except ConfigError as error:
         failure = Failure("refused", str(error), USAGE_EXIT)
         fix = "Correct the file, then run `check` again."
-        failure.fields = {"problems": [{"where": str(session.path), "problem": str(error), "fix": fix}]}
+        problems = [{"where": str(session.path), "problem": line, "fix": fix} for line in str(error).splitlines()]
+        failure.fields = {"problems": problems}
         raise failure from error
     if offline:
         session.finish({"outcome": "done", "problems": []}, lambda _: "The configuration is in order.")

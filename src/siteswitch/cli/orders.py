@@ -24,7 +24,8 @@ def give(session: Session, type_: str, order: Json, confirm: str | None = None) 
     """Carry out an order. With `confirm`, the operator must first type that site's name."""
     try:
         if "to" in order:
-            session.controllers.prefer(session.site("--to", order["to"]))
+            target = session.site("--to", order["to"])
+            session.controllers.prefer(target)
         else:
             session.at_writer()
         if confirm and not session.yes and not order["dry_run"]:

@@ -1,5 +1,6 @@
 """The options that every operator command shares, before or after its name."""
 
+import math
 import os
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -13,6 +14,7 @@ from siteswitch import config
 from siteswitch.cli.client import Controllers
 from siteswitch.cli.outcome import EXIT_CODES, Json, print_json, say
 
+_DEFAULT_PATH = Path("siteswitch.toml")
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
 
@@ -25,20 +27,21 @@ class Session:
 
     @property
     def path(self) -> Path:
-        return self.config_path or Path(os.environ.get("SITESWITCH_CONFIG") or "siteswitch.toml")
+        return self.config_path or Path(os.environ.get("SITESWITCH_CONFIG") or _DEFAULT_PATH)
 
     @cached_property
     def config(self) -> config.Config:
-        if not os.path.exists(self.path):  # noqa: PTH110 - Path.exists raises on a name that is too long
-            raise config.ConfigError(f"{self.path} does not exist. Name the file with -c, or write one with `init`.")
+        if self.path == _DEFAULT_PATH and not self.path.exists():
+            raise config.ConfigError(f"There is no {self.path} here. Name the file with -c, or write one with `init`.")
         return config.load(self.path)
 
     @cached_property
     def controllers(self) -> Controllers:
+        sites = [self.site("--via", self.via)] if self.via else self.config.sites
         token = os.environ.get("SITESWITCH_TOKEN") or (self.config.token.reveal() if self.config.token else None)
         if token and not (token.isascii() and token.isprintable()):
             raise config.ConfigError("The token must be one line of ASCII. Check SITESWITCH_TOKEN and `token`.")
-        return Controllers(self.config, [self.site("--via", self.via)] if self.via else self.config.sites, token)
+        return Controllers(self.config, sites, token)
 
     def at_writer(self) -> Controllers:
         """The controllers, with those of the writer's site first, since its records are the newest."""
@@ -98,6 +101,8 @@ def with_session(function: Callable[..., None]) -> Callable[..., None]:
         for name, value in arguments.items():
             if isinstance(value, str) and value.encode(errors="replace").decode() != value:
                 raise click.BadParameter("It is not UTF-8.", param_hint=name.upper())
+            if isinstance(value, float) and not math.isfinite(value):
+                raise click.BadParameter("It is not a number.", param_hint=f"--{name.replace('_', '-')}")
         function(_session(click.get_current_context()), **arguments)
 
     return common_options(run)

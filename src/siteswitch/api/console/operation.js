@@ -3,6 +3,7 @@
 import { badge, capital, count, duration, h, keyName, meter, notice, tally } from "./dom.js";
 
 const BUDGET_SECONDS = 60;
+const PAUSE_STEPS = ["fence", "drain the rest", "open the new epoch"];
 const TONES = { done: "good", refused: "warn", aborted: "warn" };
 
 export function title({ type, order, dry_run }) {
@@ -25,7 +26,9 @@ function stepRow({ name, seconds, done, total }, running, budget) {
 }
 
 export function figures(operation) {
-  const { write_pause_seconds: paused, writes_open_seconds: opened, counts, complete, dry_run } = operation;
+  const { writes_open_seconds: opened, counts, complete, dry_run, steps } = operation;
+  const pausing = operation.type === "switch" ? steps.filter(({ name }) => PAUSE_STEPS.includes(name)) : [];
+  const paused = operation.write_pause_seconds ?? (pausing.length ? pausing.reduce((sum, step) => sum + step.seconds, 0) : null);
   const budget = operation.order.max_pause_s ?? BUDGET_SECONDS;
   const rows = [
     paused != null && [dry_run ? "Expected write pause" : "Write pause",

@@ -1,0 +1,48 @@
+# promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+
+tests:
+  - name: a switch's pause and a passing lag page nobody
+    interval: 10s
+    input_series:
+      - { series: 'siteswitch_site_state{site="east", state="writer"}', values: 1x6 0x60 }
+      - { series: 'siteswitch_site_state{site="west", state="writer"}', values: 0x11 1x55 }
+      - { series: 'siteswitch_store_behind_seconds{site="west", store="blobs"}', values: 45x6 0x60 }
+      - { series: siteswitch_places_answering, values: 3x66 }
+      - { series: siteswitch_places, values: 3x66 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 10m, exp_samples: [] }
+
+  - name: a lost writer pages, and an unknown lag is not taken for a small one
+    interval: 1m
+    input_series:
+      - { series: 'siteswitch_site_state{site="east", state="writer"}', values: 0x10 }
+      - { series: 'siteswitch_store_lag_known{site="west", store="rows"}', values: 0x10 }
+      - { series: 'siteswitch_store_behind_seconds{site="west", store="blobs"}', values: 0+60x10 }
+      - { series: siteswitch_places_answering, values: 2x10 }
+      - { series: siteswitch_places, values: 3x10 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="SiteswitchNoWriter"}', value: 1 }
+          - { labels: '{alertname="SiteswitchPlaceSilent"}', value: 1 }
+          - { labels: '{alertname="SiteswitchStoreBehind"}', value: 1 }
+          - { labels: '{alertname="SiteswitchLagUnknown"}', value: 1 }
+
+  - name: work left after a failover raises tickets, and silence pages
+    interval: 1m
+    input_series:
+      - { series: 'siteswitch_site_state{site="east", state="fenced"}', values: 1x1500 }
+      - { series: siteswitch_open_findings, values: 9x1500 }
+      - { series: siteswitch_conflicts, values: 2x1500 }
+      - { series: 'up{job="siteswitch", instance="keeper"}', values: 0x1500 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25h
+        exp_samples:
+          - { labels: '{alertname="SiteswitchSiteFenced"}', value: 1 }
+          - { labels: '{alertname="SiteswitchOpenFindings"}', value: 1 }
+          - { labels: '{alertname="SiteswitchConflicts"}', value: 1 }
+          - { labels: '{alertname="SiteswitchNodeDown"}', value: 1 }
+          - { labels: '{alertname="SiteswitchNoController"}', value: 1 }

@@ -1,0 +1,75 @@
+# Every controller reports its own view, so each rule combines them into one alert.
+groups:
+  - name: siteswitch
+    rules:
+      - alert: SiteswitchNoWriter
+        expr: max(siteswitch_site_state{state="writer"}) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No controller sees a site that accepts writes.
+          action: Run `siteswitch status`. If the writer is gone, follow "Emergency" in the runbook.
+
+      - alert: SiteswitchNoController
+        expr: absent(siteswitch_places_answering)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No controller answers, so nobody can fail over.
+          action: Start a controller at each site.
+
+      - alert: SiteswitchPlaceSilent
+        expr: min(siteswitch_places_answering) < min(siteswitch_places)
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: A place does not answer. Losing another would stop writes.
+          action: Run `siteswitch status` to see which, then restore its keepers or its links.
+
+      - alert: SiteswitchStoreBehind
+        expr: max by (site, store) (siteswitch_store_behind_seconds) > 30
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.store }} in {{ $labels.site }} is more than 30 s behind."
+          action: A failover would lose what it lacks. Run `siteswitch check`, and look at the link and that store.
+
+      - alert: SiteswitchLagUnknown
+        expr: max by (site, store) (siteswitch_store_lag_known) == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The lag of {{ $labels.store }} in {{ $labels.site }} cannot be measured."
+          action: Look at that site's auditors and that store.
+
+      - alert: SiteswitchSiteFenced
+        expr: max by (site) (siteswitch_site_state{state="fenced"}) == 1
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.site }} has not rejoined, so there is no standby."
+          action: Run `siteswitch rejoin` once the site is back.
+
+      - alert: SiteswitchOpenFindings
+        expr: max(siteswitch_open_findings) > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: Keys are still lost or unavailable.
+          action: Run `siteswitch report`, then `siteswitch reconcile`.
+
+      - alert: SiteswitchConflicts
+        expr: max(siteswitch_conflicts) > 0
+        for: 1d
+        labels: { severity: ticket }
+        annotations:
+          summary: Stranded writes wait for a choice.
+          action: Run `siteswitch conflicts list`.
+
+      - alert: SiteswitchNodeDown
+        expr: up{job="siteswitch"} == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The node at {{ $labels.instance }} does not answer."
+          action: Start it. It catches up by itself.

@@ -1,0 +1,153 @@
+"""The commands as clients of the API: what they print, and what they do when controllers fail."""
+
+import json
+import os
+import pty
+import signal
+import socket
+import subprocess
+import sys
+import time
+
+import msgspec
+import pytest
+
+from siteswitch.protocol.cases import Switch
+from siteswitch.stores.base import StoreError
+
+SWITCH = "switch", "--to", "west"
+
+
+def started(pair):
+    pair.east.outcome = pair.west.outcome = None
+    process = pair.start(*SWITCH, "--yes", "--json")
+    while not pair.east.operations:
+        assert process.poll() is None
+        time.sleep(0.02)
+    return process
+
+
+@pytest.mark.parametrize(
+    ("outcome", "code"), [("done", 0), ("refused", 3), ("aborted", 4), ("needs_attention", 5), ("unknown", 6)]
+)
+def test_each_outcome_has_its_exit_code(pair, outcome, code):
+    pair.west.outcome = outcome
+    exit_code, result, _ = pair.run("--json", "--yes", *SWITCH)
+    assert (exit_code, result["outcome"]) == (code, outcome)
+
+
+def test_without_a_terminal_nothing_is_sent(pair):
+    code, result, _ = pair.run(*SWITCH, "--json")
+    assert (code, result["outcome"], pair.east.operations) == (3, "refused", {})
+
+
+@pytest.mark.parametrize(("typed", "code", "orders"), [("west", 0, [Switch(to="west", expect_epoch=3)]), ("y", 3, [])])
+def test_the_prompt_shows_the_cost_and_takes_only_the_sites_name(pair, typed, code, orders):
+    keyboard, terminal = pty.openpty()
+    os.write(keyboard, f"{typed}\n".encode())
+    exit_code, _, err = pair.run(*SWITCH, stdin=terminal)
+    assert (exit_code, pair.east.orders()) == (code, orders)
+    assert "Expected write pause  0.40 s" in err
+
+
+def test_a_viewer_and_a_stranger_are_refused(pair, monkeypatch):
+    for token in ("look", "wrong"):
+        monkeypatch.setenv("SITESWITCH_TOKEN", token)
+        assert pair.run(*SWITCH, "--yes", "--json")[0] == 3
+    assert pair.east.operations == {}
+
+
+def test_a_frozen_controller_is_passed_over_and_is_left_no_order(pair):
+    pair.stop("west")
+    with socket.create_server(("127.0.0.1", pair.ports["west"])) as frozen:
+        assert pair.run(*SWITCH, "--yes", "--json")[0] == 0
+        received = frozen.accept()[0].makefile("rb").read()
+        assert len(received) == 5 + int.from_bytes(received[3:5]), "more than the one TLS record of a ClientHello"
+        assert pair.run("status", "--json")[1]["seen_from"] == "east"
+
+
+def test_an_operation_is_followed_through_another_controller(pair):
+    process = started(pair)
+    pair.stop("west")
+    pair.east.outcome = "done"
+    assert json.loads(process.communicate()[0])["outcome"] == "done"
+    assert len(pair.east.operations) == 1
+
+
+def test_an_interrupted_command_names_the_operation_that_goes_on(pair):
+    process = started(pair)
+    process.send_signal(signal.SIGINT)
+    result = json.loads(process.communicate()[0])
+    assert (process.returncode, result["outcome"], [result["operation"]]) == (6, "unknown", list(pair.east.operations))
+
+
+def test_with_no_controller_the_outcome_is_unknown(pair):
+    pair.stop("east")
+    assert pair.run("status", "--via", "east", "--json")[0] == 6
+    pair.stop("west")
+    code, result, _ = pair.run(*SWITCH, "--yes", "--json")
+    assert (code, result["outcome"]) == (6, "unknown")
+    assert "never sent" in result["reason"]
+
+
+def test_status_trusts_the_site_that_is_not_cut_off(pair):
+    pair.east.now.places_answering = ["east"]
+    pair.west.now = msgspec.structs.replace(pair.west.now, epoch=4, writer="west", places_answering=["west", "witness"])
+    assert pair.run("status", "--json")[1]["writer"] == "west"
+    assert pair.run("status", "--json", "--via", "east")[1]["writer"] == "east"
+
+
+def test_status_says_unknown_and_loads_nothing_heavy(pair):
+    command = [sys.executable, "-X", "importtime", "-m", "siteswitch", "status", "-c", pair.path]
+    done = subprocess.run(command, capture_output=True, text=True, check=True)
+    assert ["blobs", "unknown", "unknown"] in [line.split() for line in done.stdout.splitlines()]
+    imported = {line.split()[-1] for line in done.stderr.splitlines()}
+    assert not imported & {"aiohttp", "asyncio", "asyncpg", "rich", "importlib.metadata"}
+
+
+def test_the_table_has_totals_first_and_one_harmless_line_for_each_title(pair, titles):
+    pair.east.lose(titles)
+    totals, lines = pair.run("report")[1].decode().split("\n\n")
+    assert f"{len(titles)} lost" in totals
+    assert len(lines.splitlines()) == 1 + len(titles)
+    assert all(line.isprintable() for line in lines.splitlines())
+
+
+def test_a_report_that_breaks_off_does_not_pass_for_whole(pair):
+    pair.east.lose(f"Page-{n}" for n in range(6000))
+    whole = pair.east.findings
+
+    async def failing(*arguments, after, **options):
+        if after:
+            raise StoreError("no answer")
+        return await whole(*arguments, **options)
+
+    pair.east.findings = failing
+    code, _, err = pair.run("report", "--format", "jsonl")
+    assert code == 6
+    assert "incomplete" in err
+
+
+@pytest.mark.parametrize("format_", ["jsonl", "table"])
+def test_600000_findings_pass_through_in_little_memory(pair, format_):
+    pair.east.lose(f"Page-{n}" for n in range(600_000))
+    process = pair.start("report", "--format", format_)
+    lines = peak_kib = 0
+    for line in process.stdout:
+        lines += b"Page-" in line
+        if lines == 590_000:
+            with open(f"/proc/{process.pid}/status") as status:  # noqa: PTH123
+                peak_kib = int(status.read().split("VmHWM:")[1].split()[0])
+    assert (process.wait(), lines) == (0, 600_000)
+    assert 0 < peak_kib < 60 << 10
+
+
+def test_a_conflict_is_listed_shown_exactly_and_resolved(pair):
+    pair.east.lose(["-dash"], state="conflict")
+    pair.east.sides["-dash"] = b"\x00\xff\x1b\r\n", None
+    [conflict] = pair.run("conflicts", "list", "--json")[1]["conflicts"]
+    assert (conflict["kind"], conflict["key"], conflict["version"]) == ("page", "-dash", "3-7")
+    assert pair.run("conflicts", "show", "--", "page", "-dash")[1] == b"\x00\xff\x1b\r\n"
+    assert pair.run("conflicts", "--json", "show", "page", "other")[0] == 3
+    assert pair.run("conflicts", "resolve", "--keep", "current", "--", "page", "-dash")[0] == 0
+    assert pair.east.orders()[0].key == ("page", "-dash")

@@ -1,0 +1,118 @@
+import csv
+import io
+import json
+from urllib.parse import urlencode
+
+import pytest
+
+from siteswitch.protocol.cases import Resolve, Switch
+from siteswitch.protocol.versions import pack
+from siteswitch.stores.base import StoreError
+
+
+def test_every_described_route_needs_a_token_and_every_action_an_operator(pair):
+    paths = pair.call("/openapi.json", token=None)[2]["paths"]
+    assert {"/api/status", "/api/switch"} <= paths.keys()
+    for path, methods in paths.items():
+        body = {"to": "west"} if "post" in methods else None
+        path = path.format(id="x")
+        for token in (None, "wrong", "ac", "é"):
+            assert pair.call(path, body, token)[0] == 401, path
+        assert (pair.call(path, body, "look")[0] == 403) == (body is not None or "conflict" in path), path
+    assert pair.east.operations == {}
+
+
+def test_a_plain_post_returns_the_ended_operation_as_the_command_does(pair):
+    status, _, answer = pair.call("/api/switch", {"to": "west"})
+    assert (status, answer["outcome"], answer["who"]) == (200, "done", "oncall")
+    assert answer.keys() == pair.run("switch", "--to", "west", "--yes", "--json")[1].keys()
+    pair.east.outcome = "aborted"
+    assert pair.call("/api/switch", {"to": "west"})[0] == 409
+
+
+def test_an_id_starts_one_operation_and_fits_one_order(pair):
+    headers = {"Idempotency-Key": "once"}
+    assert [pair.call("/api/switch", {"to": to}, headers=headers)[0] for to in ("west", "west", "east")] == [
+        200,
+        200,
+        422,
+    ]
+    assert pair.east.orders() == [Switch(to="west")]
+
+
+@pytest.mark.parametrize(
+    ("path", "body", "expected"),
+    [
+        ("/api/switch", b"", 400),
+        ("/api/switch", b"\xff{", 400),
+        ("/api/switch", b'{"to": "\xff"}', 400),
+        ("/api/switch", b"[" * 10_000, 400),
+        ("/api/switch", {"to": "witness"}, 400),
+        ("/api/switch", {"to": "west", "dryrun": True}, 400),
+        ("/api/switch", {"to": "west", "type": "failover"}, 400),
+        ("/api/switch?dry_run=true", {"to": "west"}, 400),
+        ("/api/switch", {"to": "west", "max_pause_s": 0}, 400),
+        ("/api/switch", {"to": "west", "expect_epoch": 10**30}, 400),
+        ("/api/switch", {"to": "west", "why": "x" * 100_000}, 413),
+        ("/api/failover", {"to": "west", "confirm_down": ["mars"]}, 400),
+        ("/api/resolve", {"kind": "page", "key": "x" * 256, "keep": "current"}, 400),
+        ("/api/resolve", {"kind": "page", "key": "x", "keep": "current", "version": "7"}, 400),
+        ("/api/explain?kind=pgae&key=x", None, 400),
+        ("/api/report/findings?operation=f1&after=junk", None, 400),
+        ("/api/report/findings?operation=f1&limit=999999", None, 400),
+        ("/api/report/export?operation=missing", None, 404),
+        ("/api/operations/missing", None, 404),
+        ("/api/switch", None, 405),
+        ("/console/../server.py", None, 404),
+    ],
+    ids=lambda value: repr(value)[:50],
+)
+def test_bad_input_is_refused_with_a_problem(pair, path, body, expected):
+    status, headers, problem = pair.call(path, body)
+    assert (status, problem["status"], headers["Content-Type"]) == (expected, expected, "application/problem+json")
+    assert pair.east.operations == {}
+
+
+def test_names_and_versions_reach_the_desk_exactly(pair, titles):
+    for title in titles:
+        assert pair.call("/api/explain?" + urlencode({"kind": "page", "key": title}))[2] == {"key": title}
+    answer = pair.call("/api/resolve", {"kind": "page", "key": "A", "keep": "current", "version": "9000-1"})[2]
+    assert pair.east.orders() == [Resolve(key=("page", "A"), keep="current", version=pack(9000, 1))]
+    assert answer["order"]["version"] == "9000-1"
+
+
+def test_pages_of_a_filtered_report_hold_each_line_once(pair):
+    pair.east.lose(f"Page-{n}" for n in range(12_000) if n % 100)
+    pair.east.lose((f"Page-{n}" for n in range(0, 12_000, 100)), "stale")
+    seen, query = [], {"operation": "f1", "finding": "stale", "limit": 7}
+    while query.get("after", "") is not None:
+        page = pair.call(f"/api/report/findings?{urlencode(query)}")[2]
+        seen += [line["key"] for line in page["findings"]]
+        query["after"] = page["next"]
+    assert seen == sorted(f"Page-{n}" for n in range(0, 12_000, 100))
+
+
+def test_exports_keep_every_title_and_start_no_formula(pair, titles):
+    pair.east.lose(titles)
+    jsonl = pair.call("/api/report/export?operation=f1")[2].decode()
+    assert [json.loads(line)["key"] for line in jsonl.splitlines()] == sorted(titles)
+    text = pair.call("/api/report/export?operation=f1&format=csv")[2].decode()
+    cells = [row["key"] for row in csv.DictReader(io.StringIO(text, newline=""))]
+    assert not any(cell.lstrip().startswith(tuple("=+-@")) for cell in cells)
+    assert [cell.removeprefix("'") for cell in cells] == sorted(titles)
+
+
+def test_a_database_that_is_away_gives_503(pair):
+    async def away(limit):
+        raise StoreError("no answer")
+
+    pair.east.history = away
+    assert pair.call("/api/operations")[0] == 503
+
+
+def test_an_unknown_lag_has_no_sample(pair):
+    lines = pair.call("/metrics", token=None)[2].decode().splitlines()
+    assert [line for line in lines if line.startswith("siteswitch_store") and '"blobs"' in line] == [
+        'siteswitch_store_lag_known{site="west",store="blobs"} 0.0'
+    ]
+    assert 'siteswitch_store_behind_seconds{site="west",store="rows"} 0.25' in lines

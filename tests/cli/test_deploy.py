@@ -1,0 +1,106 @@
+"""The files in deploy/, read by the programs that they are for."""
+
+import json
+import os
+import re
+import shutil
+import socket
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pytest
+
+DEPLOY = Path(__file__).parents[2] / "deploy"
+PANELS = json.loads((DEPLOY / "grafana-dashboard.json").read_text())["panels"]
+QUERIES = [target["expr"] for panel in PANELS for target in panel["targets"]]
+
+
+def program(name):
+    return shutil.which(name, path=f"{os.environ['PATH']}:/usr/sbin") or pytest.skip(f"{name} is not on PATH")
+
+
+def output(name, *arguments):
+    done = subprocess.run([program(name), *arguments], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    assert done.returncode == 0, done.stdout
+    return done.stdout
+
+
+def test_promtool_accepts_the_configuration_the_alerts_and_the_dashboards_queries(tmp_path):
+    rules = [{"record": f"panel_{number}", "expr": query} for number, query in enumerate(QUERIES)]
+    (tmp_path / "panels.yml").write_text(json.dumps({"groups": [{"name": "panels", "rules": rules}]}))
+    assert "SUCCESS" in output("promtool", "check", "rules", tmp_path / "panels.yml")
+    assert "SUCCESS" in output("promtool", "check", "config", "--syntax-only", DEPLOY / "prometheus/prometheus.yml")
+    assert "SUCCESS" in output("promtool", "test", "rules", DEPLOY / "prometheus/alerts.test.yml")
+
+
+def test_systemd_finds_nothing_wrong_with_the_units(tmp_path):
+    for unit in (DEPLOY / "systemd").iterdir():
+        (tmp_path / unit.name).write_text(unit.read_text().replace("/opt/siteswitch", sys.prefix))
+    assert output("systemd-analyze", "verify", *tmp_path.iterdir()) == ""
+
+
+def test_every_metric_that_an_alert_or_a_panel_uses_is_served(module_lab, wait_for):
+    info = module_lab.info()
+    used = set(
+        re.findall(
+            r"(?:siteswitch|lorewiki|process)_\w+", (DEPLOY / "prometheus/alerts.yml").read_text() + str(QUERIES)
+        )
+    )
+    wait_for(lambda: module_lab.run("status")[1]["at_risk_keys"] is not None)
+    text = output(
+        "curl",
+        "-fsS",
+        "--cacert",
+        info["ca_file"],
+        f"{info['console']}/metrics",
+        f"{module_lab.urls('east')[0]}/metrics",
+    )
+    assert used <= set(re.findall(r"^\w+", text, re.MULTILINE))
+
+
+def test_curl_through_haproxy_sees_no_error_across_planned_switches(module_lab, tmp_path, wait_for):
+    listener = socket.create_server(("127.0.0.1", 0))
+    url = f"http://127.0.0.1:{listener.getsockname()[1]}/pages/Through"
+    text = (DEPLOY / "haproxy.cfg").read_text().replace("bind :8080", f"bind fd@{listener.fileno()}")
+    for site in ("east", "west"):
+        text = text.replace(f"web-0.{site}.example.org:8000", urlsplit(module_lab.urls(site)[0]).netloc)
+    (tmp_path / "haproxy.cfg").write_text(text)
+    answers, stop = [], tmp_path / "stop"
+
+    def client(*options):
+        while not stop.exists():
+            answers.append(
+                output(
+                    "curl",
+                    "-sSL",
+                    "-o",
+                    os.devnull,
+                    "-w",
+                    "%{method} %{http_code} %header{lorewiki-site}",
+                    url,
+                    *options,
+                )
+            )
+
+    haproxy = subprocess.Popen(
+        [program("haproxy"), "-db", "-f", tmp_path / "haproxy.cfg"], pass_fds=[listener.fileno()]
+    )
+    write = "-X", "PUT", "-d", '{"text": "hello"}'
+    with listener, haproxy, ThreadPoolExecutor() as pool:
+        try:
+            output("curl", "-fsSL", url, *write)
+            clients = [pool.submit(client, *write), pool.submit(client)]
+            for site in ("west", "east"):
+                assert module_lab.run("switch", "--to", site)[0] == 0
+                since = len(answers)
+                wait_for(lambda site=site, since=since: answers[since:].count(f"PUT 200 {site}") >= 10)
+            stop.touch()
+            for each in clients:
+                each.result()
+        finally:
+            stop.touch()
+            haproxy.terminate()
+    assert {tuple(answer.split()[:2]) for answer in answers} == {("PUT", "200"), ("GET", "200")}

@@ -1,0 +1,84 @@
+"""Runs the runbook's commands as written, on a terminal, with each section's fault in force."""
+
+import os
+import pty
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+RUNBOOK = (Path(__file__).parents[2] / "docs/runbook.md").read_text()
+SECTIONS = {
+    title: "".join(re.findall(r"```sh\n(.*?)```", text, re.DOTALL)).splitlines()
+    for title, _, text in (section.partition("\n") for section in RUNBOOK.split("\n## ")[1:])
+}
+
+
+@pytest.fixture
+def follow(lab, tmp_path):
+    path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
+    environment = os.environ | {"SITESWITCH_CONFIG": str(lab.config_path), "PATH": path}
+
+    def follow(title):
+        output = ""
+        for command in SECTIONS[title]:
+            keyboard, terminal = pty.openpty()
+            if site := re.search(r"--(?:to|give-up-on) (\w+)", command):
+                os.write(keyboard, f"{site[1]}\n".encode())
+            done = subprocess.run(
+                command, shell=True, stdin=terminal, cwd=tmp_path, env=environment, capture_output=True, text=True
+            )
+            os.close(keyboard)
+            os.close(terminal)
+            print(f"$ {command}\n{done.stderr}{done.stdout}")
+            assert done.returncode == 0, command
+            output += done.stdout
+        return output
+
+    return follow
+
+
+def test_no_section_is_left_out():
+    assert set(re.findall(r'follow\("(.+?)"\)', Path(__file__).read_text())) == SECTIONS.keys()
+
+
+def test_a_move_a_failback_and_a_new_witness(lab, follow, wiki, wait_for):
+    follow("Planned move")
+    assert wiki.put("west", "Atlantis", "written in west") == 201
+    follow("Failback")
+    assert wiki.get("east", "Atlantis") == "written in west"
+    lab.wipe("witness")
+    follow("The witness is lost")
+    assert wiki.put("east", "Atlantis", "without the witness") == 200
+    lab.start("witness")
+    wait_for(lambda: "witness" in lab.run("status")[1]["places_answering"])
+    follow("Replacing a keeper")
+
+
+def test_an_emergency_and_its_repair(lab, follow, wiki, tmp_path):
+    lab.stall("rows")
+    assert [wiki.put("east", title, "stranded text") for title in ("Atlantis", "Lemuria")] == [201, 201]
+    lab.kill("east")
+    assert "Lemuria" in follow("Emergency")
+    assert "Lemuria" in (tmp_path / "report.csv").read_text()
+    assert wiki.put("west", "Atlantis", "a stopgap") == 201
+    lab.unstall("rows")
+    lab.start("east")
+    assert "stranded text" in follow("The old site returns")
+    assert [wiki.get("west", title) for title in ("Atlantis", "Lemuria")] == ["stranded text"] * 2
+
+
+def test_a_site_lost_for_good_and_rebuilt(lab, follow, wiki, tmp_path, wait_for):
+    lab.stall("rows")
+    assert wiki.put("east", "Lemuria", "never copied") == 201
+    lab.wipe("east")
+    follow("A site is lost for good")
+    assert "Lemuria" in (tmp_path / "given-up.jsonl").read_text()
+    assert lab.run("status")[1]["open_findings"] == 0
+    assert wiki.put("west", "Atlantis", "written alone") == 201
+    lab.unstall("rows")
+    lab.start("east")
+    follow("Rebuilding a site")
+    wait_for(lambda: wiki.get("east", "Atlantis") == "written alone")
