@@ -110,11 +110,11 @@ async def make(tmp_path):
     """Makes servers, and adapters for them, and clears both away."""
     binaries.fetch()
     async with contextlib.AsyncExitStack() as stack:
+        stack.callback(shutil.rmtree, tmp_path)
 
         class Maker:
             async def server(self, name):
                 server = Server(tmp_path / name)
-                stack.callback(shutil.rmtree, tmp_path, ignore_errors=True) if name == "east" else None
                 server.create()
                 stack.callback(lambda: server.process and server.stop())
                 await server.start()
@@ -209,8 +209,7 @@ async def test_the_fence_ends_a_straggler(east):
     assert await east.rows.fence(1, writable=True)
     assert await straggler.fetchval("SELECT true")
     assert await east.rows.fence(1, writable=False)
-    with pytest.raises((asyncpg.PostgresError, asyncpg.InterfaceError, OSError)):
-        await straggler.execute("COMMIT")
+    await until(lambda: asyncio.sleep(0, straggler.is_closed()))
 
 
 async def test_a_commit_that_no_replica_holds_is_never_acknowledged(east):
