@@ -30,6 +30,7 @@ async def test_a_body_reads_back_whole(bodies, object_, size):
     await bodies.put(object_, payload)
     assert (await bodies.get(object_)).read() == payload.read()
     assert await bodies.digests([object_]) == [payload.digest]
+    assert await bodies.size(object_) == size
 
 
 async def test_names_and_versions_never_collide_and_a_scan_returns_each(bodies, kind):
@@ -66,6 +67,7 @@ async def test_removing_takes_only_that_version_and_may_be_repeated(bodies, obje
     for objects in ([object_, never_stored], [object_], []):
         await bodies.remove(objects)
     assert await bodies.get(object_) is None
+    assert await bodies.size(object_) is None
     assert await bodies.digests([object_, newer]) == [None, Payload(b"newer").digest]
     assert object_ not in [found async for _, page in bodies.scan() for found in page]
 
@@ -82,10 +84,11 @@ async def test_replacing_and_removing_each_beat_the_other(bodies, object_):
             assert await bodies.get(object_) is None
 
 
-async def test_in_the_content_store_a_removal_beats_a_late_put(content, object_):
-    await content.remove([object_])
-    await content.put(object_, Payload(b"late"))
-    assert await content.get(object_) is None
+@pytest.mark.parametrize("unopened_bodies", ["memory-content", "cassandra"], indirect=True)
+async def test_in_the_content_store_a_removal_beats_a_late_put(bodies, object_):
+    await bodies.remove([object_])
+    await bodies.put(object_, Payload(b"late"))
+    assert await bodies.get(object_) is None
 
 
 async def test_the_beacon_is_the_last_version_given(bodies):

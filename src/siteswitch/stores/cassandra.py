@@ -145,6 +145,10 @@ class CassandraBodies:
         [data] = await self._read([name_of(object_)])
         return None if data is None else Payload(data)
 
+    async def size(self, object_: ObjectId) -> int | None:
+        [data] = await self._read([name_of(object_)])
+        return None if data is None else len(data)
+
     async def digests(self, objects: Sequence[ObjectId]) -> list[bytes | None]:
         async def digest_batch(batch: Sequence[ObjectId]) -> list[bytes | None]:
             return await self._read([name_of(object_) for object_ in batch], lambda data: hashlib.sha256(data).digest())

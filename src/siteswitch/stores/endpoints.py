@@ -39,21 +39,21 @@ class Endpoints(Generic[Client]):
         self._nodes = [_Node(client) for client in clients]
         self._errors = errors
 
-    async def call(self, request: Callable[[Client], Coroutine[Any, Any, Answer]], sent_bytes: int = 0) -> Answer:
+    async def call(self, request: Callable[[Client], Awaitable[Answer]], sent_bytes: int = 0) -> Answer:
         """The first answer from any node. A large request gets time to be sent before it counts as slow."""
         loop = asyncio.get_running_loop()
         sending_seconds = sent_bytes / SLOW_BYTES_PER_SECOND
         now = loop.time()
         deadline = now + DEADLINE_SECONDS + sending_seconds
         untried = sorted(self._nodes, key=lambda node: (node.shunned_until < now, random.random()))
-        tries: dict[asyncio.Task[Answer], _Node[Client]] = {}
+        tries: dict[asyncio.Future[Answer], _Node[Client]] = {}
         failure: BaseException = TimeoutError("no answer")
         node, started, next_is_due = untried[-1], now, True
         try:
             while (tries or untried) and now < deadline:
                 if untried and next_is_due:
                     node, started = untried.pop(), now
-                    tries[loop.create_task(request(node.client))] = node
+                    tries[asyncio.ensure_future(request(node.client))] = node
                 done, _ = await asyncio.wait(tries, timeout=SILENCE_SECONDS / 2, return_when=asyncio.FIRST_COMPLETED)
                 now = loop.time()
                 for task in done:
@@ -122,15 +122,15 @@ def batches(items: Sequence[Item], size: int) -> list[Sequence[Item]]:
 
 
 def failed(store: str, error: BaseException) -> StoreError:
-    first_line = str(error).partition("\n")[0][:400]
+    first_line = str(error).partition("\n")[0][:1500]
     return StoreError(f"{store}: {type(error).__name__}: {first_line}")
 
 
-def _abandon(task: asyncio.Task[Any]) -> None:
+def _abandon(task: asyncio.Future[Any]) -> None:
     task.cancel()
     task.add_done_callback(_ignore_outcome)
 
 
-def _ignore_outcome(task: asyncio.Task[Any]) -> None:
+def _ignore_outcome(task: asyncio.Future[Any]) -> None:
     if not task.cancelled():
         task.exception()

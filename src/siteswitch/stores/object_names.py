@@ -1,9 +1,11 @@
 """The name under which a body is stored, such as `v1/media/Logo=2Epng.3-1042`.
 
 It is reversible, and safe in every S3 store: only letters, digits and `_-=./`, no segment over 255 bytes, and no name
-that is a folder of another, since only the last segment holds a dot.
+that is a folder of another, since only the last segment holds a dot. A name that would be long when escaped is written
+in base 64 instead, because Garage takes keys of about 480 bytes at most.
 """
 
+import base64
 import re
 
 from siteswitch.protocol import versions
@@ -11,6 +13,7 @@ from siteswitch.stores.base import ObjectId
 
 PREFIX = "v1/"
 _SEGMENT = 200
+_ENCODED = "=/"
 _UNSAFE = re.compile(rb"[^A-Za-z0-9_-]")
 _ESCAPED = re.compile(rb"=([0-9A-F]{2})")
 
@@ -25,17 +28,23 @@ def _unescape(text: str) -> str:
 
 def name_of(object_: ObjectId) -> str:
     (kind, name), version = object_
-    escaped = _escape(name)
-    folded = "/".join([escaped[start : start + _SEGMENT] for start in range(0, len(escaped), _SEGMENT)])
-    return f"{PREFIX}{_escape(kind)}/{folded}.{versions.show(version)}"
+    written = _escape(name)
+    if len(written) > _SEGMENT:
+        encoded = base64.urlsafe_b64encode(name.encode()).decode()
+        written = f"{_ENCODED}{encoded[: len(encoded) // 2]}/{encoded[len(encoded) // 2 :]}"
+    return f"{PREFIX}{_escape(kind)}/{written}.{versions.show(version)}"
 
 
 def object_of(stored: str) -> ObjectId | None:
     """None for any name that `name_of` did not make."""
     try:
         path, version = stored.removeprefix(PREFIX).split(".")
-        kind, name = path.split("/", 1)
-        object_ = (_unescape(kind), _unescape(name.replace("/", ""))), versions.parse(version)
+        kind, written = path.split("/", 1)
+        if written.startswith(_ENCODED):
+            name = base64.urlsafe_b64decode(written.removeprefix(_ENCODED).replace("/", "")).decode()
+        else:
+            name = _unescape(written)
+        object_ = (_unescape(kind), name), versions.parse(version)
     except ValueError:
         return None
     return object_ if name and name_of(object_) == stored else None

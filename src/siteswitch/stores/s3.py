@@ -14,7 +14,7 @@ from siteswitch.payload import CHUNK_BYTES, Payload
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.base import ObjectId, StoreError
-from siteswitch.stores.endpoints import Endpoints, batches, each, failed
+from siteswitch.stores.endpoints import Endpoints, each, failed
 from siteswitch.stores.object_names import PREFIX, name_of, object_of
 
 _BEACON = "beacon-v1"
@@ -22,8 +22,19 @@ _PART_BYTES = 8 << 20
 _PARTS_AT_ONCE = 4
 _READS_AT_ONCE = 256
 _LARGE_READS_AT_ONCE = 8
+_REMOVALS_AT_ONCE = 32
 _PAGE = 1000
 _ERRORS = (BaseError, OSError)
+
+
+async def _open(store: S3Store, name: str) -> "obstore.GetResult | None":
+    try:
+        return await obstore.get_async(store, name)
+    except FileNotFoundError as error:
+        # A missing bucket, or a proxy with no route, answers 404 too.
+        if "<Code>NoSuchKey</Code>" in str(error):
+            return None
+        raise
 
 
 class S3Bodies:
@@ -44,6 +55,7 @@ class S3Bodies:
             region=self._config.region,
             access_key_id=self._config.access_key.reveal(),
             secret_access_key=self._config.secret_key.reveal(),
+            disable_bulk_delete=True,  # Garage fails a bulk delete if any of its keys is absent.
             retry_config={"max_retries": 0},
             client_options={
                 "allow_http": endpoint.startswith("http:"),
@@ -73,14 +85,25 @@ class S3Bodies:
             return Payload(found)
         return None if found is None else await Payload.gather(found)
 
+    async def size(self, object_: ObjectId) -> int | None:
+        async def head(store: S3Store) -> int | None:
+            try:
+                return (await obstore.head_async(store, name_of(object_)))["size"]
+            except FileNotFoundError:
+                # The answer to HEAD has no body to say what is missing.
+                response = await _open(store, name_of(object_))
+                return response.meta["size"] if response else None
+
+        return await self._nodes.call(head)
+
     async def digests(self, objects: Sequence[ObjectId]) -> list[bytes | None]:
         return await each(objects, self._digest, _READS_AT_ONCE)
 
     async def remove(self, objects: Sequence[ObjectId]) -> None:
-        async def remove_batch(names: Sequence[str]) -> None:
-            await self._nodes.call(lambda store: obstore.delete_async(store, names))
+        async def remove_one(object_: ObjectId) -> None:
+            await self._nodes.call(lambda store: obstore.delete_async(store, name_of(object_)))
 
-        await each(batches([name_of(object_) for object_ in objects], 20), remove_batch, 16)
+        await each(objects, remove_one, _REMOVALS_AT_ONCE)
 
     async def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId]]]:
         while names := await self._list(after):
@@ -112,13 +135,9 @@ class S3Bodies:
         """A small object whole, or a large one as a stream from the first node that answered."""
 
         async def read(store: S3Store) -> bytes | AsyncIterator[bytes] | None:
-            try:
-                response = await obstore.get_async(store, name)
-            except FileNotFoundError as error:
-                # A missing bucket, or a proxy with no route, answers 404 too.
-                if "<Code>NoSuchKey</Code>" in str(error):
-                    return None
-                raise
+            response = await _open(store, name)
+            if response is None:
+                return None
             if response.meta["size"] <= CHUNK_BYTES // 8:
                 return bytes(await response.bytes_async())
             return self._chunks(response.stream(CHUNK_BYTES))

@@ -9,7 +9,7 @@ from siteswitch.stores.base import ObjectId
 from siteswitch.stores.cassandra_timestamps import PLAIN, removal_above
 from siteswitch.stores.object_names import name_of
 
-_PAGE = 7
+_PAGE = 200
 
 
 class MemoryBlobs:
@@ -28,6 +28,9 @@ class MemoryBlobs:
 
     async def get(self, object_: ObjectId) -> Payload | None:
         return self.objects.get(object_)
+
+    async def size(self, object_: ObjectId) -> int | None:
+        return self.objects[object_].size if object_ in self.objects else None
 
     async def digests(self, objects: Sequence[ObjectId]) -> list[bytes | None]:
         return [self.objects[object_].digest if object_ in self.objects else None for object_ in objects]

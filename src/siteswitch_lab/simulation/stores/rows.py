@@ -14,6 +14,9 @@ _FORGET_SECONDS = 7200
 _FIRST_SWEEP_AGAIN_SECONDS = 2
 _DAY_SECONDS = 86_400
 
+Stream = list[tuple[Revision, bool]]
+"""The revisions that a shard added by any means but replication, in order, each with whether it was early."""
+
 
 @dataclass
 class Sweep:
@@ -49,17 +52,16 @@ def _now() -> float:
 class MemoryRows:
     def __init__(self) -> None:
         self.tables = Tables()
-        self.outbox: list[Revision] = []
-        """What was committed here, in order."""
-        self._stream: list[Revision] | None = None
+        self.outbox: Stream = []
+        self._stream: Stream | None = None
         self._position = 0
 
     def replicate(self, peer: "MemoryRows", through: int | None = None) -> None:
         if self._stream is peer.outbox:
             arrived = peer.outbox[self._position : through]
             self._position += len(arrived)
-            for revision in arrived:
-                self._add(revision)
+            for revision, early in arrived:
+                self._admit(revision, early)
 
     def restore(self, tables: Tables) -> None:
         """Go back to a backup. That breaks replication in both directions."""
@@ -80,7 +82,7 @@ class MemoryRows:
         return []
 
     async def follow(self, peer: Rows) -> None:
-        outbox: list[Revision] = getattr(peer, "outbox")  # noqa: B009 - the peer may be wrapped in a simulated link
+        outbox: Stream = getattr(peer, "outbox")  # noqa: B009 - the peer may be wrapped in a simulated link
         if self._stream is not outbox:
             self._stream, self._position = outbox, len(outbox)
 
@@ -119,6 +121,7 @@ class MemoryRows:
             for key, version in objects
             if (version in tables.revisions and version not in tables.early)
             or version in tables.losses
+            or self._is_void(version)
             or ((head := self.head(key)) and version < head.last_delete)
         }
 
@@ -130,9 +133,8 @@ class MemoryRows:
         for intent in committed:
             if intent.version in self.tables.losses:
                 continue
-            if intent.deleted and intent.version not in self.tables.revisions:
-                self._add(Revision(intent.key, intent.version, deleted=True, conditional=bool(intent.expected)))
-                self.tables.early.add(intent.version)
+            if intent.deleted:
+                self._add(Revision(intent.key, intent.version, True, conditional=bool(intent.expected)), early=True)
             self._remember(intent.request, intent.origin or intent.version)
 
     async def strand(self, losses: Sequence[Loss]) -> None:
@@ -145,7 +147,7 @@ class MemoryRows:
     async def void(self, above: Version, below: Version) -> None:
         self.tables.voids.append((above, below))
         for revision in [revision for version, revision in self.tables.revisions.items() if above < version < below]:
-            self._add(revision)
+            self._admit(revision, early=False)
 
     async def losses(self, after: Version, limit: int, *, unreleased: bool = False) -> list[Loss]:
         skipped = self.tables.released if unreleased else ()
@@ -201,11 +203,10 @@ class MemoryRows:
 
     async def garbage(self, limit: int) -> list[Garbage]:
         tables, now = self.tables, _now()
-        return [
-            item
-            for item, sweep in tables.garbage.items()
-            if sweep.due <= now and item.object[1] not in tables.revisions and item.object[1] not in tables.stranded
-        ][:limit]
+        for item in list(tables.garbage):
+            if item.object[1] in tables.revisions or item.object[1] in tables.stranded:
+                del tables.garbage[item]
+        return [item for item, sweep in tables.garbage.items() if sweep.due <= now][:limit]
 
     async def swept(self, garbage: Sequence[Garbage]) -> None:
         for item in garbage:
@@ -233,18 +234,20 @@ class MemoryRows:
     def _is_fenced(self, version: Version) -> bool:
         tables = self.tables
         is_open = tables.writable and tables.epoch == epoch_of(version)
-        return not is_open or version in tables.refused or version in tables.losses
+        return not is_open or version in tables.refused or version in tables.losses or self._is_void(version)
 
     def _commit(self, write: Write, floors: Floors) -> Verdict:
         revision = write.revision
         if revision.version in self.tables.revisions:
-            return Verdict(Result.REPLACED)
+            self._add(revision)
+            earlier = next((other for other in self._history(revision.key) if other.version < revision.version), None)
+            replaced = revision.deleted or (earlier and not earlier.deleted)
+            return Verdict(Result.REPLACED if replaced else Result.CREATED, earlier.version if earlier else 0)
         if self._is_fenced(revision.version) or self._is_below(floors):
             return Verdict(Result.FENCED)
         verdict = self._judge(write, revision.version)
         if verdict.committed:
             self._add(revision)
-            self.outbox.append(revision)
             self._remember(write.request, write.origin or revision.version)
         return verdict
 
@@ -268,26 +271,40 @@ class MemoryRows:
             return Verdict(Result.CONDITION_FAILED, current)
         if revision.deleted and condition.below is None and not exists and newest_loss <= current:
             return Verdict(Result.NOT_FOUND, current)
-        if higher and any(other.conditional for other in (revision, *higher)):
+        if higher and (condition != Condition() or any(other.conditional for other in (revision, *higher))):
             return Verdict(Result.OVERTAKEN, current)
         return Verdict(Result.REPLACED if exists or higher or revision.deleted else Result.CREATED, current)
 
-    def _add(self, revision: Revision) -> None:
+    def _is_void(self, version: Version) -> bool:
+        return any(above < version < below for above, below in self.tables.voids)
+
+    def _add(self, revision: Revision, *, early: bool = False) -> None:
+        if self._admit(revision, early):
+            self.outbox.append((revision, early))
+
+    def _admit(self, revision: Revision, early: bool) -> bool:
+        """Whether it became a new row."""
         tables, version = self.tables, revision.version
-        tables.early.discard(version)
-        if any(above < version < below for above, below in tables.voids):
+        if self._is_void(version):
             self._lose(Loss(Intent(revision.key, version, revision.deleted, revision.body), certain=True))
-        if version in tables.released:
-            self._discard_body(revision.key, version, revision.body)
-        elif version in tables.losses:
-            tables.stranded.setdefault(version, revision)
-        elif version not in tables.revisions:
+        if version in tables.losses:
+            if not early and version not in tables.released:
+                tables.stranded.setdefault(version, revision)
+            return False
+        is_new = version not in tables.revisions
+        if not early:
+            tables.early.discard(version)
+        elif is_new:
+            tables.early.add(version)
+        if is_new:
             tables.revisions[version] = revision
             tables.versions[revision.key] = sorted([*tables.versions.get(revision.key, []), version])
+        return is_new
 
     def _lose(self, loss: Loss) -> None:
         tables, intent = self.tables, loss.intent
-        tables.losses.setdefault(intent.version, loss)
+        known = tables.losses.get(intent.version, loss)
+        tables.losses[intent.version] = Loss(known.intent, known.certain or loss.certain)
         if intent.request and tables.requests.get(intent.request, (0,))[0] == (intent.origin or intent.version):
             del tables.requests[intent.request]
         if revision := tables.revisions.get(intent.version):

@@ -1,0 +1,105 @@
+"""Each store twice: the simulator's, and the real one. `-k memory` runs the contract suite with no servers."""
+
+import uuid
+from contextlib import asynccontextmanager
+
+import asyncpg
+import pytest
+from msgspec.structs import replace
+
+from siteswitch.stores.cassandra import CassandraBodies
+from siteswitch.stores.postgres import PostgresCasebook, PostgresRows
+from siteswitch.stores.s3 import S3Bodies
+from siteswitch.stores.valkey import ValkeyCache
+from siteswitch_lab.simulation.stores.bodies import MemoryBlobs, MemoryContent
+from siteswitch_lab.simulation.stores.cache import MemoryCache
+from siteswitch_lab.simulation.stores.casebook import MemoryCasebook
+from siteswitch_lab.simulation.stores.rows import MemoryRows
+
+
+def east(request):
+    return request.getfixturevalue("stores_lab").config().places["east"]
+
+
+def new_name():
+    return f"test_{uuid.uuid4().hex}"
+
+
+@pytest.fixture
+def kind():
+    """Tests share the stores of bodies, so each uses a kind of its own."""
+    return new_name()
+
+
+@asynccontextmanager
+async def fresh_database(shard):
+    name = new_name()
+    admin = await asyncpg.connect(shard.primary, password=shard.password.reveal())
+    await admin.execute(f"CREATE DATABASE {name}")
+    try:
+        yield replace(shard, primary=shard.primary.replace("/lorewiki", f"/{name}"), replica=None)
+    finally:
+        await admin.execute(f"DROP DATABASE {name} WITH (FORCE)")
+        await admin.close()
+
+
+@pytest.fixture(params=["memory", "postgres"])
+def shard(request):
+    return east(request).rows[0] if request.param == "postgres" else None
+
+
+@asynccontextmanager
+async def in_database(shard, real, simulated):
+    if shard is None:
+        yield simulated()
+        return
+    async with fresh_database(shard) as config:
+        store = real(config)
+        yield store
+        await store.close()
+
+
+@pytest.fixture
+async def rows(shard):
+    async with in_database(shard, PostgresRows, MemoryRows) as store:
+        await store.install(2)
+        yield store
+
+
+@pytest.fixture
+async def casebook(shard):
+    async with in_database(shard, PostgresCasebook, MemoryCasebook) as store:
+        await store.install()
+        yield store
+
+
+@pytest.fixture(params=["memory-blobs", "memory-content", "s3", "cassandra"])
+def unopened_bodies(request):
+    return {
+        "memory-blobs": MemoryBlobs,
+        "memory-content": MemoryContent,
+        "s3": lambda: S3Bodies(east(request).blobs),
+        "cassandra": lambda: CassandraBodies(east(request).content),
+    }[request.param]()
+
+
+@pytest.fixture
+async def bodies(unopened_bodies):
+    await unopened_bodies.install()
+    yield unopened_bodies
+    await unopened_bodies.close()
+
+
+@pytest.fixture(params=["memory", "valkey"])
+def unopened_cache(request):
+    if request.param == "memory":
+        return MemoryCache()
+    config = east(request).cache
+    return ValkeyCache(config.nodes[0], config.password)
+
+
+@pytest.fixture
+async def cache(unopened_cache):
+    await unopened_cache.reset(0)
+    yield unopened_cache
+    await unopened_cache.close()
