@@ -3,6 +3,7 @@
 import { duration, h, svg } from "./dom.js";
 
 const WINDOW_MS = 120_000;
+const FIRST_SPAN_MS = 10_000;
 const [WIDTH, HEIGHT] = [240, 40];
 let samples = [];
 
@@ -13,8 +14,9 @@ export function record(status) {
 
 export function plot(site, store) {
   const now = samples.at(-1).at;
+  const spanMs = Math.max(now - samples[0].at, FIRST_SPAN_MS);
   const points = samples.map(({ at, sites }) => ({
-    x: WIDTH * (1 - (now - at) / WINDOW_MS),
+    x: WIDTH * (1 - (now - at) / spanMs),
     lag: sites?.[site]?.stores[store]?.behind_seconds ?? null,
   }));
   const most = Math.max(...points.map(({ lag }) => lag ?? 0));
@@ -31,9 +33,9 @@ export function plot(site, store) {
       paths.area += `${segment}V${HEIGHT}H${from.x}Z`;
     }
   }
-  const label = `Lag of ${store} in ${site} over two minutes`;
+  const label = `Lag of ${store} in ${site} over the last ${duration(spanMs / 1000)}`;
   return h("div.plot",
     svg("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, preserveAspectRatio: "none", role: "img", "aria-label": label },
       Object.entries(paths).map(([name, d]) => svg("path", { class: name, d }))),
-    h("span", { "aria-hidden": "true" }, duration(top).replace(".00", "")));
+    h("span", { "aria-hidden": "true" }, `0–${duration(top).replace(".00", "")}`));
 }

@@ -34,7 +34,10 @@ function lines(operation) {
   const filter = () => ({ operation, search: search.value, finding: finding.value, state: state.value });
   const [list, saving] = [h("div"), h("div")];
   let starts = [null];
-  let typing;
+  let following, typing;
+  const number = h("span.quiet");
+  const previous = h("button", { onclick: () => go(starts.slice(0, -1)) }, "Previous");
+  const next = h("button", { onclick: () => following && go([...starts, following]) }, "Next");
 
   const load = loader(list, async (isLatest) => {
     let page = { findings: [], next: starts.at(-1) };
@@ -43,18 +46,20 @@ function lines(operation) {
       page = await get("/api/report/findings", { ...filter(), after: page.next, limit: PAGE_LINES - found.length });
       found.push(...page.findings);
     } while (page.next && found.length < PAGE_LINES && isLatest());
-    const turn = (label, to, disabled) => h("button", { disabled, onclick: () => go(to) }, label);
-    return [
-      found.length === 0 ? h("p.quiet", "No lines match.") : table(["Key", "Kind", "Version", "Finding", "Stores", "State"],
-        found.map((line) => [keyName(line.key), line.kind, line.version, words(line.finding), line.stores.join(", "),
-          [badge(line.state), h("span.quiet", line.note && ` ${line.note}`)]])),
-      h("div.actions", h("span.quiet", `Page ${starts.length}`),
-        turn("Previous", starts.slice(0, -1), starts.length === 1), turn("Next", [...starts, page.next], !page.next)),
-    ];
+    if (!isLatest()) return null;
+    following = page.next;
+    next.disabled = !following;
+    if (found.length === 0) return h("p.quiet", "No lines match.");
+    return table(["Key", "Kind", "Version", "Finding", "Stores", "State"], found.map((line) => [
+      keyName(line.key), line.kind, line.version, words(line.finding), line.stores.join(", "),
+      [badge(line.state), h("span.quiet", line.note && ` ${line.note}`)],
+    ]));
   });
 
   function go(to) {
-    starts = to;
+    [starts, following] = [to, null];
+    previous.disabled = starts.length === 1;
+    put(number, `Page ${starts.length}`);
     load();
   }
 
@@ -71,8 +76,8 @@ function lines(operation) {
     h("div.filters", { oninput }, field("Search keys", search), field("Finding", finding), field("State", state),
       h("button", { onclick: () => download("csv") }, "Export CSV"),
       h("button", { onclick: () => download("jsonl") }, "Export JSON Lines")),
-    saving, list);
-  load();
+    saving, list, h("div.actions", number, previous, next));
+  go(starts);
   return { element, load };
 }
 

@@ -1,0 +1,35 @@
+from playwright.sync_api import expect
+
+
+def confirm(page, button, site=None):
+    page.get_by_role("button", name=button).click(timeout=60_000)
+    dialog = page.get_by_role("dialog")
+    if site:
+        dialog.get_by_label(f"Type {site}").fill(site)
+    dialog.get_by_role("button", name=button).click()
+    expect(dialog.locator(".badge")).to_have_text("done", timeout=120_000)
+    dialog.get_by_role("button", name="Close").click()
+
+
+def test_a_site_is_moved_lost_and_repaired_from_the_console(page, lab):
+    east, west = (f"{lab.urls(site)[0]}/pages/Atlantis" for site in ("east", "west"))
+    [controller] = lab.config().places["east"].controllers.values()
+    page.goto(f"https://{controller.http}/#token={lab.info()['tokens']['operator']}")
+    confirm(page, "Switch to west", "west")
+    lab.stall("rows")
+    assert page.request.put(west, data={"text": "stranded"}).status == 201
+    lab.kill("west")
+    confirm(page, "Fail over to east", "east")
+    assert page.request.put(east, data={"text": "stopgap"}).status == 201
+    page.get_by_role("link", name="Report").click()
+    expect(page.get_by_role("row", name="Atlantis")).to_contain_text("lost")
+    lab.unstall("rows")
+    lab.start("west")
+    page.get_by_role("link", name="Overview").click()
+    confirm(page, "Rejoin west")
+    page.get_by_role("link", name="Conflicts").click()
+    page.get_by_role("button", name="Atlantis").click()
+    expect(page.locator("del, ins")).to_have_text(["stopgap", "stranded"])
+    page.get_by_role("button", name="Keep stranded").click()
+    expect(page.get_by_role("status").locator(".good")).to_be_visible(timeout=30_000)
+    assert "stranded" in page.request.get(east).text()
