@@ -11,7 +11,7 @@ import click
 from rich.console import Console
 from rich.table import Table
 
-from siteswitch_lab import binaries
+from siteswitch_lab import binaries, credentials
 from siteswitch_lab.errors import LabError, UsageError
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.link.conditions import STORES
@@ -48,9 +48,8 @@ def _command(*parameters: Callable[..., Any]) -> Callable[[Callable[..., Any]], 
             except (LabError, OSError) as error:
                 if as_json:
                     click.echo(json.dumps({"outcome": "failed", "reason": str(error)}))
-                failure = click.ClickException(str(error))
-                failure.exit_code = 2 if isinstance(error, UsageError) else 1
-                raise failure from error
+                click.echo(f"Error: {error}", err=True)
+                click.get_current_context().exit(2 if isinstance(error, UsageError) else 1)
             if as_json:
                 click.echo(json.dumps(result or {"outcome": "done"}))
             elif result:
@@ -92,6 +91,23 @@ def _show(info: dict[str, Any]) -> None:
 def up(folder: Path, **options: Any) -> dict[str, Any]:
     """Fetch what is missing, start everything, and return when it is ready."""
     return Lab.up(folder, **options).info()
+
+
+@_command(
+    _FOLDER,
+    click.option("--inventory", type=_PATH, required=True, help="The file of hosts, places and roles."),
+    click.option("--host", required=True, help="This machine, as the inventory names it."),
+    click.option("--secrets", type=_PATH, required=True, help="A copy of the folder that `lab secrets` made."),
+)
+def join(folder: Path, inventory: Path, host: str, secrets: Path) -> None:
+    """Start this machine's part of a lab that is spread over many. Run it on all of them at once."""
+    Lab.join(folder, inventory, host, secrets)
+
+
+@_command(click.argument("folder", type=click.Path(file_okay=False, path_type=Path)))
+def secrets(folder: Path) -> None:
+    """Make the passwords and the certificate authority that the machines of one lab share."""
+    credentials.generate(folder)
 
 
 @_command(_FOLDER)
@@ -179,6 +195,16 @@ def heal(folder: Path) -> None:
 def link(folder: Path, **settings: float | None) -> None:
     """Change the delay or the bandwidth between places."""
     Lab(folder).link(**settings)
+
+
+@_command(
+    _FOLDER,
+    click.argument("target"),
+    click.option("--offset-s", type=float, required=True, help="From the true time. 0 ends the skew."),
+)
+def clock(folder: Path, target: str, offset_s: float) -> None:
+    """Skew the wall clock of the harness and web processes of a node or a place."""
+    Lab(folder).clock(target, offset_s)
 
 
 @_command(_FOLDER, _STORE, click.argument("seconds", type=float))

@@ -9,7 +9,7 @@ from typing import Any, Self
 import msgspec
 
 from siteswitch import config
-from siteswitch_lab import configs, info, lifecycle, processes
+from siteswitch_lab import configs, info, inventory, lifecycle, processes
 from siteswitch_lab.errors import LabError, UsageError
 from siteswitch_lab.folder import Folder
 from siteswitch_lab.link import control
@@ -37,6 +37,13 @@ class Lab:
             raise UsageError(f"No lab has such options: {error}.") from error
         lab = cls(folder)
         lifecycle.up_on_one_machine(lab.folder, checked, Conditions(rtt_ms=rtt_ms, mbit=mbit))
+        return lab
+
+    @classmethod
+    def join(cls, folder: Path | str, inventory_file: Path, host: str, secrets: Path) -> Self:
+        """Start one host's part of a lab that is spread over many, and return when its processes run."""
+        plan, lab = inventory.read(inventory_file, host), cls(folder)
+        lifecycle.up(lab.folder, lambda: plan, plan.__eq__, secrets=secrets)
         return lab
 
     def down(self) -> None:
@@ -105,6 +112,9 @@ class Lab:
 
     def restore(self, *targets: str) -> None:
         self._targets(targets).restore()
+
+    def clock(self, target: str, offset_s: float) -> None:
+        self._targets((target,)).skew_clocks(offset_s)
 
     def cut(self, sender: str, receiver: str, one_way: bool = False) -> None:
         places = self.folder.plan.places

@@ -1,10 +1,12 @@
 """Bringing a lab up, and taking it down."""
 
 import errno
+import math
 import os
 import random
 import socket
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from siteswitch_lab import binaries, configs, credentials, http, processes
@@ -45,9 +47,7 @@ def up(
     with locked(folder.path / "up.lock"):
         again = folder.ready.exists()
         if again and not same(folder.plan):
-            raise UsageError(
-                f"{folder.path} holds a lab with other options. Take it down and remove it, or use another."
-            )
+            raise UsageError(f"{folder.path} holds a lab with other options. Use another folder, or remove it.")
         if not again:
             if folder.plan_file.exists():
                 down(folder)
@@ -98,10 +98,7 @@ def _start_new(folder: Folder, link: Conditions | None) -> None:
         stores.start()
         in_parallel(lambda server: server.settle(), stores.servers)
     if not plan.options.stores_only or plan.options.pages or plan.options.media:
-        from siteswitch_lab import loading  # It imports the stores' drivers, which no other command needs.
-
-        with step(f"Loading {plan.options.pages:,} pages and {plan.options.media:,} files"):
-            loading.load(folder)
+        _load(folder)
     if unsynced:
         with step("Syncing the files"):
             blobs = Nodes(folder, [server.node for server in unsynced])
@@ -112,9 +109,24 @@ def _start_new(folder: Folder, link: Conditions | None) -> None:
     if not plan.options.stores_only:
         with step("Starting the harness and Lorewiki"):
             Nodes(folder, plan.local).start()
-            _wait_for_web(folder, "readable", plan.select(role="web"))
-            _wait_for_web(folder, "writable", plan.select(SITES[0], "web"))
+            if plan.block:
+                _wait_for_web(folder, "readable", plan.select(role="web"))
+                _wait_for_web(folder, "writable", plan.select(SITES[0], "web"))
     write_private(folder.ready, "")
+
+
+def _load(folder: Folder) -> None:
+    """The host of the first controller loads both sites. Other hosts wait for it if they run anything that repairs."""
+    from siteswitch_lab import loading  # It imports the stores' drivers, which no other command needs.
+
+    plan = folder.plan
+    if plan.here in (None, plan.select(SITES[0], "controller")[0].host):
+        if plan.block or not loading.is_loaded(folder):
+            with step(f"Loading {plan.options.pages:,} pages and {plan.options.media:,} files"):
+                loading.load(folder)
+    elif any(node.role in ("scribe", "auditor", "controller") for node in plan.local):
+        with step("Waiting for the data to be loaded"):
+            wait_for(folder, "the load", lambda: loading.is_loaded(folder), seconds=math.inf, pause_seconds=1)
 
 
 def _start_again(folder: Folder, link: Conditions | None) -> None:
@@ -133,6 +145,10 @@ def _set_link(folder: Folder, link: Conditions | None) -> None:
 def _wait_for_web(folder: Folder, state: str, nodes: list[Node]) -> None:
     names = [node.name for node in folder.plan.local]
     for node in nodes:
-        if node.name in names:
-            url = f"http://{node.address}/{state}"
-            wait_for(folder, url, lambda: http.get(url) is not None, needs=names, seconds=_READY_SECONDS)  # noqa: B023
+        url = f"http://{node.address}/{state}"
+        wait_for(folder, url, partial(_answers, url), needs=names, seconds=_READY_SECONDS)
+
+
+def _answers(url: str) -> bool:
+    http.get(url)
+    return True

@@ -12,7 +12,10 @@ from siteswitch_lab.link import control
 from siteswitch_lab.plan import Node
 from siteswitch_lab.servers import Server, server_for
 from siteswitch_lab.servers.base import frozen
+from siteswitch_lab.servers.product import Product
 from siteswitch_lab.waiting import in_parallel
+
+_MOST_SKEW_SECONDS = 10**9
 
 
 class Nodes:
@@ -69,6 +72,15 @@ class Nodes:
         running = [server.node for server in replicas.servers if server.roots()]
         replicas.wipe()
         Nodes(self._folder, self._nodes + running).start()
+
+    def skew_clocks(self, offset_s: float) -> None:
+        products = [server for server in self.servers if isinstance(server, Product)]
+        if not products:
+            raise UsageError("Only the clocks of harness and web processes can be skewed, and the target has none.")
+        if not abs(offset_s) <= _MOST_SKEW_SECONDS:
+            raise UsageError(f"The offset can be at most {_MOST_SKEW_SECONDS:,} s either way.")
+        for server in products:
+            server.skew_clock(offset_s)
 
     def _snapshot_of(self, server: Server) -> Path:
         return self._folder.copies / f"{server.node.name}.snapshot"

@@ -33,12 +33,13 @@ _PORTS: dict[Role, dict[str, int]] = {
 _NODES_PER_ROLE_AND_HOST = 100
 
 Count = Annotated[int, Meta(ge=0)]
+Shards = Annotated[int, Meta(ge=1, le=16)]
 
 
 class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     size: Size = "small"
     witness: bool = True
-    shards: Annotated[int, Meta(ge=1, le=16)] = 1
+    shards: Shards = 1
     pages: Count = 0
     media: Count = 0
     stores_only: bool = False

@@ -23,6 +23,7 @@ def wait_for(
     needs: Iterable[str] = (),
     retry: tuple[type[Exception], ...] = (OSError,),
     seconds: float = PATIENCE_SECONDS,
+    pause_seconds: float = 0.1,
 ) -> T:
     """Repeat until the result is true. It gives up at once if a process that it `needs` has ended."""
     deadline, problem, needs = time.monotonic() + seconds, "", list(needs)
@@ -40,7 +41,7 @@ def wait_for(
                 raise LabError(f"{name} has ended. The end of {folder.log(name)}:\n{tail}")
         if time.monotonic() > deadline:
             raise LabError(f"Waited {seconds:.0f} s in vain for {what}.{problem} The logs are in {folder.logs}.")
-        time.sleep(0.1)
+        time.sleep(pause_seconds)
 
 
 def in_parallel(action: Callable[[T], object], items: list[T]) -> None:

@@ -28,6 +28,7 @@ class Network:
         self._pipes = {pair: Pipe() for pair in itertools.product(self._plan.places, repeat=2)}
         names = ["control", "rows", "content", "blobs", *(f"cache at {site}" for site in SITES)]
         self._gates = {name: Gate(self._wake, partial(self._has_backlog, name)) for name in names}
+        self._servers: list[asyncio.Server] = []  # uvloop closes a server that nothing refers to.
         self._callers: set[Caller] = set()
         self._conditions = conditions.read(folder)
         self._writers: set[str] = set()
@@ -42,7 +43,7 @@ class Network:
                     await self._listen(plan.proxy_host(place, node), node, service, route)
         for node in plan.select(role="content"):
             await self._listen(broadcast_host(plan, node), node, "internode", partial(self._cassandra_route, node))
-        await asyncio.start_unix_server(self._answer, conditions.SOCKET_NAME)
+        self._servers.append(await asyncio.start_unix_server(self._answer, conditions.SOCKET_NAME))
         while True:
             await asyncio.sleep(0.2)
             self._callers = {caller for caller in self._callers if not caller.finished}
@@ -60,7 +61,7 @@ class Network:
 
         listener = socket.create_server((host, node.port(service)))
         limit_buffer(listener)
-        await asyncio.get_running_loop().create_server(accept, sock=listener, backlog=4096)
+        self._servers.append(await asyncio.get_running_loop().create_server(accept, sock=listener, backlog=4096))
 
     def _path(self, caller: str, place: str, node: Node) -> Path:
         carries = node.role if node.role in STORES else "control"

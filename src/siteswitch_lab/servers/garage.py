@@ -47,7 +47,11 @@ class Garage(ClusterMember):
         return [program("garage"), "--config", str(self.write_settings("toml", tomli_w.dumps(settings))), "server"]
 
     def environment(self) -> dict[str, str]:
-        return super().environment() | {"RUST_LOG": "warn", "NO_COLOR": "1", "TOKIO_WORKER_THREADS": "4"}
+        return super().environment() | {
+            "RUST_LOG": "warn,garage_api_common=error",
+            "NO_COLOR": "1",
+            "TOKIO_WORKER_THREADS": "4",
+        }
 
     def provision(self) -> None:
         if self.node == self._members[0]:

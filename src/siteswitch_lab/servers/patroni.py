@@ -11,7 +11,11 @@ from siteswitch_lab.binaries import prefix, program
 from siteswitch_lab.configs import DATABASE, USER
 from siteswitch_lab.http import call
 from siteswitch_lab.servers import etcd
-from siteswitch_lab.servers.postgres import ACCESS_RULES, Database, slot_of, unprivileged
+from siteswitch_lab.servers.postgres import ACCESS_RULES, Database, login, slot_of, unprivileged
+
+# A former primary that needed no rewind keeps its own slots, which then block the copies from the new primary.
+_DROP_OWN_SLOTS = """SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+    WHERE pg_is_in_recovery() AND failover AND NOT synced"""
 
 
 class Patroni(Database):
@@ -48,6 +52,8 @@ class Patroni(Database):
 
     def _settings(self) -> dict[str, Any]:
         account = {"username": USER, "password": self.folder.secret("rows")}
+        psql = shlex.join([program("psql"), "-X", *login(self.node), "-c", _DROP_OWN_SLOTS, DATABASE])
+        tidy = shlex.join(["sh", "-c", f"PGPASSWORD=$(cat {shlex.quote(str(self.folder.secrets / 'rows'))}) {psql}"])
         return {
             "scope": self._scope,
             "name": self.node.name,
@@ -83,6 +89,7 @@ class Patroni(Database):
                 "bin_dir": str(prefix() / "bin"),
                 "pgpass": str(self.folder.run / f"{self.node.name}.pgpass"),
                 "authentication": {"superuser": account, "replication": account},
+                "callbacks": {"on_start": tidy, "on_role_change": tidy},
                 "pg_hba": ACCESS_RULES,
                 "basebackup": [{"checkpoint": "fast"}],
                 "remove_data_directory_on_rewind_failure": True,

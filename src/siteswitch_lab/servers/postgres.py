@@ -31,6 +31,10 @@ def slot_of(node: Node) -> str:
     return node.name.replace("-", "_")
 
 
+def login(node: Node) -> list[str]:
+    return [f"--host={node.host}", f"--port={node.port()}", f"--username={USER}"]
+
+
 class Database(Server):
     """What PostgreSQL needs with or without Patroni."""
 
@@ -77,9 +81,6 @@ class Database(Server):
         if not self.roots():
             (self.disk / "postmaster.pid").unlink(missing_ok=True)
 
-    def environment(self) -> dict[str, str]:
-        return super().environment() | {"PGPASSWORD": self.folder.secret("rows"), "PGCONNECT_TIMEOUT": "5"}
-
 
 class Postgres(Database):
     def prepare(self) -> list[str]:
@@ -104,17 +105,15 @@ class Postgres(Database):
         options = [f"--{name}={value}" for name, value in settings.items()]
         return unprivileged(program("postgres"), "-D", str(self.disk), *options)
 
+    def environment(self) -> dict[str, str]:
+        return super().environment() | {"PGPASSWORD": self.folder.secret("rows"), "PGCONNECT_TIMEOUT": "5"}
+
     def followers(self) -> list[Node]:
         return [node for node in self.members[1:] if node in self.plan.local] if self.node == self.members[0] else []
 
     def finish(self) -> None:
-        command = [
-            program("pg_isready"),
-            f"--host={self.node.host}",
-            f"--port={self.node.port()}",
-            f"--username={USER}",
-        ]
-        self.wait("to accept connections", lambda: run([*command, f"--dbname={DATABASE}"]), (LabError,))
+        probe = [program("pg_isready"), *login(self.node), f"--dbname={DATABASE}"]
+        self.wait("to accept connections", lambda: run(probe), (LabError,))
 
     def _tool(self, name: str, *arguments: str, feed: str = "") -> str:
         return run(unprivileged(program(name), *arguments), feed=feed, environment=self.environment())
@@ -127,10 +126,10 @@ class Postgres(Database):
         self._tool("postgres", "--single", "-D", str(draft), "--exit_on_error=on", "postgres", feed=script)
 
     def _clone(self, primary: Node, draft: Path) -> None:
-        source = [f"--host={primary.host}", f"--port={primary.port()}", f"--username={USER}"]
-
         def copy() -> bool:
-            self._tool("pg_basebackup", *source, f"--slot={slot_of(self.node)}", "--checkpoint=fast", "-D", str(draft))
+            self._tool(
+                "pg_basebackup", *login(primary), f"--slot={slot_of(self.node)}", "--checkpoint=fast", "-D", str(draft)
+            )
             return True
 
         wait_for(self.folder, f"{primary.name}, to copy it", copy, retry=(LabError,), seconds=_CLONE_SECONDS)

@@ -1,27 +1,45 @@
 """Harness nodes and Lorewiki, started as an operator would start them."""
 
 import os
+import struct
 import sys
+from pathlib import Path
 
 from siteswitch_lab import configs
 from siteswitch_lab.servers.base import Server
 
+_SKEW = Path(__file__).parent.with_name("skew")
 
-class _Product(Server):
+
+class Product(Server):
     def python(self, package: str, *arguments: str) -> list[str]:
         return [sys.executable, "-m", package, "-c", str(configs.path_of(self.folder, self.node.name)), *arguments]
 
     def environment(self) -> dict[str, str]:
         # A proxy meant for the internet would take traffic around the link.
         inherited = {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")}
-        return inherited | {"PYTHONUNBUFFERED": "1"}
+        self.skew_clock(None)
+        path = os.pathsep.join(filter(None, [str(_SKEW), os.environ.get("PYTHONPATH")]))
+        return inherited | {"PYTHONUNBUFFERED": "1", "PYTHONPATH": path, "SITESWITCH_LAB_CLOCK": str(self._clock)}
+
+    def skew_clock(self, offset_s: float | None) -> None:
+        """With None, it only makes sure that there is an offset. The offset outlives restarts."""
+        with self._clock.open("ab") as file:
+            file.truncate(8)
+        if offset_s is not None:
+            with self._clock.open("r+b") as file:
+                file.write(struct.pack("q", round(offset_s * 1e9)))
+
+    @property
+    def _clock(self) -> Path:
+        return self.folder.run / f"{self.node.name}.clock"
 
 
-class Harness(_Product):
+class Harness(Product):
     def prepare(self) -> list[str]:
         return self.python("siteswitch", "serve", self.node.name, "--data-dir", str(self.disk))
 
 
-class Web(_Product):
+class Web(Product):
     def prepare(self) -> list[str]:
         return self.python("lorewiki", "--site", self.node.place, "--listen", self.node.address)

@@ -1,0 +1,76 @@
+"""A lab over many machines, read from a file that is the same on all of them."""
+
+import socket
+import tomllib
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+from siteswitch_lab.errors import UsageError
+from siteswitch_lab.plan import SITES, Count, Options, Plan, Role, Shards, name_nodes
+
+_SITE_NEEDS: tuple[Role, ...] = (
+    "keeper",
+    "scribe",
+    "auditor",
+    "controller",
+    "web",
+    "rows",
+    "content",
+    "blobs",
+    "cache",
+)
+
+
+class _Hosts(Struct, forbid_unknown_fields=True):
+    names: list[str]
+    place: Literal["east", "west", "witness"]
+    roles: Annotated[list[Role], Meta(min_length=1)]
+    """What each of these hosts runs. A role that is listed twice runs twice."""
+
+
+class _Inventory(Struct, forbid_unknown_fields=True):
+    format: Literal[1]
+    hosts: list[_Hosts]
+    shards: Shards = 1
+    pages: Count = 0
+    media: Count = 0
+
+
+def read(path: Path, here: str) -> Plan:
+    try:
+        inventory = msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8-sig")), _Inventory)
+        addresses = {name: _resolve(name) for hosts in inventory.hosts for name in hosts.names}
+        if here not in addresses:
+            raise ValueError(f"no host is named {here!r}")
+        nodes = name_nodes(
+            [(h.place, r, addresses[name]) for h in inventory.hosts for name in h.names for r in h.roles]
+        )
+        witness = any(node.place == "witness" for node in nodes)
+        options = Options(witness=witness, shards=inventory.shards, pages=inventory.pages, media=inventory.media)
+        plan = Plan(options=options, nodes=nodes, here=addresses[here])
+        _check(plan)
+    except (OSError, ValueError, msgspec.ValidationError) as error:
+        raise UsageError(f"{path}: {error}") from error
+    return plan
+
+
+def _resolve(name: str) -> str:
+    try:
+        return socket.gethostbyname(name)
+    except OSError as error:
+        raise ValueError(f"the host {name!r} has no IPv4 address ({error})") from error
+
+
+def _check(plan: Plan) -> None:
+    for site in SITES:
+        if missing := [role for role in _SITE_NEEDS if not plan.select(site, role)]:
+            raise ValueError(f"{site} has no host for {', '.join(missing)}")
+        if len(plan.select(site, "rows")) % plan.options.shards:
+            raise ValueError(f"{site} needs the same number of `rows` nodes for each of {plan.options.shards} shards")
+    if any(node.role != "keeper" for node in plan.select("witness")):
+        raise ValueError("the witness can run only keepers")
+    if len({(node.host, node.place) for node in plan.nodes}) > len({node.host for node in plan.nodes}):
+        raise ValueError("a host can be in only one place")
