@@ -107,7 +107,7 @@ class Lorewiki:
         if kind == "page":
             show = views.page_as_json if headers is views.JSON_HEADERS else views.page_as_html
             return web.Response(body=show(name, found, body.read()), headers=all_headers)
-        if body.size <= ONE_WRITE_BYTES:
+        if body.size <= ONE_WRITE_BYTES and request.method == "GET":
             return web.Response(body=body.read(), headers=all_headers)
         stream = web.StreamResponse(headers={**all_headers, "Lorewiki-Site": self.site})
         stream.content_length = body.size

@@ -12,15 +12,16 @@ _MARKDOWN = pyromark.Markdown(options=pyromark.Options.ENABLE_TABLES | pyromark.
 _OPENING_BRACKET = re.compile(r"<(?!https?://)")
 # An address whose first segment has a colon, unless that ends a harmless scheme.
 _UNSAFE_ADDRESS = re.compile(r'(<a href="|<img src=")(?!(?i:https?|mailto):)[^"/?#:]*+:[^"]*+')
+# A line that could nest a thousand quotes or lists. The parser walks them all for each later line: minutes, for 2 MiB.
+_TOO_DEEP = re.compile(r"[\r\n][-+*>.)0-9 \t\v\f]{1000}")
 
 
 def render(data: bytes) -> bytes:
     text = data.decode().replace("\0", "\N{REPLACEMENT CHARACTER}")
-    # The parser passes raw HTML through, so it never sees any: NUL stands in for the bracket until it has finished.
-    fragment = _MARKDOWN.html(_OPENING_BRACKET.sub("\0", text)).replace("\0", "&lt;")
-    if len(fragment) <= MAX_HTML_BYTES:
+    if not _TOO_DEEP.search("\n" + text):
+        # The parser passes raw HTML through, so it never sees any: NUL stands in for the bracket until it has finished.
+        fragment = _MARKDOWN.html(_OPENING_BRACKET.sub("\0", text)).replace("\0", "&lt;")
         page = _UNSAFE_ADDRESS.sub(r"\1", fragment).encode()
         if len(page) <= MAX_HTML_BYTES:
             return page
-    # Deep nesting can turn each byte into 27. Such text is shown as it was typed.
     return f"<pre>{html.escape(text, quote=False)}</pre>\n".encode()
