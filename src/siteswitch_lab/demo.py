@@ -65,7 +65,7 @@ class Story:
             time.sleep(4)
             switch = trial.switch()
             time.sleep(3)
-        pause = Pauses(record.load(trial.folder).calls).by_kind((switch.start, switch.end + 1))["page"]
+        pause = Pauses(trial.calls()).by_kind((switch.start, switch.end + 1))["page"]
         self.say(f"Now {trial.writer} writes. The longest gap between two acknowledged edits was {pause:.2f} s.")
 
     def _emergency(self, trial: Trial) -> Step:

@@ -1,6 +1,5 @@
 """The brief's emergency: rows arrive, their content and files do not, and then the writer is lost."""
 
-import socket
 import time
 from collections import Counter
 
@@ -9,7 +8,7 @@ import click
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, load_writes
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.record import Record, Step, epoch_of
-from siteswitch_lab.judge.trial import RECOVERY_SECONDS, Trial
+from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.verdicts import PLANNED
 from siteswitch_lab.judge.workload import Workload
 
@@ -37,25 +36,11 @@ def emergency(rate: float, stall_s: float) -> Benchmark:
         for store in STALLED:
             trial.fault("unstall", store)
         trial.fault("start", old)
-        _wait_for_stores(trial, old)
+        trial.wait_for_stores(old)
         trial.rejoin()
 
     keys = max(1000, int(rate * (stall_s + SPARE_SECONDS)))
     return Benchmark(Workload(range(keys), range(keys // 15), rate, zipf=None), script, _figures, untested=(PLANNED,))
-
-
-def _wait_for_stores(trial: Trial, site: str) -> None:
-    deadline = trial.now() + RECOVERY_SECONDS
-    for node in trial.info["nodes"]:
-        while (
-            node["place"] == site and node["role"] in ("rows", "content", "blobs", "cache") and trial.now() < deadline
-        ):
-            host, _, port = node["address"].rpartition(":")
-            try:
-                socket.create_connection((host, int(port)), timeout=1).close()
-                break
-            except OSError:
-                time.sleep(0.1)
 
 
 def _figures(record: Record) -> Figures:

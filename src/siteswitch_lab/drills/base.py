@@ -19,6 +19,7 @@ class Drill:
     name: str
     script: Callable[[Trial], None]
     untested: Collection[Promise] = ()
+    preload_files: bool = True
 
     @property
     def story(self) -> str:
@@ -39,6 +40,11 @@ def stall(trial: Trial, *stores: str) -> None:
 def unstall(trial: Trial, *stores: str) -> None:
     for store in stores:
         trial.fault("unstall", store)
+
+
+def cut_off(trial: Trial, site: str) -> None:
+    for other in (trial.target.other(site), "witness"):
+        trial.fault("cut", site, other)
 
 
 def lose_writer(trial: Trial, seconds_behind: float, *stores: str, **load: float) -> Step:

@@ -7,10 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from siteswitch_lab.drills.base import COPIED_STORES, Drill
-from siteswitch_lab.judge.trial import Trial
+from siteswitch_lab.judge.trial import STORES, Trial
 
-STORES = (*COPIED_STORES, "cache")
-ROLES = ("keeper", "scribe", "auditor", "controller", "web", "rows", "content", "blobs", "cache")
+ROLES = ("keeper", "scribe", "auditor", "controller", "web", *STORES)
 
 Undo = Callable[[], None]
 

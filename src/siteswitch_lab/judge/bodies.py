@@ -52,6 +52,11 @@ def _traced(body: str) -> int:
     return int(found[1], 16) if found else SEED
 
 
+def writes_in(stored: bytes) -> set[int]:
+    """The writes whose bodies appear anywhere in bytes taken straight from a store."""
+    return {int(number, 16) for number in _MARK.findall(stored.decode("latin-1"))}
+
+
 def trace_page(key: str, text: str | None, html: str) -> tuple[int, str]:
     """The write that a page came from, and what is wrong with it, if anything. An HTML answer has no `text`."""
     write = _traced(html if text is None else text)

@@ -1,5 +1,7 @@
 """From a record to a verdict on each promise."""
 
+import gc
+
 from siteswitch_lab.judge.checks import answers, deletes, effects, fence, freshness, repair, reports, switches
 from siteswitch_lab.judge.history import History
 from siteswitch_lab.judge.record import Record
@@ -7,9 +9,13 @@ from siteswitch_lab.judge.verdicts import PROMISES, SCENARIO, Ledger, Verdict
 
 
 def judge(record: Record) -> list[Verdict]:
-    history, ledger = History(record), Ledger()
-    for module in (fence, switches, reports, deletes, answers, freshness, effects, repair):
-        module.check(history, ledger)
+    gc.disable()  # The index is millions of small objects, which the collector would walk again and again.
+    try:
+        history, ledger = History(record), Ledger()
+        for module in (fence, switches, reports, deletes, answers, freshness, effects, repair):
+            module.check(history, ledger)
+    finally:
+        gc.enable()
     for step in record.steps:
         if step.role == "expectation":
             ledger.note(SCENARIO, "expectations", 1)

@@ -19,6 +19,8 @@ from siteswitch_lab.judge.record import (
     parse_version,
 )
 
+ANY_VERSION = 2**63
+
 
 class Staircase:
     """The highest of some values, as of any moment."""
@@ -45,15 +47,9 @@ class Write:
     """One write, with all its resends."""
 
     calls: list[Call]
+    began: float
+    refused: bool  # Every try was.
     versions: set[int] = field(default_factory=set)  # Each under which it was acknowledged or read.
-
-    @property
-    def refused(self) -> bool:
-        return all(call.refused for call in self.calls)
-
-    @property
-    def began(self) -> float:
-        return min(call.start for call in self.calls)
 
 
 @dataclass(slots=True)
@@ -63,14 +59,11 @@ class KeyHistory:
     writes: dict[int, Write] = field(default_factory=dict)
     acknowledged: list[Call] = field(default_factory=list)
     reads: list[Call] = field(default_factory=list)
-    unknown_delete_from: float = math.inf  # From then on, "not found" may always be right.
+    deletes: Staircase | None = None  # By when each began. One of unknown outcome may have any version.
 
     def may_be_absent(self, at_least: int, moment: float) -> bool:
         """Could a delete at or above that version have taken effect by then?"""
-        return self.unknown_delete_from < moment or any(
-            call.method == "DELETE" and call.version >= at_least and self.writes[call.write].began < moment
-            for call in reversed(self.acknowledged)
-        )
+        return self.deletes is not None and self.deletes.before(moment) >= at_least
 
 
 @dataclass
@@ -129,7 +122,11 @@ class History:
         key = (call.kind, call.key)
         history = self.keys.get(key) or self.keys.setdefault(key, KeyHistory(key))
         if call.method != "GET":
-            history.writes.setdefault(call.write, Write([])).calls.append(call)
+            if write := history.writes.get(call.write):
+                write.calls.append(call)  # A client records a resend after the try before it.
+                write.refused &= call.refused
+            else:
+                history.writes[call.write] = Write([call], call.start, call.refused)
             if call.acknowledged and call.version != NO_VERSION:
                 history.acknowledged.append(call)
                 if not call.attempt:  # A resend is answered with the first success, whoever gave that.
@@ -186,8 +183,8 @@ class History:
         if write is None:
             return history.opening.version if history.opening and history.opening.write == read.write else read.version
         first = min(write.versions)
-        tried = {call.site for call in write.calls if not call.refused}
-        if self.writer_of(epoch_of(first)) in (*tried, None):
+        writer = self.writer_of(epoch_of(first))
+        if writer is None or any(call.site == writer and not call.refused for call in write.calls):
             return first
         # It was never answered, and is now seen under an epoch of a site that it was not sent to.
         return epoch_of(first) * EPOCH_STRIDE - 1
@@ -200,6 +197,10 @@ def _link(history: KeyHistory) -> None:
     for read in history.reads:
         if read.status == 200 and read.write in history.writes:
             history.writes[read.write].versions.add(read.version)
-    for write in history.writes.values():
-        if write.calls[0].method == "DELETE" and not all(call.acknowledged or call.refused for call in write.calls):
-            history.unknown_delete_from = min(history.unknown_delete_from, write.began)
+    deletes = [
+        (write.began, call.version if call.acknowledged else ANY_VERSION)
+        for write in history.writes.values()
+        for call in write.calls
+        if call.method == "DELETE" and not call.refused
+    ]
+    history.deletes = Staircase(deletes) if deletes else None

@@ -57,10 +57,10 @@ def outages(steps: Iterable[Step]) -> list[Span]:
             continue
         was_broken = bool(broken)
         if step.name in ("kill", "pause", "wipe", "cut"):
-            broken.add("link" if step.name == "cut" else step.args[0])
+            broken.update(["link"] if step.name == "cut" else step.args)
         elif step.name in ("start", "resume", "heal"):
-            mended = "link" if step.name == "heal" else step.args[0]
-            broken = {name for name in broken if name != mended and not name.startswith(f"{mended}-")}
+            mended = ["link"] if step.name == "heal" else step.args
+            broken = {name for name in broken if name not in mended and name.partition("-")[0] not in mended}
         if broken and not was_broken:
             since = step.start
         elif was_broken and not broken:

@@ -52,17 +52,18 @@ class Judged:
 
 
 @contextlib.contextmanager
-def lab_for(workload: Workload, existing: Path | None, size: str = "small") -> Iterator[Lab]:
+def lab_for(workload: Workload, existing: Path | None, size: str = "small", *, files: bool = True) -> Iterator[Lab]:
     """The lab in that folder, or else a new one that holds the workload's keys and is removed afterwards."""
     if existing:
         yield Lab(existing)
         return
     previous = signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     try:
-        with tempfile.TemporaryDirectory(prefix="siteswitch-") as scratch:
-            Path(scratch).chmod(0o711)  # Under root, PostgreSQL runs as another user.
-            with Lab.up(Path(scratch) / "lab", size=size, pages=workload.pages.stop, media=workload.files.stop) as lab:
-                yield lab
+        with (
+            tempfile.TemporaryDirectory(prefix="siteswitch-") as scratch,
+            Lab.up(scratch, size=size, pages=workload.pages.stop, media=workload.files.stop if files else 0) as lab,
+        ):
+            yield lab
     finally:
         signal.signal(signal.SIGTERM, previous)
 

@@ -1,6 +1,7 @@
 """One run on a lab. Whatever is done through a `Trial` goes into its record, which is all that the checker sees."""
 
 import dataclasses
+import socket
 import threading
 import time
 from collections.abc import Callable, Collection, Iterator
@@ -20,6 +21,7 @@ from siteswitch_lab.lab import Lab
 SAMPLE_SECONDS = 0.5
 RECOVERY_SECONDS = 240
 REREADS = 5
+STORES = ("rows", "content", "blobs", "cache")
 
 
 class StuckError(Exception):
@@ -36,7 +38,7 @@ class Trial:
         self.failovers: list[Step] = []
         self._tell = tell
         self._operator = Operator(Path(self.info["config"]), self.now)
-        self._watch = Watch(self.info)
+        self.status = Watch(self.info).status
         self._reported: set[Key] = set()
         self._loads = 0
         self._lock = threading.Lock()
@@ -70,7 +72,7 @@ class Trial:
 
     def _sample(self, stop: threading.Event) -> None:
         while not stop.wait(SAMPLE_SECONDS):
-            start, status = self.now(), self._watch.status()
+            start, status = self.now(), self.status()
             self.note(Step("sample", "status", [], start, self.now(), result=status))
 
     def _close(self) -> None:
@@ -169,9 +171,20 @@ class Trial:
                 return self.require(step, "done")
             time.sleep(2)
 
+    def wait_until(self, condition: Callable[[], bool], seconds: float = 60, every: float = 0.5) -> bool:
+        deadline = self.now() + seconds
+        while not (held := condition()) and self.now() < deadline:
+            time.sleep(every)
+        return held
+
+    def wait_for_stores(self, site: str) -> None:
+        """Until each accepts connections."""
+        stores = [node["address"] for node in self.info["nodes"] if node["place"] == site and node["role"] in STORES]
+        self.wait_until(lambda: all(map(_listens, stores)), RECOVERY_SECONDS, every=0.1)
+
     def settle(self, *, drained: bool = False) -> None:
         deadline = self.now() + RECOVERY_SECONDS
-        while not is_steady(status := self._watch.status(), drained=drained):
+        while not is_steady(status := self.status(), drained=drained):
             if self.now() > deadline:
                 self.expect(False, f"one site writes and the other has caught up, within {RECOVERY_SECONDS} s", status)
                 raise StuckError
@@ -197,9 +210,22 @@ class Trial:
         """Without this, the run did not test what it set out to, and is inconclusive."""
         self.note(Step("premise", what, [], self.now(), self.now(), result={"held": held}))
 
+    def calls(self) -> list[Call]:
+        """Every request so far. Call it between loads."""
+        return record.load(self.folder).calls
+
     def require(self, step: Step, *outcomes: str) -> Step:
         held = step.result.get("outcome") in outcomes
         self.expect(held, f"`{step}` ends as {' or '.join(outcomes)}", step.result)
         if not held:
             raise StuckError
         return step
+
+
+def _listens(address: str) -> bool:
+    host, _, port = address.rpartition(":")
+    try:
+        socket.create_connection((host, int(port)), timeout=1).close()
+    except OSError:
+        return False
+    return True

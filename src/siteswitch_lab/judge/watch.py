@@ -4,21 +4,18 @@ import http.client
 import json
 import ssl
 from typing import Any
-from urllib.parse import urlsplit
 
 
 class Watch:
     def __init__(self, info: dict[str, Any]) -> None:
-        port = urlsplit(info["console"]).port
-        hosts = [node["address"].partition(":")[0] for node in info["nodes"] if node["role"] == "controller"]
-        self._addresses = [(host, port) for host in hosts]
+        self._addresses = [node["http"] for node in info["nodes"] if node["role"] == "controller"]
         self._tls = ssl.create_default_context(cafile=info["ca_file"])
         self._headers = {"Authorization": f"Bearer {info['tokens']['viewer']}"}
 
     def status(self) -> dict[str, Any]:
         """Empty if no controller answers."""
         for address in list(self._addresses):
-            connection = http.client.HTTPSConnection(*address, timeout=4, context=self._tls)
+            connection = http.client.HTTPSConnection(address, timeout=4, context=self._tls)
             try:
                 connection.request("GET", "/api/status", headers=self._headers)
                 response = connection.getresponse()

@@ -1,0 +1,138 @@
+"""Straight into one site's stores, as a careless administrator might go, knowing nothing of how they are laid out."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from typing import Any
+
+import acsylla  # type: ignore[import-untyped]
+import psycopg
+from glide import GlideClient, GlideClientConfiguration, NodeAddress, ServerCredentials
+from obstore.store import S3Store
+
+from siteswitch_lab.judge import bodies
+
+
+class Backdoor:
+    def __init__(self, info: dict[str, Any], site: str) -> None:
+        self._stores = info["sites"][site]["stores"]
+
+    def vacuum(self) -> None:
+        for shard in self._stores["rows"]["shards"]:
+            with psycopg.connect(shard["primary"], password=shard["password"], autocommit=True) as connection:
+                connection.execute("VACUUM ANALYZE")
+
+    def bucket(self) -> S3Store:
+        blobs = self._stores["blobs"]
+        return S3Store(
+            blobs["bucket"],
+            endpoint=blobs["endpoints"][0],
+            region=blobs["region"],
+            access_key_id=blobs["access_key"],
+            secret_access_key=blobs["secret_key"],
+            client_options={"allow_http": True},
+        )
+
+    def blobs(self) -> dict[str, bytes]:
+        bucket, found = self.bucket(), {}
+        for entry in bucket.list().collect():
+            try:
+                found[entry["path"]] = bytes(bucket.get(entry["path"]).bytes())
+            except FileNotFoundError:
+                continue  # Removed since it was listed.
+        return found
+
+    def writes_in_blobs(self) -> set[int]:
+        return {write for blob in self.blobs().values() for write in bodies.writes_in(blob[:100])}
+
+    def writes_in_content(self, consistency: acsylla.Consistency = acsylla.Consistency.LOCAL_QUORUM) -> set[int]:
+        async def scan() -> set[int]:
+            found = set()
+            async with self._cassandra() as (session, tables):
+                for table in tables:
+                    statement = acsylla.create_statement(f"SELECT * FROM {table}", page_size=500)
+                    statement.set_consistency(consistency)
+                    while True:
+                        page = await session.execute(statement)
+                        for row in page:
+                            found |= bodies.writes_in(repr(row.as_tuple()).encode())
+                        if not page.has_more_pages():
+                            break
+                        statement.set_page_state(page.page_state())
+            return found
+
+        return asyncio.run(scan())
+
+    def read_every_replica(self) -> bool:
+        """Cassandra repairs what it reads, which spreads a cell that outlived its delete. False if a node is away."""
+        try:
+            self.writes_in_content(acsylla.Consistency.ALL)
+        except acsylla.errors.CassException:
+            return False
+        return True
+
+    def set_tombstone_grace(self, seconds: int) -> None:
+        async def alter() -> None:
+            async with self._cassandra() as (session, tables):
+                for table in tables:
+                    await session.query(f"ALTER TABLE {table} WITH gc_grace_seconds = {seconds}")
+
+        asyncio.run(alter())
+
+    @asynccontextmanager
+    async def _cassandra(self) -> AsyncIterator[tuple[acsylla.Session, list[str]]]:
+        content = self._stores["content"]
+        host, _, port = content["hosts"][0].rpartition(":")
+        cluster = acsylla.create_cluster(
+            [host],
+            port=int(port),
+            username=content["user"],
+            password=content["password"],
+            whitelist_hosts=host,
+            request_timeout=60,
+            log_level="disabled",
+        )
+        session = await cluster.create_session(keyspace=content["keyspace"])
+        try:
+            query = f"SELECT table_name FROM system_schema.tables WHERE keyspace_name = '{content['keyspace']}'"
+            yield session, [row.as_tuple()[0] for row in await session.query(query)]
+        finally:
+            await session.close()
+
+    def copy_cached_bodies(self, target: "Backdoor", writes: set[int]) -> int:
+        """Plant in the other site's cache every entry here that holds one of these writes. Returns how many."""
+
+        async def copy(source: GlideClient, sink: GlideClient) -> int:
+            planted, cursor = 0, b"0"
+            while True:
+                page: Any = await source.scan(cursor, count=1000)
+                for key in page[1]:
+                    value = await source.dump(key)
+                    if value and bodies.writes_in(value) & writes:
+                        await sink.restore(key, 0, value, replace=True)
+                        planted += 1
+                if (cursor := page[0]) == b"0":
+                    return planted
+
+        async def copy_all() -> int:
+            planted = 0
+            for ours, theirs in zip(self._stores["cache"]["nodes"], target._stores["cache"]["nodes"], strict=True):
+                async with self._valkey(ours) as source, target._valkey(theirs) as sink:
+                    await source.config_set({"rdbcompression": "no"})  # So that a dump can be searched.
+                    planted += await copy(source, sink)
+            return planted
+
+        return asyncio.run(copy_all())
+
+    @asynccontextmanager
+    async def _valkey(self, address: str) -> AsyncIterator[GlideClient]:
+        host, _, port = address.rpartition(":")
+        credentials = ServerCredentials(self._stores["cache"]["password"])
+        settings = GlideClientConfiguration(
+            [NodeAddress(host, int(port))], credentials=credentials, request_timeout=10_000
+        )
+        client = await GlideClient.create(settings)
+        try:
+            yield client
+        finally:
+            await client.close()

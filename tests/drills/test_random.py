@@ -1,0 +1,11 @@
+"""A fixed, quick selection of random drills. Add the seed of each failure that is fixed."""
+
+import pytest
+
+SEEDS = (1, 2, 3)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_the_drill_passes(judged, seed):
+    result = judged("drill", "random", "--seed", str(seed), "--rate", "50")
+    assert result["switches"] + result["failovers"] >= 5
