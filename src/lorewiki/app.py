@@ -51,7 +51,7 @@ class Lorewiki:
     def __init__(self, guard: Guard, site: str) -> None:
         self._guard = guard
         self.site = site
-        # One thread, because a hostile 2 MiB text takes about 200 MiB to render.
+        # One thread, because a hostile 2 MiB text takes up to 600 MiB to render.
         self._renderer = ThreadPoolExecutor(1, "render")
 
     async def answer(self, request: web.BaseRequest) -> web.StreamResponse:

@@ -1,27 +1,36 @@
-"""Markdown to an HTML fragment that cannot run script. The same text always gives the same bytes."""
+"""Markdown to an HTML fragment that cannot run script. The same text always gives the same bytes.
 
+The renderer is GitHub's cmark, whose default mode drops raw HTML and empties dangerous addresses. Its time is linear
+even on hostile text, and it releases the GIL.
+"""
+
+import ctypes
 import html
-import re
 
-import pyromark
+from cmarkgfm._cmark import ffi, lib  # type: ignore[import-untyped]
 
 MAX_HTML_BYTES = 12 << 20
 
-_MARKDOWN = pyromark.Markdown(options=pyromark.Options.ENABLE_TABLES | pyromark.Options.ENABLE_STRIKETHROUGH)
-# Every "<" that could open raw HTML. One that opens <https://...> cannot: a tag's name has no colon.
-_OPENING_BRACKET = re.compile(r"<(?!https?://)")
-# An address whose first segment has a colon, unless that ends a harmless scheme.
-_UNSAFE_ADDRESS = re.compile(r'(<a href="|<img src=")(?!(?i:https?|mailto):)[^"/?#:]*+:[^"]*+')
-# A line that could nest a thousand quotes or lists. The parser walks them all for each later line: minutes, for 2 MiB.
-_TOO_DEEP = re.compile(r"[\r\n][-+*>.)0-9 \t\v\f]{1000}")
+_STAND_IN = b"\x01"
+_free = ctypes.CFUNCTYPE(None, ctypes.c_void_p)(("free", ctypes.CDLL(None)))
 
 
 def render(data: bytes) -> bytes:
-    text = data.decode().replace("\0", "\N{REPLACEMENT CHARACTER}")
-    if not _TOO_DEEP.search("\n" + text):
-        # The parser passes raw HTML through, so it never sees any: NUL stands in for the bracket until it has finished.
-        fragment = _MARKDOWN.html(_OPENING_BRACKET.sub("\0", text)).replace("\0", "&lt;")
-        page = _UNSAFE_ADDRESS.sub(r"\1", fragment).encode()
-        if len(page) <= MAX_HTML_BYTES:
-            return page
-    return f"<pre>{html.escape(text, quote=False)}</pre>\n".encode()
+    # So that raw HTML is shown rather than dropped, the parser sees no "<" but those that open an autolink.
+    text = data.replace(_STAND_IN, "\N{REPLACEMENT CHARACTER}".encode()).replace(b"<", _STAND_IN)
+    for scheme in (b"http://", b"https://"):
+        text = text.replace(_STAND_IN + scheme, b"<" + scheme)
+    fragment = _commonmark(text).replace(_STAND_IN, b"&lt;")
+    if len(fragment) <= MAX_HTML_BYTES:
+        return fragment
+    # Deep nesting can turn each byte into 27. Such text is shown as it was typed.
+    return f"<pre>{html.escape(data.decode(), quote=False)}</pre>\n".encode()
+
+
+def _commonmark(text: bytes) -> bytes:
+    """The package's own wrappers never free their result, which would leak every page."""
+    result = lib.cmark_markdown_to_html(text, len(text), lib.CMARK_OPT_DEFAULT)
+    try:
+        return bytes(ffi.string(result))
+    finally:
+        _free(int(ffi.cast("uintptr_t", result)))

@@ -37,7 +37,13 @@ async def listen(wiki: Lorewiki, host: str, port: int) -> AsyncIterator[None]:
     loop = asyncio.get_running_loop()
     connections = web.Server(wiki.answer)
     listener = await loop.create_server(
-        lambda: Connection(connections, loop=loop, access_log=None, auto_decompress=False, lingering_time=LINGER_S),
+        lambda: Connection(
+            connections,
+            loop=loop,
+            auto_decompress=False,
+            lingering_time=LINGER_S,
+            access_log=None,  # type: ignore[arg-type]
+        ),
         host,
         port,
         backlog=4096,

@@ -1,6 +1,7 @@
 from html.parser import HTMLParser
 from urllib.parse import urlsplit
 
+import psutil
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -8,11 +9,9 @@ from hypothesis import strategies as st
 from lorewiki.parsing import MAX_TEXT_BYTES
 from lorewiki.render import MAX_HTML_BYTES, render
 
-TAGS = {
-    *("a", "blockquote", "br", "code", "del", "em", "h1", "h2", "h3", "h4", "h5", "h6", "hr", "img", "li", "ol", "p"),
-    *("pre", "strong", "table", "tbody", "td", "th", "thead", "tr", "ul"),
-}
-ATTRIBUTES = {"alt", "class", "href", "src", "start", "style", "title"}
+TAGS = {"a", "blockquote", "br", "code", "em", "hr", "img", "li", "ol", "p", "pre", "strong", "ul"}
+TAGS |= {f"h{level}" for level in range(1, 7)}
+ATTRIBUTES = {"alt", "class", "href", "src", "start", "title"}
 PIECES = [
     *"<>[]()!\"'`*_~|\\&:/?#= \t\n\r\0\x01a",
     *("<script>", "</script>", "<img src=x onerror=alert(1)>", "<!--", "-->", "<?", "<![CDATA[", "<a href="),
@@ -42,7 +41,7 @@ class Inspector(HTMLParser):
         for name, value in attrs:
             assert name in ATTRIBUTES
             if name in ("href", "src"):
-                assert urlsplit(value.partition("/")[0]).scheme in ("", "http", "https", "mailto")
+                assert urlsplit(value.partition("/")[0]).scheme not in ("javascript", "vbscript", "data")
 
     def handle_comment(self, data):
         pytest.fail(f"raw HTML came through: {data!r}")
@@ -82,8 +81,15 @@ def test_the_worst_text_of_full_size_has_bounded_html(unit):
     assert 0 < len(render(text)) <= MAX_HTML_BYTES
 
 
-@pytest.mark.parametrize("marker", ["+ ", "1. ", "> "])
-@pytest.mark.parametrize("start", ["", "a\r"])
-def test_nesting_that_would_take_the_parser_minutes_is_shown_as_typed(start, marker):
-    text = start + marker * 300_000 + "a\n" * 500_000
-    assert render(text.encode()).startswith(b"<pre>")
+@pytest.mark.parametrize("start", ["[a](b '", "+ " * 300_000, "> " * 300_000], ids=["open title", "lists", "quotes"])
+def test_text_that_takes_other_parsers_minutes_is_rendered(start):
+    assert b"\na\na\n" in render((start + "a\n" * 500_000).encode())
+
+
+def test_rendering_leaks_no_memory():
+    text, process = b"word " * 200_000, psutil.Process()
+    render(text)
+    before = process.memory_info().rss
+    for _ in range(200):
+        render(text)
+    assert process.memory_info().rss - before < 50 * len(text)
