@@ -30,7 +30,7 @@ def up_on_one_machine(folder: Folder, options: Options, link: Conditions) -> Non
     def same(plan: Plan) -> bool:
         return plan.block is not None and plan.options == options
 
-    up(folder, lambda: on_one_machine(options, _free_block(options)), same, link=control.checked(link))
+    up(folder, lambda: on_one_machine(options, free_block()), same, link=control.checked(link))
 
 
 def up(
@@ -74,11 +74,11 @@ def down(folder: Folder) -> None:
         nodes.kill()
 
 
-def _free_block(options: Options) -> tuple[int, int]:
+def free_block() -> tuple[int, int]:
     """One of about 15,000 at random. A running lab's link holds its addresses, even while its nodes are dead."""
     while True:
         block = random.SystemRandom().randrange(16, 255), random.SystemRandom().randrange(0, 256, 4)
-        plan = on_one_machine(options, block)
+        plan = on_one_machine(Options(), block)
         try:
             socket.create_server((plan.proxy_host("west", plan.nodes[0]), plan.nodes[0].port())).close()
         except OSError as error:

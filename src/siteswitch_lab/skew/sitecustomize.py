@@ -30,12 +30,11 @@ def _of_now(convert: Callable[[float], Any]) -> Callable[..., Any]:
     return lambda seconds=None: convert(_read() if seconds is None else seconds)
 
 
-_replacements: dict[str, Callable[..., Any]]
-_replacements = {"time": _read, "time_ns": _read_ns, "clock_gettime": _read, "clock_gettime_ns": _read_ns}
+_skewed: dict[str, Any] = {"time": _read, "time_ns": _read_ns, "clock_gettime": _read, "clock_gettime_ns": _read_ns}
 for _name in ("gmtime", "localtime", "ctime"):
-    _replacements[_name] = _of_now(getattr(time, _name))
+    _skewed[_name] = _of_now(vars(time)[_name])
 # Like a built-in function, a static one does not become a method when a class keeps it, as logging's formatter does.
-for _name, _function in _replacements.items():
+for _name, _function in _skewed.items():
     setattr(time, _name, staticmethod(_function))
 
 # The type is changed in place, because native libraries would not take a subclass for it.
