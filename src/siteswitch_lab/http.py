@@ -16,7 +16,7 @@ def get(request: str | urllib.request.Request, tls: ssl.SSLContext | None = None
             body: bytes = answer.read()
     except HTTPException as error:
         raise OSError(repr(error)) from error
-    if answer.status != 200:
+    if not 200 <= answer.status < 300:
         raise OSError(f"HTTP {answer.status}: {body[:300].decode(errors='replace')}")
     return body
 

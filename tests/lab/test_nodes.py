@@ -73,9 +73,7 @@ async def test_a_replica_follows_its_primary_back_in_time_and_through_a_wipe(loa
     await sql(loaded, "east", "CREATE TABLE before AS SELECT 1")
     loaded.snapshot("east-rows-0")
     await sql(loaded, "east", "CREATE TABLE after AS SELECT 1")
-    tables = (
-        "SELECT string_agg(relname, ' ' ORDER BY relname) FROM pg_class WHERE relname IN ('before', 'after', 'new')"
-    )
+    tables = "SELECT string_agg(relname, ' ') FROM pg_class WHERE relname IN ('before', 'after', 'new')"
     await eventually(lambda: sql(loaded, "east", "SELECT to_regclass('after')::text", "replica"))
 
     loaded.restore("east-rows-0")

@@ -5,6 +5,7 @@ Nodes know each other by their broadcast addresses, which on one machine belong 
 
 import asyncio
 import json
+import logging
 import secrets
 from typing import Any
 
@@ -45,6 +46,9 @@ _LOGGING = """<configuration>
   <root level="INFO"><appender-ref ref="out"/></root>
 </configuration>
 """
+
+# The driver's first connection logs whatever its level is, and refused tries are normal while nodes start.
+logging.getLogger("acsylla").addHandler(logging.NullHandler())
 
 
 def broadcast_host(plan: Plan, node: Node) -> str:
@@ -104,7 +108,8 @@ class Cassandra(ClusterMember):
             "file_cache_size": "64MiB",
             "networking_cache_size": "64MiB",
             "authenticator": "PasswordAuthenticator",
-            "authorizer": "CassandraAuthorizer",
+            # An authorizer would record who owns each new table, on every node, and so fail while the link is cut.
+            "authorizer": "AllowAllAuthorizer",
             # Every node holds the accounts and reads its own copy, so that logging in never crosses the link.
             "default_keyspace_rf": len(members),
             "auth_write_consistency_level": "ALL",
