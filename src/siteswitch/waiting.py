@@ -32,7 +32,7 @@ class Signal:
         if not condition() and timeout_s > 0:
             loop = asyncio.get_running_loop()
             waiter: asyncio.Future[None] = loop.create_future()
-            timer = loop.call_later(timeout_s, lambda: waiter.done() or waiter.set_result(None))
+            timer = loop.call_later(min(timeout_s, 1e6), lambda: None if waiter.done() else waiter.set_result(None))
             self._waiters[waiter] = condition
             try:
                 await waiter

@@ -5,11 +5,12 @@ from collections.abc import Sequence
 from siteswitch.journal.log import Log
 from siteswitch.protocol.journal import Entry, State
 from siteswitch.protocol.leases import Notices
-from siteswitch.protocol.versions import ORIGIN, Version, sequence_of
+from siteswitch.protocol.versions import ORIGIN, Version, epoch_of, pack, sequence_of
 
 _NOTHING = Entry(ORIGIN, ORIGIN, intents=0, elapsed_ms=0)
 _PAGE_BYTES = 1 << 20
 _PAGE_ENTRIES = 2_000
+_COLLECT_AT_ONCE = 20_000
 
 
 class Chain:
@@ -79,11 +80,22 @@ class Chain:
                     break
         return page
 
-    def collect(self, through: Version) -> None:
+    def collect(self, keep: int) -> None:
+        """Drop what both sites have verified, but for the newest `keep` versions of it."""
         self.notices.forget(min(self._lowest_floor(), self.facts.safe))
-        if through > self.start:
-            self._log.collect(min(through, self.facts.safe))
-            self._find_ends()
+        state = (self._log.last(at_most=self.facts.safe, with_state=True) or _NOTHING).state
+        if state and not state.failover:
+            verified = min(state.verified_everywhere(), state.settled)
+            spare = min(sequence_of(verified) - keep - sequence_of(self.start), _COLLECT_AT_ONCE)
+            if spare > 0:
+                self._log.collect(min(verified, self._version_at(sequence_of(self.start) + spare)))
+                self._find_ends()
+
+    def _version_at(self, sequence: int) -> Version:
+        version = pack(epoch_of(self.start), sequence)
+        while (later := next(self._log.entries(version), None)) and sequence_of(later.version) <= sequence:
+            version = pack(epoch_of(later.version), sequence)
+        return version
 
     def sync(self) -> None:
         self._log.sync(self.facts)

@@ -83,6 +83,10 @@ class Journal:
             self._note(keeper, tip)
         return {keeper: tip for keeper, tip in tips.items() if tip.health == "voting"}
 
+    async def refresh_nearest(self) -> None:
+        for keeper, tip in (await self.ask(m.Peek(), 0.1, bool)).items():
+            self._note(keeper, tip)
+
     def decisive(self, tips: dict[str, m.Tip]) -> bool:
         """Whether these come from a quorum, and so include the latest epoch that has opened."""
         voting = {keeper: tip for keeper, tip in tips.items() if tip.health == "voting"}
@@ -104,19 +108,21 @@ class Journal:
 
     @property
     def state(self) -> State:
-        assert (state := self.tip.state)
+        state = self.tip.state
+        assert state
         return state
 
-    async def amend(self, call: m.Amend, timeout_s: float = 5.0) -> Version:
+    async def amend(self, call: m.Amend, known_state: Callable[[], State | None] | None = None) -> Version:
         """Have the scribe change the state, and return the entry that holds the change."""
 
         async def attempt() -> Version:
-            version = await self.network.call(self.state.scribe, call, 2.0)
+            state = known_state() if known_state else self.state
+            version = await self.network.call(state.scribe, call, 2.5) if state else None
             if version is None:
                 raise Unreachable("no scribe is in office")
             return version
 
-        return await persist(attempt, timeout_s)
+        return await persist(attempt, 5.0)
 
     async def await_cleared(self, version: Version, voters: tuple[str, ...], timeout_s: float) -> None:
         """Return once no reader anywhere can be unaware of this safe version."""

@@ -42,7 +42,7 @@ class Keeper:
         self._syncing: asyncio.Future[None] | None = None
         self._early: deque[m.Append] = deque(maxlen=2_000)
         self._pulling: asyncio.Task[None] | None = None
-        self._collect: Version = 0
+        self._keep = config.retention.journal_records
         self._failed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run(self) -> None:
@@ -86,7 +86,7 @@ class Keeper:
                 self._forced |= forced
                 await self._changed.until(lambda: self._checked, 1.5 if forced else 0)
                 if granted := self._checked and quorum.may_promise(self._facts.promised, epoch):
-                    self._facts.promised = epoch
+                    self._facts.promised, self._heard_at = epoch, clock.now()
                     self._sync_soon()
                 return granted, await self._tip()
         raise Unreachable(f"a keeper does not take {type(call).__name__}")
@@ -119,8 +119,16 @@ class Keeper:
         chain, last, now = self._chain, self._chain.last, clock.now()
         attentive = self._attentive and now - self._ticked_at < _FROZEN_S
         tip = m.Tip(
-            *(health, self._facts.promised, chain.start, self._facts.safe),
-            *(last.version, last.intents, last.elapsed_ms, chain.state, now - self._heard_at, attentive),
+            health,
+            self._facts.promised,
+            chain.start,
+            self._facts.safe,
+            last.version,
+            last.intents,
+            last.elapsed_ms,
+            chain.state,
+            now - self._heard_at,
+            attentive,
         )
         await self._synced()
         return tip
@@ -131,7 +139,6 @@ class Keeper:
         if not self._checked or call.epoch < self._facts.promised:
             return m.Appended(self._facts.promised, 0)
         self._heard_at, self._attentive = clock.now(), True
-        self._collect = call.collect
         if not self._take(call):
             self._early.append(call)
             self._pull_soon(call.entries[0].previous, call.epoch)
@@ -197,10 +204,14 @@ class Keeper:
 
     async def _renew(self, call: m.Renew) -> m.Lease | None:
         chain = self._chain
-        await self._changed.until(lambda: chain.notices.newest > call.seen, call.wait_s)
+
+        def news() -> bool:
+            return chain.notices.newest > call.seen or call.safe < chain.notices.newest <= self._facts.safe
+
+        await self._changed.until(news, call.wait_s)
         if not self._checked or chain.state is None:
             return None
-        granted = self._grantor.grant(call.holder, call.seen, chain.last.version, clock.now())
+        granted = bool(call.holder) and self._grantor.grant(call.holder, call.seen, chain.last.version, clock.now())
         self._clear()
         after = max(call.safe, chain.state.sites[call.site].floor)
         return chain.notices.lease(granted, after, self._facts.safe, chain.last.version, chain.state)
@@ -220,7 +231,7 @@ class Keeper:
         self._ticked_at = clock.now()
         self._facts.tick += 1
         if self._facts.tick % 4 == 0:
-            self._chain.collect(self._collect)
+            self._chain.collect(self._keep)
         self._sync_soon()
         await self._synced()
         for peer in self._peers:

@@ -16,6 +16,11 @@ DAMAGE = "damage"
 """The `operation` of findings that auditors make in passing: a committed write of which no site has a good copy."""
 
 
+def promotion_notes(operation: str) -> str:
+    """The `operation` under which a promotion notes what it put right, for the report to take up."""
+    return f"{operation}/promotion"
+
+
 class Finding(Struct, frozen=True, array_like=True, gc=False):
     operation: str
     key: Key
@@ -39,38 +44,38 @@ class Order(Struct, frozen=True, tag_field="type", tag=str.lower, kw_only=True, 
     dry_run: bool = False
 
 
-class Switch(Order):
+class Switch(Order, frozen=True):
     to: str
     max_pause_s: float = 60
     drain_timeout_s: float = 300
     expect_epoch: int | None = None
 
 
-class Failover(Order):
+class Failover(Order, frozen=True):
     to: str
     confirm_down: tuple[str, ...] = ()
     expect_epoch: int | None = None
 
 
-class Rejoin(Order):
+class Rejoin(Order, frozen=True):
     site: str
 
 
-class Reconcile(Order):
+class Reconcile(Order, frozen=True):
     give_up_on: str | None = None
 
 
-class Resolve(Order):
+class Resolve(Order, frozen=True):
     key: Key
     keep: Literal["current", "stranded"]
     version: Version | None = None
 
 
-class Audit(Order):
+class Audit(Order, frozen=True):
     keys_per_s: float = 20_000
 
 
-class Abort(Order):
+class Abort(Order, frozen=True):
     """Ends a switch that is still draining."""
 
 

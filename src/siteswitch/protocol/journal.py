@@ -21,6 +21,11 @@ Lane = Literal["tombstones", "rows", "content", "blobs", "cache"]
 LANES: tuple[Lane, ...] = ("tombstones", *STORES)
 
 
+def whole_through(marks: dict[Lane, Version]) -> Version:
+    """The lowest mark of the durable stores. A cache can always be emptied instead."""
+    return min(marks.get(lane, 0) for lane in LANES if lane != "cache")
+
+
 class Intent(Struct, frozen=True, array_like=True, gc=False):
     """A write's name, which leaves the site before the write happens."""
 
@@ -69,6 +74,8 @@ class Failover(Struct, frozen=True):
     doubt: str = ""
     """What the report cannot know. Empty if it can be complete."""
     promoted: bool = False
+    since: Version = 0
+    """The new site's lowest watermark as it was promoted. The report covers the intents above it."""
 
 
 class Site(Struct, frozen=True):
@@ -76,6 +83,8 @@ class Site(Struct, frozen=True):
     """A failover leaves the old site fenced. Only a member serves reads."""
     marks: dict[Lane, Version] = field(default_factory=dict)
     """The watermarks that its auditors last reported."""
+    reported_ms: int = 0
+    """When, in the journal's elapsed time."""
     floor: Version = 0
     """Readers remember the deletes above this, and trust a store only if it has applied those up to it."""
     required: dict[str, Version] = field(default_factory=dict)
@@ -105,6 +114,10 @@ class State(Struct, frozen=True):
     @property
     def epoch(self) -> int:
         return epoch_of(self.opened)
+
+    def verified_everywhere(self) -> Version:
+        """No site that may still return needs anything up to here, from the journal or from the other site."""
+        return min(whole_through(site.marks) for site in self.sites.values() if site.standing != "abandoned")
 
 
 class Entry(Struct, frozen=True, array_like=True, gc=False):

@@ -16,9 +16,13 @@ class Batch:
     committed: list[Intent] = field(default_factory=list)
     refused: list[Intent] = field(default_factory=list)
     losses: list[Loss] = field(default_factory=list)
+    since: Version = 0
+    """How far the ledger had read before."""
     through: Version = 0
     """Once this batch and those before it are handled, the watermark may move here."""
     state: State | None = None
+    elapsed_ms: int = 0
+    """When its first entry was made."""
 
 
 class Ledger:
@@ -29,7 +33,7 @@ class Ledger:
         self.open: dict[Version, Intent] = {}
 
     def feed(self, entries: Iterable[Entry]) -> Batch:
-        batch = Batch()
+        batch = Batch(since=self.read)
         for entry in entries:
             if self._started and entry.previous != self.read:
                 raise BrokenChain
@@ -41,6 +45,7 @@ class Ledger:
             for version, fate in records.fates:
                 if (settled := self.open.pop(version, None)) and fate != Fate.UNKNOWN:
                     (batch.committed if fate == Fate.COMMITTED else batch.refused).append(settled)
+            batch.elapsed_ms = batch.elapsed_ms or entry.elapsed_ms
             batch.losses += records.losses
             batch.state = entry.state or batch.state
         batch.through = next(iter(self.open)) - 1 if self.open else self.read

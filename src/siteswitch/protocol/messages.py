@@ -6,7 +6,7 @@ from typing import Any, Generic, Literal, TypeVar, get_args
 from msgspec import Struct
 
 from siteswitch.protocol.cases import AnyOrder, Finding, Operation, Switch
-from siteswitch.protocol.journal import Entry, Fate, Intent, Lane, State
+from siteswitch.protocol.journal import Entry, Fate, Intent, Lane, Loss, State
 from siteswitch.protocol.versions import Version
 
 Reply = TypeVar("Reply")
@@ -63,7 +63,6 @@ class Append(Call[Appended]):
     epoch: int
     entries: list[Entry]
     safe: Version
-    collect: Version = 0
 
 
 class Page(Struct, array_like=True):
@@ -99,6 +98,7 @@ class Lease(Struct, array_like=True):
 
 class Renew(Call[Lease | None]):
     holder: str
+    """Empty to hear the news without taking a lease."""
     site: str
     safe: Version
     seen: Version
@@ -149,6 +149,12 @@ class Distrust(Amend):
     store: str
 
 
+class Lose(Amend):
+    """Committed writes whose rows neither site holds any more."""
+
+    losses: list[Loss]
+
+
 class Standing(Amend):
     standing: Literal["member", "rejoining", "abandoned"]
     opened_by: str
@@ -161,11 +167,15 @@ class Reported(Amend):
 
 class Progress(Struct):
     operation: str
-    step: str
+    steps: list[str]
     behind: int = 0
     outcome: Literal["done", "refused", "aborted"] | None = None
     reason: str = ""
     pause_s: float | None = None
+
+    @property
+    def step(self) -> str:
+        return self.steps[-1]
 
 
 class Inherit(Call[Progress]):
@@ -235,7 +245,7 @@ class Sync(Call[None]):
 
 CALLS: tuple[type[Call[Any]], ...] = (
     *(Peek, Gossip, Promise, Append, Read, Renew, AwaitCleared),
-    *(Intend, Settle, Marks, Distrust, Standing, Reported, Inherit, Seize, Inquire, Yield),
+    *(Intend, Settle, Marks, Distrust, Lose, Standing, Reported, Inherit, Seize, Inquire, Yield),
     *(Ping, Start, Watch, Changes, Sync),
 )
 

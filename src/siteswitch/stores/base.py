@@ -51,7 +51,7 @@ class Rows(Protocol):
         """Create what is missing. A new shard is fenced at epoch 0, and each lane's marks, one per slice, are 0."""
 
     async def follow(self, peer: "Rows") -> None:
-        """Make sure that new revisions at the peer replicate to here. If the stream broke, start again from now."""
+        """Make sure that the peer's commits replicate to here. If the stream broke, start again from now."""
 
     async def fence(self, epoch: int, *, writable: bool) -> bool:
         """Move the fence, and return once no commit under an earlier one can still succeed.
@@ -115,6 +115,9 @@ class Rows(Protocol):
     async def losses(self, after: Version, limit: int, *, unreleased: bool = False) -> list[Loss]:
         """In version order. They are kept for good."""
 
+    async def lost(self, versions: Sequence[Version]) -> list[Loss]:
+        """Those of these versions that are losses."""
+
     async def stranded(self, keys: Sequence[Key]) -> list[Revision]:
         """The stranded writes of these keys."""
 
@@ -167,6 +170,9 @@ class Bodies(Protocol):
         """With `replace`, it also wins over a corrupt copy or an earlier removal."""
 
     async def get(self, object_: ObjectId) -> Payload | None: ...
+
+    async def size(self, object_: ObjectId) -> int | None:
+        """Without reading the bytes."""
 
     async def digests(self, objects: Sequence[ObjectId]) -> list[bytes | None]:
         """The SHA-256 of the bytes that are really stored, or None where there are none."""

@@ -1,0 +1,1 @@
+"""Auditors follow the journal and make their site's stores agree with it."""

@@ -1,0 +1,92 @@
+"""An auditor takes its share of the site's duties, and more when a fellow auditor stops answering.
+
+Every duty is safe to do twice, so the auditors need not agree on who is alive.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+from siteswitch import clock
+from siteswitch.auditor import upkeep
+from siteswitch.auditor.lanes import run_cache_node, run_lane
+from siteswitch.protocol.journal import LANES
+from siteswitch.protocol.messages import Call, Ping
+from siteswitch.site import Site
+from siteswitch.waiting import repeat
+
+_SILENT_S = 1.5
+
+
+@dataclass(frozen=True)
+class _Duty:
+    name: str
+    work: Callable[[], Awaitable[None]]
+    pause_s: float
+    while_fenced: bool = False
+    """A fenced site keeps its data as it is until the operator lets it rejoin."""
+
+
+def _duties(site: Site) -> list[_Duty]:
+    publisher, shards, caches = upkeep.Publisher(site), range(len(site.stores.rows)), range(len(site.stores.caches))
+
+    async def publish() -> None:
+        for index in caches:
+            site.tasks.spawn(publisher.note_cache(index))
+        await publisher.publish()
+
+    return [
+        *(
+            _Duty(f"{lane} lane {shard}.{slice_}", partial(run_lane, site, lane, shard, slice_), 0.1)
+            for lane in LANES
+            for shard in shards
+            for slice_ in range(site.config.slices)
+        ),
+        *(_Duty(f"cache node {index}", partial(run_cache_node, site, index), 0.1) for index in caches),
+        *(_Duty(f"collecting shard {shard}", partial(upkeep.collect, site, shard), 0.5) for shard in shards),
+        *(_Duty(f"replication of shard {shard}", partial(upkeep.replicate, site, shard), 2) for shard in shards),
+        *(_Duty(f"{store} beacon", partial(upkeep.tend_beacon, site, store), 0.5) for store in site.stores.bodies),
+        _Duty("publishing watermarks", publish, 0.1),
+        _Duty("installing the schema", partial(upkeep.install, site), 2, while_fenced=True),
+        _Duty("closing the fence", partial(upkeep.close_fence, site), 0.5, while_fenced=True),
+    ]
+
+
+class Auditor:
+    def __init__(self, site: Site, name: str) -> None:
+        self._site, self._name = site, name
+        self._heard_at = dict.fromkeys(site.config.places[site.name].auditors, clock.now())
+        self._duties = _duties(site)
+        self._running: dict[_Duty, asyncio.Task[None]] = {}
+
+    async def run(self) -> None:
+        try:
+            self._site.journal.watch()
+            for name in self._heard_at:
+                self._site.tasks.spawn(repeat(f"calling {name}", partial(self._ping, name), 0.3))
+            await repeat("sharing duties", self._share, 0.1)
+        finally:
+            self._site.tasks.cancel()
+
+    async def handle(self, call: Call[Any]) -> list[str]:
+        return [duty.name for duty in self._running]
+
+    async def _ping(self, name: str) -> None:
+        await self._site.network.call(name, Ping(), _SILENT_S)
+        self._heard_at[name] = clock.now()
+
+    async def _share(self) -> None:
+        everyone = list(self._heard_at)
+        alive = [name for name in everyone if name == self._name or clock.now() - self._heard_at[name] < _SILENT_S]
+        fenced = self._site.journal.state.sites[self._site.name].standing in ("fenced", "abandoned")
+        for index, duty in enumerate(self._duties):
+            owner = everyone[index % len(everyone)]
+            if owner not in alive:
+                owner = alive[index // len(everyone) % len(alive)]
+            mine = owner == self._name and (duty.while_fenced or not fenced)
+            if mine and duty not in self._running:
+                self._running[duty] = self._site.tasks.spawn(repeat(duty.name, duty.work, duty.pause_s))
+            elif not mine and duty in self._running:
+                self._running.pop(duty).cancel()

@@ -1,0 +1,93 @@
+"""A full copy, for a store whose mark is older than the journal: it is new, was wiped, or was away too long.
+
+The mark stays low until the copy is done, so the site serves no rows and cannot become the writer meanwhile. The copy
+only adds: whatever the source lacks is left alone.
+"""
+
+import logging
+from collections.abc import AsyncIterator
+
+from siteswitch.auditor.verify import ensure
+from siteswitch.calls import Unreachable
+from siteswitch.protocol.journal import Intent, Lane
+from siteswitch.protocol.keys import Head, Revision
+from siteswitch.protocol.messages import Distrust
+from siteswitch.protocol.versions import ORIGIN, Version
+from siteswitch.site import Site, cache_name
+from siteswitch.stores.base import Rows
+from siteswitch.waiting import each, persist
+
+log = logging.getLogger(__name__)
+_PAGE = 5_000
+_PAGE_BYTES = 16 << 20
+_RETRY_S = 60
+
+
+async def scan(rows: Rows) -> AsyncIterator[list[Head]]:
+    page = await rows.scan(None, _PAGE)
+    while page:
+        yield page
+        page = await persist(lambda: rows.scan(page[-1].key, _PAGE), _RETRY_S)  # noqa: B023 - awaited at once
+
+
+async def rebuild(site: Site, lane: Lane, shard: int) -> None:
+    rows, start = site.stores.rows[shard], site.journal.tip.start
+    marks = {name: min(slices) for name, slices in (await rows.marks()).items()}
+    if marks[lane] >= start:
+        return
+    if lane == "rows" or (lane == "tombstones" and marks["rows"] >= start):
+        log.warning("copying shard %d from %s", shard, site.peer_name)
+        mark = await _copy_rows(site, rows, site.peer.rows[shard])
+        await rows.advance("tombstones", None, 0, mark)
+    elif (mark := min(marks["rows"], marks["tombstones"])) < start:
+        return  # The rows come first, since they say what else there must be.
+    elif lane == "cache":
+        for index in range(len(site.stores.caches)):
+            await site.journal.amend(Distrust(site.name, cache_name(index)))
+    elif lane != "tombstones" and lane in site.stores.bodies:
+        log.warning("checking all of shard %d's %s", shard, lane)
+        async for heads in scan(rows):
+            intents = [Intent(head.key, head.version, body=head.body) for head in heads]
+            await persist(lambda: ensure(site, lane, intents, 0.5), _RETRY_S)  # noqa: B023 - awaited at once
+    await rows.advance(lane, None, 0, mark)
+
+
+async def _copy_rows(site: Site, rows: Rows, source: Rows) -> Version:
+    state = site.journal.state
+    theirs = await source.marks()
+    mark = min(*theirs["rows"], *theirs["tombstones"])
+    if mark < ORIGIN and not state.intents and site.name == site.config.first_writer:
+        return ORIGIN  # Nothing has ever been written, and the first writer's rows are the truth.
+    if mark < site.journal.tip.start or state.sites[site.peer_name].standing != "member":
+        raise Unreachable(f"{site.peer_name} has no whole copy of the rows to give")
+    for above, below in state.voids:
+        await rows.void(above, below)
+    after = 0
+    while losses := await source.losses(after, _PAGE):
+        await rows.strand(losses)
+        after = losses[-1].intent.version
+    request = b""
+    while requests := await source.requests(request, 10 * _PAGE):
+        await rows.apply([Intent(("", ""), request=hashed, origin=version) for hashed, version in requests])
+        request = requests[-1][0]
+
+    async def copy(versions: list[Version]) -> None:
+        await rows.copy_in(await persist(lambda: source.revisions(versions), _RETRY_S))
+
+    async for heads in scan(source):
+        await rows.copy_in([Revision(head.key, head.last_delete, deleted=True) for head in heads if head.last_delete])
+        await each(_parts([head for head in heads if not head.deleted]), copy, at_once=4)
+    return mark
+
+
+def _parts(heads: list[Head]) -> list[list[Version]]:
+    """Batches of bounded size. A rendered body is the only hint of how large its row is."""
+    parts: list[list[Version]] = [[]]
+    size = 0
+    for head in heads:
+        size += 8192 + (head.body.size if head.body and head.body.store == "content" else 0)
+        parts[-1].append(head.version)
+        if size > _PAGE_BYTES:
+            parts.append([])
+            size = 0
+    return parts

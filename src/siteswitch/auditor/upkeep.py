@@ -1,0 +1,87 @@
+"""An auditor's duties besides the lanes: the schema and replication, watermarks, beacons and garbage."""
+
+import asyncio
+import contextlib
+import logging
+
+from siteswitch.config import BodyStore
+from siteswitch.protocol.messages import Marks
+from siteswitch.protocol.versions import Version, sequence_of, show
+from siteswitch.site import Site
+from siteswitch.stores.base import StoreError
+from siteswitch.waiting import together
+
+log = logging.getLogger(__name__)
+_CACHE_GRACE = 200_000
+"""How many versions a cache node may trail before readers go past it, so as to forget older deletes."""
+_BATCH = 2_000
+
+
+async def install(site: Site) -> None:
+    for rows in site.stores.rows:
+        await rows.install(site.config.slices)
+    await site.stores.casebook.install()
+    for bodies in site.stores.bodies.values():
+        await bodies.install()
+
+
+async def close_fence(site: Site) -> None:
+    if (state := site.journal.state).writer != site.name:
+        await site.stores.fence(state.epoch, writable=False)
+
+
+async def replicate(site: Site, shard: int) -> None:
+    if site.journal.state.sites[site.peer_name].standing in ("member", "rejoining"):
+        await site.stores.rows[shard].follow(site.peer.rows[shard])
+
+
+class Publisher:
+    """Tells the scribe this site's watermarks, and through it every reader which deletes it may forget."""
+
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._cache_marks = [0] * len(site.stores.caches)
+
+    async def note_cache(self, index: int) -> None:
+        with contextlib.suppress(StoreError):
+            self._cache_marks[index], _ = await self._site.stores.caches[index].get([])
+
+    async def publish(self) -> None:
+        marks = await self._site.checked_marks()
+        applied = marks["tombstones"]
+        close = [mark for mark in self._cache_marks if mark and sequence_of(applied) - sequence_of(mark) < _CACHE_GRACE]
+        await self._site.journal.amend(Marks(self._site.name, marks, min([applied, *close])))
+
+
+async def tend_beacon(site: Site, store: BodyStore) -> None:
+    """Keep the store's watermark inside the store, and take the lane back if the store turns out older than that."""
+    bodies = site.stores.bodies[store]
+    expected: Version | None = None
+    while True:
+        found = await bodies.beacon()
+        if expected is None or found < expected:
+            if expected is not None:
+                log.warning("%s went back from %s to %s", store, show(expected), show(found))
+            await together(rows.rewind(store, found) for rows in site.stores.rows)
+        expected = (await site.stores.marks())[store]
+        await bodies.set_beacon(expected)
+        await asyncio.sleep(1)
+
+
+async def collect(site: Site, shard: int) -> None:
+    """Remove deleted and superseded revisions, then the bodies that nothing names any more."""
+    rows, state = site.stores.rows[shard], site.journal.state
+    deleted_through = min((await rows.marks())["tombstones"])
+    # A repair may have to fall back on an older revision.
+    repairing = state.failover or any(s == "open" for _, s in await site.stores.casebook.counts())
+    superseded_through = 0 if repairing else state.verified_everywhere()
+    while await rows.retire(deleted_through, superseded_through, site.config.retention.revisions, _BATCH) >= _BATCH:
+        pass
+    while garbage := await rows.garbage(_BATCH):
+        await together(
+            bodies.remove([item.object for item in garbage if item.store == name])
+            for name, bodies in site.stores.bodies.items()
+        )
+        await rows.swept(garbage)
+        if len(garbage) < _BATCH:
+            return

@@ -1,0 +1,148 @@
+"""Brings one store up to date with a batch of the journal. Auditors, a switch and a failover all work through this."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Literal
+
+from siteswitch import clock
+from siteswitch.calls import Unreachable
+from siteswitch.config import BodyStore
+from siteswitch.protocol.cases import DAMAGE, Finding
+from siteswitch.protocol.journal import Intent, Loss
+from siteswitch.protocol.keys import Body, Revision
+from siteswitch.protocol.ledger import Batch
+from siteswitch.protocol.messages import Lose
+from siteswitch.site import NEWER_THAN_ANY, Site, Stores
+from siteswitch.stores.base import Garbage, ObjectId
+from siteswitch.waiting import FAULTS, each
+from siteswitch.wholeness import load_body
+
+_PATIENCE_S = {"rows": 0.5, "content": 0.5, "blobs": 0.0}
+"""How long a store's own replication may bring nothing before we copy. The blob store has none."""
+_SMALL_BYTES = 64 << 10
+
+
+def objects_of(intents: Sequence[Intent]) -> list[ObjectId]:
+    return [(intent.key, intent.version) for intent in intents]
+
+
+def evictions_of(batch: Batch) -> list[ObjectId]:
+    """What must leave a cache before readers can forget this batch's deletes and losses."""
+    lost = [(loss.intent.key, NEWER_THAN_ANY) for loss in batch.losses]
+    return objects_of([intent for intent in batch.committed if intent.deleted]) + lost
+
+
+async def apply_tombstones(stores: Stores, batch: Batch) -> None:
+    """Apply what needs nothing from the other site: deletes, idempotency keys, refusals and losses."""
+    for above, below in batch.state.voids if batch.state else ():
+        if batch.since < below:
+            for rows in stores.rows:
+                await rows.void(above, below)
+    remembered = [intent for intent in batch.committed if intent.deleted or intent.request]
+    await stores.by_shard(remembered, lambda intent: intent.key, lambda rows, part: rows.apply(part))
+    await stores.by_shard(batch.losses, lambda loss: loss.intent.key, lambda rows, part: rows.strand(part))
+    await _discard(stores, batch.refused)
+
+
+async def _discard(stores: Stores, intents: Sequence[Intent]) -> None:
+    await stores.discard(Garbage(i.body.store, (i.key, i.version)) for i in intents if i.body)
+
+
+async def _undeleted(stores: Stores, intents: Sequence[Intent]) -> list[Intent]:
+    """Those that no delete has removed since. The others' bodies are discarded, for their rows may never come."""
+    heads = await stores.heads(intent.key for intent in intents)
+    gone = {i.version: i for i in intents if i.key in heads and heads[i.key].last_delete > i.version}
+    await _discard(stores, list(gone.values()))
+    return [intent for intent in intents if intent.version not in gone]
+
+
+async def missing_rows(stores: Stores, intents: Sequence[Intent]) -> list[Intent]:
+    held = await stores.holds(objects_of(intents))
+    await _undeleted(stores, [intent for intent in intents if intent.body and intent.version in held])
+    return [intent for intent in intents if intent.version not in held]
+
+
+async def missing_bodies(stores: Stores, store: BodyStore, intents: Sequence[Intent]) -> list[Intent]:
+    """Absent or corrupt."""
+    digests = await stores.bodies[store].digests(objects_of(intents))
+    return [i for i, digest in zip(intents, digests, strict=True) if i.body and digest != i.body.digest]
+
+
+async def copy_body(source: Stores, target: Stores, object_: ObjectId, body: Body, *, replace: bool = False) -> bool:
+    """False if the source has no good copy."""
+    if (payload := await load_body(source, object_, body)) is None:
+        return False
+    await target.bodies[body.store].put(object_, payload, replace=replace)
+    return True
+
+
+async def ensure(
+    site: Site, store: Literal["rows", "content", "blobs"], intents: Sequence[Intent], poll_s: float
+) -> None:
+    """Return once the store holds each committed intent's part, or it is on record that no site does."""
+    if store != "rows":
+        intents = [intent for intent in intents if intent.body and intent.body.store == store]
+    progressed_at = clock.now()
+    while intents:
+        if store == "rows":
+            missing = await missing_rows(site.stores, intents)
+        else:
+            missing = await _undeleted(site.stores, await missing_bodies(site.stores, store, intents))
+        if len(missing) < len(intents):
+            progressed_at = clock.now()
+        intents = missing
+        if intents and clock.now() - progressed_at >= _PATIENCE_S[store]:
+            standing = site.journal.state.sites[site.peer_name].standing
+            if standing == "fenced":
+                raise Unreachable(f"{len(intents)} writes lack their {store}, and {site.peer_name} is fenced")
+            peer = None if standing == "abandoned" else site.peer
+            await (_fetch_rows(site, peer, intents) if store == "rows" else _fetch_bodies(site, peer, store, intents))
+            return
+        if intents:
+            await asyncio.sleep(poll_s)
+
+
+async def _fetch_rows(site: Site, peer: Stores | None, intents: Sequence[Intent]) -> None:
+    puts = [intent for intent in intents if not intent.deleted]
+    fetched = await peer.revisions(objects_of(puts)) if peer else []
+    versions = {revision.version for revision in fetched}
+    lacking = [intent for intent in puts if intent.version not in versions]
+    # Asking about the deletes too means that a tombstone's row counts as arrived only while the peer can be reached.
+    heads = await peer.heads(i.key for i in intents if i.version not in versions) if peer else {}
+    newer = [(i.key, heads[i.key].version) for i in lacking if i.key in heads and heads[i.key].version >= i.version]
+    fetched += await peer.revisions(newer) if peer else []
+    fetched += [Revision(i.key, i.version, deleted=True, conditional=bool(i.expected)) for i in intents if i.deleted]
+    await site.stores.copy_in(fetched)
+    heads = await site.stores.heads(intent.key for intent in lacking)
+    if gone := [i for i in lacking if i.key not in heads or heads[i.key].version < i.version]:
+        await site.stores.casebook.record([Finding(DAMAGE, i.key, i.version, "lost", ("rows",)) for i in gone])
+        batch = Batch(losses=[Loss(intent, certain=True) for intent in gone])
+        await site.journal.amend(Lose(site.name, batch.losses))
+        await apply_tombstones(site.stores, batch)
+        await site.stores.evict(evictions_of(batch), failed=set())
+
+
+async def _fetch_bodies(site: Site, peer: Stores | None, store: BodyStore, intents: Sequence[Intent]) -> None:
+    lacking: list[Intent] = []
+    stored = await site.stores.bodies[store].digests(objects_of(intents))
+    corrupt = {intent.version for intent, digest in zip(intents, stored, strict=True) if digest}
+
+    async def fetch(intent: Intent) -> None:
+        assert intent.body
+        object_, replace = (intent.key, intent.version), intent.version in corrupt
+        if not peer or not await copy_body(peer, site.stores, object_, intent.body, replace=replace):
+            lacking.append(intent)
+
+    try:
+        await each([i for i in intents if i.body and i.body.size <= _SMALL_BYTES], fetch, at_once=256)
+        await each([i for i in intents if i.body and i.body.size > _SMALL_BYTES], fetch, at_once=4)
+    except FAULTS:
+        await _undeleted(site.stores, intents)
+        raise
+    await _undeleted(site.stores, intents)  # A delete may have overtaken the copy.
+    if lacking := await missing_bodies(site.stores, store, lacking):
+        here, there = [await stores.heads(i.key for i in lacking) for stores in (site.stores, peer or site.stores)]
+        heads = [heads[i.key] for i in lacking for heads in (here, there) if i.key in heads]
+        newest = {head.key: head.version for head in sorted(heads, key=lambda head: head.version)}
+        current = [intent for intent in lacking if newest.get(intent.key) == intent.version]
+        await site.stores.casebook.record([Finding(DAMAGE, i.key, i.version, "dangling", (store,)) for i in current])

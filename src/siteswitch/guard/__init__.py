@@ -1,0 +1,48 @@
+"""The library that an application uses for its reads and writes. docs/guard.md describes it."""
+
+from siteswitch.config import Config, ConfigError
+from siteswitch.config import load as load_config
+from siteswitch.guard.errors import (
+    ConditionFailed,
+    GuardError,
+    InvalidRequest,
+    NotFound,
+    OutcomeUnknown,
+    Overtaken,
+    Refused,
+    Unavailable,
+    WrongSite,
+)
+from siteswitch.guard.guard import Guard, connect
+from siteswitch.guard.reads import Found
+from siteswitch.guard.writes import Receipt
+from siteswitch.payload import Payload
+from siteswitch.protocol.keys import Condition, Key
+from siteswitch.protocol.versions import epoch_of
+from siteswitch.protocol.versions import parse as parse_version
+from siteswitch.protocol.versions import show as show_version
+
+__all__ = [
+    "Condition",
+    "ConditionFailed",
+    "Config",
+    "ConfigError",
+    "Found",
+    "Guard",
+    "GuardError",
+    "InvalidRequest",
+    "Key",
+    "NotFound",
+    "OutcomeUnknown",
+    "Overtaken",
+    "Payload",
+    "Receipt",
+    "Refused",
+    "Unavailable",
+    "WrongSite",
+    "connect",
+    "epoch_of",
+    "load_config",
+    "parse_version",
+    "show_version",
+]

@@ -1,0 +1,83 @@
+"""Gets intents into the journal through whichever of this site's scribes is in office."""
+
+import asyncio
+from collections.abc import Sequence
+
+from siteswitch import clock
+from siteswitch.calls import NotDelivered, Unreachable
+from siteswitch.guard.errors import OutcomeUnknown, Unavailable, WrongSite
+from siteswitch.guard.lease import Lease
+from siteswitch.protocol.journal import Fate, Intent
+from siteswitch.protocol.messages import Intend, Settle
+from siteswitch.protocol.versions import Version
+from siteswitch.site import Site
+from siteswitch.waiting import Batcher
+
+_CALL_S = 3.2
+_NO_SCRIBE_S = 3.5
+_HOLD_S = 15.0
+"""How long a site that is about to open keeps a write waiting."""
+
+
+class Admission:
+    def __init__(self, site: Site, lease: Lease) -> None:
+        self._site, self._holder = site, lease.holder
+        self._scribes = list(site.config.places[site.name].scribes)
+        # Apart, since a delete that may have reached the journal must not be sent again, and a put may.
+        self._puts = Batcher(site.tasks, self._admit, at_once=500, linger_s=0.002)
+        self._deletes = Batcher(site.tasks, self._admit, at_once=500)
+        self._fates = Batcher(site.tasks, self._settle, at_once=50, size=5_000, linger_s=0.002)
+
+    async def intend(self, intent: Intent) -> Version:
+        """Returns the intent's version once it is safe."""
+        return await (self._deletes if intent.deleted else self._puts).submit(intent)
+
+    async def expect(self) -> None:
+        """Returns if this site takes writes now."""
+        await self._admit([])
+
+    def settle(self, version: Version, fate: Fate) -> None:
+        """If this never arrives, the scribe asks the database."""
+        self._fates.submit((version, fate))
+
+    def _candidates(self) -> list[str]:
+        state = self._holder.state
+        return sorted(self._scribes, key=lambda name: not state or name != state.scribe)
+
+    async def _settle(self, fates: list[tuple[Version, Fate]]) -> Sequence[None]:
+        for scribe in self._scribes:
+            self._site.tasks.spawn(self._site.network.call(scribe, Settle(fates), 1.0))
+        return [None] * len(fates)
+
+    async def _admit(self, intents: list[Intent]) -> Sequence[Version]:
+        site, started = self._site, clock.now()
+        patience_s = _NO_SCRIBE_S
+        while clock.now() - started < patience_s:
+            held = False
+            for scribe in self._candidates():
+                try:
+                    reply = await site.network.call(scribe, Intend(intents), _CALL_S)
+                    answer = reply.answer
+                except Unreachable as error:
+                    answer = "not_me" if isinstance(error, NotDelivered) else "unknown"
+                if answer == "yes":
+                    return range(reply.first, reply.first + len(intents))
+                if answer == "unknown" and intents and intents[0].deleted:
+                    raise OutcomeUnknown("The journal did not confirm the delete. A failover may still apply it.")
+                if answer == "elsewhere":
+                    raise self._redirect()
+                if answer == "overloaded":
+                    raise Unavailable("This site cannot record writes just now: it is cut off or overloaded.")
+                if answer == "alone":
+                    raise Unavailable("This site writes alone, and takes no deletes until a second place is back.")
+                if held := answer == "soon":
+                    patience_s = _HOLD_S
+                    break
+            if not held and (state := self._holder.state) and state.writer != site.name:
+                raise self._redirect()
+            await asyncio.sleep(0.02)
+        raise Unavailable("No scribe at this site is in office.")
+
+    def _redirect(self) -> WrongSite:
+        peer = self._site.peer_name
+        return WrongSite(peer, self._site.config.places[peer].url)

@@ -1,0 +1,100 @@
+"""The guard: the only way that an application reads or writes keys under the harness."""
+
+import hashlib
+import secrets
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
+
+import msgspec
+
+from siteswitch.config import Config
+from siteswitch.guard.errors import InvalidRequest
+from siteswitch.guard.lease import Lease
+from siteswitch.guard.reads import Found, Reader
+from siteswitch.guard.writes import Receipt, Writer
+from siteswitch.payload import Payload
+from siteswitch.protocol.keys import Body, Condition, Key, Revision, Write
+from siteswitch.site import Site
+from siteswitch.wiring import open_site
+
+MAX_NAME_BYTES = 255
+MAX_DATA_BYTES = 4 << 20
+MAX_LINKS = 1_000
+
+
+class Guard:
+    """Every method that fails raises a `GuardError`. After any but `OutcomeUnknown`, a write has had no effect."""
+
+    def __init__(self, site: Site, holder_name: str) -> None:
+        self._site = site
+        self._lease = Lease(site, holder_name)
+        self._reader, self._writer = Reader(site, self._lease), Writer(site, self._lease)
+
+    def readable(self) -> bool:
+        return self._lease.valid
+
+    def writable(self) -> bool:
+        """As far as this process knows. It is a hint for load balancers: each write is checked by itself."""
+        state = self._lease.holder.state
+        opened = state and state.writer == self._site.name and (not state.failover or state.failover.promoted)
+        return bool(opened) and self._lease.valid
+
+    async def expect_write(self) -> None:
+        """Raise now what a write would raise for being at the wrong site, before a large body is taken in."""
+        await self._writer.admission.expect()
+
+    async def get(self, kind: str, name: str) -> Found:
+        return await self._reader.get(self._key(kind, name))
+
+    async def put(
+        self,
+        kind: str,
+        name: str,
+        *,
+        data: bytes = b"",
+        body: Payload | None = None,
+        links: Sequence[Key] = (),
+        condition: Condition | None = None,
+        idempotency_key: str | None = None,
+    ) -> Receipt:
+        """Store `data` as the key's row and `body` in its kind's store. A read is unavailable while a link is lost."""
+        key = self._key(kind, name)
+        store = self._site.config.kinds[kind].body
+        if body is not None and store is None:
+            raise InvalidRequest(f"Keys of kind {kind} have no body.")
+        if len(data) > MAX_DATA_BYTES or len(links) > MAX_LINKS:
+            raise InvalidRequest(f"A row may have at most {MAX_DATA_BYTES} bytes and {MAX_LINKS} links.")
+        revision = Revision(key, 0, data=data, body=Body(store, body.size, body.digest) if body and store else None)
+        write = Write(revision, condition, _request("put", key, idempotency_key))
+        return await self._writer.write(write, body, [self._key(*link) for link in links])
+
+    async def delete(
+        self, kind: str, name: str, *, condition: Condition | None = None, idempotency_key: str | None = None
+    ) -> Receipt:
+        """Once this returns, no read at either site returns the deleted data."""
+        key = self._key(kind, name)
+        write = Write(Revision(key, 0, deleted=True), condition, _request("delete", key, idempotency_key))
+        return await self._writer.write(write)
+
+    def _key(self, kind: str, name: str) -> Key:
+        if kind not in self._site.config.kinds:
+            raise InvalidRequest(f"There is no kind {kind!r}.")
+        try:
+            if 1 <= len(name.encode()) <= MAX_NAME_BYTES:
+                return kind, name
+        except UnicodeEncodeError:
+            pass
+        raise InvalidRequest(f"A name must be 1 to {MAX_NAME_BYTES} bytes of UTF-8.")
+
+
+def _request(action: str, key: Key, idempotency_key: str | None) -> bytes | None:
+    if idempotency_key is None:
+        return None
+    return hashlib.sha256(msgspec.json.encode([action, key, idempotency_key])).digest()[:16]
+
+
+@asynccontextmanager
+async def connect(config: Config, site: str) -> AsyncIterator[Guard]:
+    """Returns at once, even while everything is down. Use one guard for each process."""
+    async with open_site(config, site) as opened:
+        yield Guard(opened, secrets.token_hex(8))

@@ -1,0 +1,193 @@
+"""The read check: bytes that match the row's digest, "not found", or "unavailable", and never anything else.
+
+A store is believed only if its answer shows that it has applied every delete that this process has forgotten. The
+deletes that it still remembers are then laid over that answer.
+"""
+
+import contextlib
+from collections.abc import Sequence
+from functools import partial
+
+import msgspec
+from msgspec import Struct
+
+from siteswitch import clock
+from siteswitch.guard.errors import NotFound, Unavailable
+from siteswitch.guard.lease import Lease
+from siteswitch.payload import Payload
+from siteswitch.protocol.keys import Head, Key, Link, Revision
+from siteswitch.protocol.versions import Version
+from siteswitch.site import Site, cache_name
+from siteswitch.stores.base import Cache, Floors, Rows, StoreError
+from siteswitch.waiting import Batcher, each
+from siteswitch.wholeness import broken_links, is_whole, load_body
+
+_CACHED_BYTES = {"content": 256 << 10, "blobs": 64 << 10}
+_CACHED_DATA_BYTES = 256 << 10
+_UNDECIDED_S = 0.5
+_SHUN_S = 1.0
+_ATTEMPTS = 4
+
+
+class Found(Struct, frozen=True, gc=False):
+    version: Version
+    data: bytes
+    body: Payload | None
+    """It matches the row's digest."""
+    links: tuple[Key, ...]
+
+
+class _Row(Struct, array_like=True, gc=False, tag=1):
+    """A cache entry. The tag is its format version. Parts too large to cache are None."""
+
+    head: Head
+    data: bytes | None = None
+    body: bytes | None = None
+    whole: bool = True
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(_Row).decode
+
+
+class _CacheNode:
+    """Batches the calls to one node, and passes it over for a moment after a failure."""
+
+    def __init__(self, site: Site, index: int) -> None:
+        self.name = cache_name(index)
+        self.shunned_until = 0.0
+        cache = site.stores.caches[index]
+        self.get = Batcher(site.tasks, partial(self._get, cache), at_once=4)
+        self.ticket = Batcher(site.tasks, cache.tickets, at_once=2)
+        self.fill = Batcher(site.tasks, partial(self._fill, cache), at_once=2, size=50)
+
+    async def _get(self, cache: Cache, keys: list[Key]) -> list[tuple[Version, bytes | None]]:
+        distinct = list(dict.fromkeys(keys))
+        mark, entries = await cache.get(distinct)
+        by_key = dict(zip(distinct, entries, strict=True))
+        return [(mark, by_key[key]) for key in keys]
+
+    async def _fill(self, cache: Cache, entries: list[tuple[Key, bytes, Version, bytes]]) -> list[None]:
+        with contextlib.suppress(StoreError):
+            await cache.fill(entries)
+        return [None] * len(entries)
+
+
+async def _heads(rows: Rows, keys: list[Key]) -> list[tuple[Floors, Head]]:
+    floors, heads = await rows.heads(list(dict.fromkeys(keys)))
+    return [(floors, heads.get(key) or Head(key, 0, True, 0, None, ())) for key in keys]
+
+
+async def _revisions(rows: Rows, versions: list[Version]) -> Sequence[Revision | None]:
+    found = {revision.version: revision for revision in await rows.revisions(list(dict.fromkeys(versions)))}
+    return [found.get(version) for version in versions]
+
+
+class Reader:
+    def __init__(self, site: Site, lease: Lease) -> None:
+        self._stores, self._lease, self._holder = site.stores, lease, lease.holder
+        self._caches = [_CacheNode(site, index) for index in range(len(site.stores.caches))]
+        self._heads = [Batcher(site.tasks, partial(_heads, rows), at_once=2) for rows in site.stores.rows]
+        self._data = [Batcher(site.tasks, partial(_revisions, rows), at_once=2, size=50) for rows in site.stores.rows]
+
+    async def get(self, key: Key) -> Found:
+        if not self._lease.valid:
+            raise Unavailable("This site cannot be sure of its data: it is cut off, or has not rejoined.")
+        try:
+            for attempt in range(_ATTEMPTS):
+                # A part may be missing just because a newer write has replaced it, so look again.
+                if found := await self._try(key, use_cache=attempt == 0):
+                    return found
+        except StoreError as error:
+            raise Unavailable("A store at this site does not answer.") from error
+        raise Unavailable("Its content or file is missing at this site.")
+
+    async def _try(self, key: Key, use_cache: bool) -> Found | None:
+        row, body = await self._row(key, use_cache)
+        head, holder = row.head, self._holder
+        verdict = "deleted" if head.deleted else holder.judge(key, head.version)
+        if verdict == "undecided":
+            # The delete may be forgotten during the wait, and then only a fresh look at the stores can say.
+            floor = holder.floor
+            if not await self._lease.changed.until(lambda: holder.judge(key, head.version) != verdict, _UNDECIDED_S):
+                raise Unavailable("It is being deleted.")
+            verdict = holder.judge(key, head.version)
+            if verdict == "live" and holder.floor != floor:
+                return None
+        if verdict == "deleted":
+            raise NotFound("There is no such key.")
+        if not row.whole:
+            return None
+        data = row.data if row.data is not None else await self._load_data(head)
+        if head.body and body is None:
+            body = await load_body(self._stores, (key, head.version), head.body)
+        if data is None or (head.body and body is None):
+            return None
+        if head.links:
+            await each([link for link in head.links if link.version], self._check_link, at_once=64)
+        return Found(head.version, data, body, tuple(link.key for link in head.links))
+
+    async def _row(self, key: Key, use_cache: bool = True) -> tuple[_Row, Payload | None]:
+        """The key's row, as of stores that are up to the holder's floor at the moment of returning."""
+        holder, ticket = self._holder, None
+        node = self._caches[self._stores.cache_index(key)] if self._caches and use_cache else None
+        if node and clock.now() >= node.shunned_until:
+            try:
+                mark, entry = await node.get.submit(key)
+                if mark >= holder.floor and mark >= holder.required.get(node.name, 0):
+                    if entry and (cached := _intact(key, entry)):
+                        return cached
+                    ticket = await node.ticket.submit(key)
+            except StoreError:
+                node.shunned_until = clock.now() + _SHUN_S
+        for _ in range(_ATTEMPTS):
+            floors, head = await self._heads[self._stores.shard_index(key)].submit(key)
+            if floors.rows < holder.required.get("rows", 0) or floors.tombstones < holder.floor:
+                continue
+            judged = holder.judge(key, head.version)
+            row, body = await self._load(head) if judged == "live" else (_Row(head), None)
+            if node and ticket and row.whole and judged == "live":
+                node.fill.submit((key, ticket, head.version, _encode(row)))
+            # What was live after the read began may be returned, whatever has been forgotten since.
+            return row, body
+        raise Unavailable("This site's database is still catching up.")
+
+    async def _load(self, head: Head) -> tuple[_Row, Payload | None]:
+        if head.deleted:
+            return _Row(head), None
+        row, body = _Row(head), None
+        loading = self._data[self._stores.shard_index(head.key)].submit(head.version)
+        try:
+            if head.body and head.body.size <= _CACHED_BYTES[head.body.store]:
+                body = await load_body(self._stores, (head.key, head.version), head.body)
+                row.body, row.whole = body.read() if body else None, body is not None
+            elif head.body:
+                row.whole = await is_whole(self._stores, (head.key, head.version), head.body)
+            revision = await loading
+        finally:
+            loading.cancel()
+        row.whole &= revision is not None
+        row.data = revision.data if revision and len(revision.data) <= _CACHED_DATA_BYTES else None
+        return row, body
+
+    async def _load_data(self, head: Head) -> bytes | None:
+        revision = await self._data[self._stores.shard_index(head.key)].submit(head.version)
+        return revision.data if revision else None
+
+    async def _check_link(self, link: Link) -> None:
+        row, _ = await self._row(link.key)
+        if self._holder.judge(link.key, link.version) != "live" or (row.head.version >= link.version and row.whole):
+            return
+        if await broken_links(self._stores, [link]):
+            raise Unavailable("A file that it lists is missing at this site.")
+
+
+def _intact(key: Key, entry: bytes) -> tuple[_Row, Payload | None] | None:
+    try:
+        row = _decode(entry)
+    except msgspec.DecodeError:
+        return None
+    body = None if row.body is None else Payload(row.body)
+    return (
+        (row, body) if row.head.key == key and (not body or (row.head.body and body.matches(row.head.body))) else None
+    )

@@ -1,0 +1,169 @@
+"""The write path: the intent is made safe; then the body; then the row; then the cache; then the acknowledgement."""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+from functools import partial
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from siteswitch import clock
+from siteswitch.calls import Unreachable
+from siteswitch.guard.admission import Admission
+from siteswitch.guard.errors import ConditionFailed, NotFound, OutcomeUnknown, Overtaken, Refused, Unavailable
+from siteswitch.guard.lease import Lease
+from siteswitch.payload import Payload
+from siteswitch.protocol.journal import Fate, Intent
+from siteswitch.protocol.keys import Key, Link, Result, Verdict, Write
+from siteswitch.protocol.messages import Distrust
+from siteswitch.protocol.versions import Version
+from siteswitch.site import Site, cache_name
+from siteswitch.stores.base import Floors, NotSent, ObjectId, Rows, StoreError
+from siteswitch.waiting import Batcher
+
+_MAX_IN_FLIGHT = 5_000
+_FENCED_S = 2.0
+_CLEARED_S = 8.0
+_SAFE_REFUSAL_S = 4.0
+_SHUN_S = 1.0
+_REFUSALS: dict[Result, tuple[type[Refused], str]] = {
+    Result.CONDITION_FAILED: (ConditionFailed, "The condition does not hold."),
+    Result.NOT_FOUND: (NotFound, "There is nothing to delete."),
+    Result.OVERTAKEN: (Overtaken, "Another write to this key came first. Try again."),
+    Result.FENCED: (Unavailable, "This site's database takes no writes just now."),
+}
+
+
+class Receipt(Struct, frozen=True):
+    version: Version
+    created: bool = False
+
+
+def _refusal(result: Result) -> Refused:
+    kind, message = _REFUSALS[result]
+    return kind(message)
+
+
+class Writer:
+    def __init__(self, site: Site, lease: Lease) -> None:
+        self._site, self._stores, self._lease, self._holder = site, site.stores, lease, lease.holder
+        self.admission = Admission(site, lease)
+        self._in_flight = 0
+        self._commits = [Batcher(site.tasks, partial(self._commit, r), at_once=3, size=100) for r in site.stores.rows]
+        caches = range(len(site.stores.caches))
+        self._evictions = [Batcher(site.tasks, partial(self._evict, index), at_once=64) for index in caches]
+        self._shunned_until = [0.0 for _ in caches]
+
+    async def write(self, write: Write, body: Payload | None = None, links: Sequence[Key] = ()) -> Receipt:
+        """The revision's version is filled in here, and so are its links if their keys are given."""
+        if self._in_flight >= _MAX_IN_FLIGHT:
+            raise Unavailable("Too many writes are waiting.")
+        self._in_flight += 1
+        try:
+            retry_until = None
+            while (outcome := await self._attempt(write, body, links)) is None:
+                retry_until = retry_until or clock.now() + _FENCED_S
+                if clock.now() > retry_until:
+                    raise _refusal(Result.FENCED)
+                await asyncio.sleep(0.02)
+            return outcome
+        finally:
+            self._in_flight -= 1
+
+    async def _attempt(self, write: Write, body: Payload | None, links: Sequence[Key]) -> Receipt | None:
+        """None if the database was fenced: the write is refused so far, and may be tried again."""
+        key, deleted = write.revision.key, write.revision.deleted
+        intent = Intent(key, 0, deleted, write.revision.body, write.request, origin=write.origin)
+        if deleted:
+            # A failover applies a delete that is not known to be refused, so a hopeless one stays out of the journal.
+            verdict = await self._preview(write)
+            if verdict.result == Result.DUPLICATE:
+                return await self._acknowledge(write, verdict.version, Receipt(verdict.version))
+            intent = replace(intent, expected=max(verdict.version, 1) if write.condition else 0)
+        version = await self.admission.intend(intent)
+        try:
+            write = await self._store_parts(write, version, body, links)
+        except BaseException as error:
+            self.admission.settle(version, Fate.REFUSED)
+            if isinstance(error, StoreError):
+                raise Unavailable("A store at this site does not answer.") from error
+            raise
+        try:
+            verdict = await self._commits[self._stores.shard_index(key)].submit(write)
+        except NotSent as error:
+            await self._refuse(version, deleted)
+            raise _refusal(Result.FENCED) from error
+        except StoreError as error:
+            raise OutcomeUnknown("The database did not say whether the write was committed.") from error
+        if verdict.committed:
+            self.admission.settle(version, Fate.COMMITTED)
+            return await self._acknowledge(write, version, Receipt(version, verdict.result == Result.CREATED))
+        await self._refuse(version, deleted)
+        if verdict.result == Result.DUPLICATE:
+            return await self._acknowledge(write, version, Receipt(verdict.version))
+        if verdict.result != Result.FENCED:
+            raise _refusal(verdict.result)
+        return None
+
+    def _floors(self) -> Floors:
+        return Floors(self._holder.floor, self._holder.required.get("rows", 0))
+
+    async def _preview(self, write: Write) -> Verdict:
+        await self.admission.expect()
+        try:
+            verdict = await self._stores.shard(write.revision.key).preview(write, self._floors())
+        except StoreError as error:
+            raise _refusal(Result.FENCED) from error
+        if verdict.result in _REFUSALS:
+            raise _refusal(verdict.result)
+        return verdict
+
+    async def _store_parts(self, write: Write, version: Version, body: Payload | None, links: Sequence[Key]) -> Write:
+        revision = replace(write.revision, version=version, conditional=write.condition is not None)
+        if body is not None and revision.body:
+            await self._stores.bodies[revision.body.store].put((revision.key, version), body)
+        if links:
+            live = {key: head.version for key, head in (await self._stores.heads(links)).items() if not head.deleted}
+            revision = replace(revision, links=tuple(Link(key, live.get(key, 0)) for key in links))
+        return replace(write, revision=revision)
+
+    async def _commit(self, rows: Rows, writes: list[Write]) -> list[Verdict]:
+        if self._holder.state is None:  # Without the floors, a database that has gone backwards would pass.
+            return [Verdict(Result.FENCED)] * len(writes)
+        return await rows.commit(writes, self._floors())
+
+    async def _refuse(self, version: Version, deleted: bool) -> None:
+        self.admission.settle(version, Fate.REFUSED)
+        if deleted:
+            await self._lease.changed.until(lambda: version in self._holder.fates, _SAFE_REFUSAL_S)
+            if self._holder.fates.get(version) != Fate.REFUSED:
+                raise OutcomeUnknown("The delete failed here, but a failover may still apply it.")
+
+    async def _acknowledge(self, write: Write, version: Version, receipt: Receipt) -> Receipt:
+        key = write.revision.key
+        try:
+            if self._evictions:
+                await self._evictions[self._stores.cache_index(key)].submit((key, version))
+            if write.revision.deleted:
+                await self._await_readers(version)
+        except Unreachable as error:
+            raise OutcomeUnknown("The write was committed, but some readers may not know of it yet.") from error
+        return receipt
+
+    async def _await_readers(self, version: Version) -> None:
+        state = self._holder.state
+        await self._site.journal.await_cleared(
+            version, state.voters if state else tuple(self._site.config.places), _CLEARED_S
+        )
+
+    async def _evict(self, index: int, objects: list[ObjectId]) -> Sequence[None]:
+        """If the node does not answer, every reader is told to pass it over until it has been emptied."""
+        if clock.now() >= self._shunned_until[index]:
+            with contextlib.suppress(StoreError):
+                await self._stores.caches[index].evict(objects)
+                return [None] * len(objects)
+            self._shunned_until[index] = clock.now() + _SHUN_S
+        call = Distrust(self._site.name, cache_name(index))
+        await self._await_readers(await self._site.journal.amend(call, lambda: self._holder.state))
+        return [None] * len(objects)

@@ -1,0 +1,60 @@
+"""Runs one keeper, scribe, auditor or controller as a process."""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import signal
+from pathlib import Path
+
+import msgspec
+import uvloop
+
+from siteswitch import api, network
+from siteswitch.auditor.auditor import Auditor
+from siteswitch.config import Config
+from siteswitch.journal.keeper import Keeper
+from siteswitch.journal.log import Log
+from siteswitch.operations.controller import Controller
+from siteswitch.scribe.scribe import Scribe
+from siteswitch.wiring import open_site
+
+
+class _JsonLines(logging.Formatter):
+    def __init__(self, node: str) -> None:
+        super().__init__()
+        self._node = node
+
+    def format(self, record: logging.LogRecord) -> str:
+        line = {"time": round(record.created, 3), "level": record.levelname.lower(), "node": self._node}
+        line |= {name: getattr(record, name) for name in ("epoch", "operation") if hasattr(record, name)}
+        return msgspec.json.encode(line | {"message": super().format(record)}).decode()
+
+
+def run(config: Config, name: str, data_dir: Path) -> None:
+    handler = logging.StreamHandler()
+    handler.setFormatter(_JsonLines(name))
+    logging.basicConfig(level=logging.INFO, handlers=[handler])
+    gc.freeze()
+    gc.set_threshold(20_000, 20, 50)
+    with contextlib.suppress(asyncio.CancelledError):
+        uvloop.run(_serve(config, name, data_dir))
+
+
+async def _serve(config: Config, name: str, data_dir: Path) -> None:
+    place, role, node = config.find(name)
+    main = asyncio.current_task()
+    assert main
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, main.cancel)
+    async with contextlib.AsyncExitStack() as stack:
+        service: Keeper | Scribe | Auditor | Controller
+        if role == "keeper":
+            data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+            disk = stack.enter_context(contextlib.closing(Log(data_dir / "journal.sqlite")))
+            service = Keeper(config, name, network.TlsNetwork(config), disk)
+        else:
+            site = await stack.enter_async_context(open_site(config, place))
+            service = (Scribe if role == "scribe" else Auditor if role == "auditor" else Controller)(site, name)
+        await stack.enter_async_context(network.serve(config, node, service.handle))
+        await stack.enter_async_context(api.serve(config, node, service if isinstance(service, Controller) else None))
+        await service.run()

@@ -1,0 +1,84 @@
+"""Stranded writes whose key has changed since: showing them, and settling them as the operator chooses."""
+
+import contextlib
+
+from msgspec.structs import replace
+
+from siteswitch.guard.errors import GuardError, OutcomeUnknown
+from siteswitch.operations.reconcile import repair_writer
+from siteswitch.operations.repair import request_for
+from siteswitch.operations.run import Ended, Run
+from siteswitch.payload import Payload
+from siteswitch.protocol import cases
+from siteswitch.protocol.keys import Condition, Key, Revision, Write
+from siteswitch.protocol.versions import Version, show
+from siteswitch.site import Site, Stores
+from siteswitch.waiting import FAULTS
+from siteswitch.wholeness import load_body
+
+
+async def _stranded(site: Site, key: Key, version: Version | None) -> tuple[Version, Revision, Payload | None]:
+    """The conflict's version as it is listed, its revision and its body."""
+    listed = sorted({f.version for f in await site.stores.casebook.findings(None, ["conflict"], keys=[key])})
+    chosen = [one for one in listed if version in (None, one)]
+    if not chosen:
+        raise LookupError("There is no such conflict. See `conflicts list`.")
+    if len(chosen) > 1:
+        raise LookupError(f"The key has several conflicts: {', '.join(map(show, chosen))}. Choose with --version.")
+    for stores in (site.stores, site.peer):
+        found = [revision for revision in await stores.stranded([key]) if revision.version <= chosen[0]]
+        if revision := max(found, key=lambda revision: revision.version, default=None):
+            body = await _body(stores, revision)
+            if body or not revision.body:
+                return chosen[0], revision, body
+    raise LookupError("Neither site holds the stranded write any more.")
+
+
+async def _body(stores: Stores, revision: Revision) -> Payload | None:
+    return await load_body(stores, (revision.key, revision.version), revision.body) if revision.body else None
+
+
+async def show_conflict(site: Site, key: Key, version: Version | None) -> tuple[Version, Payload, Payload | None]:
+    def shown(revision: Revision, body: Payload | None) -> Payload | None:
+        return Payload(revision.data) if site.config.kinds[key[0]].render or not revision.body else body
+
+    listed, revision, body = await _stranded(site, key, version)
+    current = next(iter(await site.stores.shard(key).history(key)), None)
+    now = shown(current, await _body(site.stores, current)) if current and not current.deleted else None
+    return listed, shown(revision, body) or Payload(), now
+
+
+async def resolve(run: Run, order: cases.Resolve) -> Ended:
+    site, key = run.site, order.key
+    run.step("resolve")
+    findings = await site.stores.casebook.findings(keys=[key])
+    conflicts = [finding for finding in findings if finding.state == "conflict"]
+    note = f"the operator kept the {order.keep} write"
+    if not conflicts:
+        if any(finding.note == note for finding in findings):
+            return Ended("done", "It was already resolved that way.")
+        return Ended("refused", "The key has no conflict.", "See `conflicts list`.")
+    kept = None
+    if order.keep == "stranded":
+        try:
+            kept, revision, body = await _stranded(site, key, order.version)
+        except LookupError as error:
+            return Ended("refused", str(error))
+        head = (await site.stores.heads([key])).get(key)
+        if head and (head.deleted or head.last_delete > revision.version):
+            next_step = "To use its contents, take them from `conflicts show` and write them anew."
+            return Ended("refused", "The key was deleted after that write, and a delete is never undone.", next_step)
+        unchanged = Condition(one_of=(head.version,)) if head else Condition(exists=False)
+        try:
+            with repair_writer(site) as writer:
+                if not order.dry_run:
+                    await writer.write(Write(revision, unchanged, request_for("resolve", kept)), body)
+        except GuardError as error:
+            outcome: cases.Outcome = "unknown" if isinstance(error, OutcomeUnknown) else "refused"
+            return Ended(outcome, f"The write did not go through: {error}", "Run the same command again.")
+    if not order.dry_run:
+        ended = [replace(f, state="restored" if f.version == kept else "removed", note=note) for f in conflicts]
+        await site.stores.casebook.record(ended)
+        with contextlib.suppress(*FAULTS):
+            await run.exchange()
+    return Ended("done", f"The {order.keep} write {'would be' if order.dry_run else 'is'} kept.")

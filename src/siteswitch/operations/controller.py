@@ -1,0 +1,306 @@
+"""A controller starts operations, passes them to the site that must run them, and takes over any that are orphaned."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Sequence
+from typing import Any
+
+from siteswitch import clock
+from siteswitch.calls import NotDelivered, Unreachable
+from siteswitch.operations import conflicts, inspect, moves, reconcile
+from siteswitch.operations.audit import audit
+from siteswitch.operations.run import Ended, Run
+from siteswitch.operations.status import Observer
+from siteswitch.payload import Payload
+from siteswitch.protocol import cases
+from siteswitch.protocol import messages as m
+from siteswitch.protocol.cases import AnyOrder, Finding, FindingState, Operation, Problem, Status
+from siteswitch.protocol.keys import Key
+from siteswitch.protocol.versions import Version
+from siteswitch.site import Site
+from siteswitch.stores.base import StoreError
+from siteswitch.waiting import FAULTS, persist, repeat
+
+log = logging.getLogger(__name__)
+_RUNS_KEPT = 200
+_CHANGES = 10_000
+_TAKEOVER_REVISIONS = 1_000_000
+"""Puts a new owner's record so far ahead that the old owner, should it wake, can save nothing."""
+
+
+class Controller:
+    def __init__(self, site: Site, name: str) -> None:
+        self._site, self._name, self._casebook = site, name, site.stores.casebook
+        self.site = site.name
+        self._observer = Observer(site)
+        self._runs: dict[str, Run] = {}
+        self._repairing = asyncio.Lock()
+        self._pulling = asyncio.Lock()
+        self._cursor = ""
+        self._distrusted: Version | None = None
+        self._orphaned_at: dict[str, float] = {}
+
+    async def run(self) -> None:
+        site = self._site
+        try:
+            site.journal.watch()
+            self._observer.start()
+            site.tasks.spawn(repeat("copying the other casebook", self._pull_if_leading, 0.3))
+            site.tasks.spawn(repeat("releasing stranded writes", self._release_if_leading, 2))
+            await repeat("looking for orphaned operations", self._adopt, 0.3)
+        finally:
+            site.tasks.cancel()
+
+    async def handle(self, call: m.Call[Any]) -> Any:
+        match call:
+            case m.Ping():
+                return [id_ for id_, run in self._runs.items() if run.operation.outcome is None]
+            case m.Start(id_, order, who):
+                return await self._start_here(id_, order, who)
+            case m.Watch(id_, revision, wait_s):
+                return await self._watch_here(id_, revision, wait_s)
+            case m.Changes(cursor):
+                return await self._casebook.changes(cursor, _CHANGES)
+            case m.Sync():
+                return await self._pull()
+        raise Unreachable(f"a controller does not take {type(call).__name__}")
+
+    # Starting and following.
+
+    async def start(self, id_: str, order: AnyOrder, who: str) -> Operation:
+        home = await self._home_of(order)
+        if home == self.site or id_ in self._runs:
+            return await self._start_here(id_, order, who)
+        try:
+            return await self._call_peer(m.Start(id_, order, who), 3.0)
+        except Unreachable as error:
+            outcome: cases.Outcome = "refused" if isinstance(error, NotDelivered) else "unknown"
+            ending = Ended(outcome, f"This must run at {home}, whose controllers do not answer.", "See `status`.")
+            run = self._register(Operation(id_, order, who, time.time(), self._name))
+            await self._finish(run, ending, keep=outcome == "refused")
+            return run.operation
+
+    async def _home_of(self, order: AnyOrder) -> str:
+        if isinstance(order, cases.Switch | cases.Failover):
+            return order.to
+        await self._site.journal.refresh_nearest()
+        with contextlib.suppress(Unreachable):
+            writer = self._site.journal.state.writer
+            return self._site.config.peer_of(writer) if isinstance(order, cases.Abort) else writer
+        return self.site
+
+    async def _start_here(self, id_: str, order: AnyOrder, who: str) -> Operation:
+        with contextlib.suppress(*FAULTS):
+            async with asyncio.timeout(1):
+                if id_ not in self._runs and (known := await self._casebook.operation(id_)):
+                    return known
+        if id_ not in self._runs:
+            self._launch(Operation(id_, order, who, time.time(), self._name))
+        return self._runs[id_].refresh()
+
+    async def watch(self, id_: str, revision: int, wait_s: float) -> Operation | None:
+        operation = await self._watch_here(id_, revision, 0)
+        if operation and (id_ in self._runs or self._site.config.find(operation.controller)[0] == self.site):
+            return await self._watch_here(id_, revision, wait_s)
+        try:
+            return await self._call_peer(m.Watch(id_, revision, min(wait_s, 1.0)), 3.0) or operation
+        except Unreachable as error:
+            if operation and operation.outcome:
+                return operation
+            raise StoreError(f"{self._site.peer_name}, which runs the operation, does not answer") from error
+
+    async def _watch_here(self, id_: str, revision: int, wait_s: float) -> Operation | None:
+        if run := self._runs.get(id_):
+            await run.changed.until(lambda: run.operation.revision > revision or run.operation.outcome, wait_s)
+            return run.refresh()
+        operation = await self._casebook.operation(id_)
+        if operation and operation.outcome is None and operation.revision <= revision:
+            await asyncio.sleep(min(wait_s, 0.2))
+        return operation
+
+    def _register(self, operation: Operation) -> Run:
+        for id_ in [id_ for id_, run in self._runs.items() if run.operation.outcome][:-_RUNS_KEPT]:
+            del self._runs[id_]
+        self._runs[operation.id] = Run(self._site, operation, self._exchange)
+        return self._runs[operation.id]
+
+    def _launch(self, operation: Operation) -> None:
+        self._site.tasks.spawn(self._conduct(self._register(operation)))
+
+    async def _conduct(self, run: Run) -> None:
+        work = self._site.tasks.spawn(self._perform(run))
+        try:
+            while not (await asyncio.wait([work], timeout=0.25))[0]:
+                with contextlib.suppress(*FAULTS):
+                    await run.save()
+        except Ended:
+            work.cancel()
+            del self._runs[run.operation.id]
+        else:
+            await self._finish(run, work.result())
+
+    async def _perform(self, run: Run) -> Ended:
+        order, observer = run.operation.order, self._observer
+        try:
+            match order:
+                case cases.Switch():
+                    return await moves.switch(run, order, observer)
+                case cases.Failover():
+                    return await moves.failover(run, order, observer)
+                case cases.Abort():
+                    return await moves.abort(run)
+                case cases.Audit():
+                    return await audit(run, order)
+                case cases.Resolve():
+                    return await conflicts.resolve(run, order)
+            async with contextlib.nullcontext() if order.dry_run else self._repairing:
+                if isinstance(order, cases.Rejoin):
+                    return await reconcile.rejoin(run, order, observer)
+                return await reconcile.reconcile(run, order, observer)
+        except Ended as ending:
+            return ending
+        except Exception as error:
+            if not isinstance(error, FAULTS):
+                log.exception("an operation failed", extra={"operation": run.operation.id})
+            begun = any(step.name != "check" for step in run.operation.steps)
+            next_step = "Run `check`, then the same command again: it carries on from where it stopped."
+            return Ended(
+                "needs_attention" if begun else "refused", f"It could not go on: {error or repr(error)}.", next_step
+            )
+
+    async def _finish(self, run: Run, ending: Ended, *, keep: bool = True) -> None:
+        run.end(ending)
+        if keep:
+            saving = self._site.tasks.spawn(self._save_last(run))
+            await asyncio.wait([saving], timeout=1)
+        run.touch()
+
+    async def _save_last(self, run: Run) -> None:
+        with contextlib.suppress(Ended):
+            await persist(run.save, 3600)
+
+    async def _adopt(self) -> None:
+        """Carry on what another controller of this site, or an earlier life of this one, has left unfinished."""
+        here, now = self._site.config.places[self.site].controllers, clock.now()
+        unfinished = [op for op in await self._casebook.operations(50) if op.outcome is None and op.controller in here]
+        with contextlib.suppress(Unreachable):
+            state = self._site.journal.state
+            if (pending := state.failover) and state.writer == self.site:
+                report = await self._casebook.operation(pending.operation)
+                report = report or Operation(pending.operation, cases.Failover(self.site), "", time.time(), self._name)
+                report.outcome, report.steps = None, report.steps or [cases.Step("seal")]
+                unfinished = [report, *(op for op in unfinished if op.id != report.id)]
+        orphans = {}
+        for operation in unfinished:
+            run, owner = self._runs.get(operation.id), operation.controller
+            running = self._observer.answers(owner) and operation.id in self._observer.running[owner][1]
+            if not running and not (run and run.operation.outcome is None):
+                orphans[operation.id] = since = self._orphaned_at.get(operation.id, now)
+                if now - since > 1 + 0.5 * list(here).index(self._name):
+                    operation.controller, operation.steps = self._name, operation.steps or [cases.Step("check")]
+                    operation.revision = (operation.revision // _TAKEOVER_REVISIONS + 1) * _TAKEOVER_REVISIONS
+                    if await self._casebook.save(operation):
+                        log.warning("taking over from %s", owner, extra={"operation": operation.id})
+                        self._launch(operation)
+        self._orphaned_at = orphans
+
+    # The other site's casebook.
+
+    async def _call_peer(self, call: m.Call[m.Reply], timeout_s: float) -> m.Reply:
+        error: Unreachable = NotDelivered(f"no controller at {self._site.peer_name} answers")
+        for name in filter(self._observer.answers, self._site.config.places[self._site.peer_name].controllers):
+            try:
+                return await self._site.network.call(name, call, timeout_s)
+            except Unreachable as failure:
+                error = error if isinstance(failure, NotDelivered) else failure
+        raise error
+
+    def _leads(self) -> bool:
+        here = self._site.config.places[self.site].controllers
+        return next(name for name in here if name == self._name or self._observer.answers(name)) == self._name
+
+    async def _pull_if_leading(self) -> None:
+        if self._leads() and self._observer.reachable(self._site.peer_name):
+            await self._pull()
+
+    async def _release_if_leading(self) -> None:
+        if self._leads() and not self._repairing.locked():
+            await reconcile.release_settled(self._site, self._exchange)
+
+    async def _pull(self) -> None:
+        async with self._pulling:
+            # Our own copy has lost what we pulled if the database has gone backwards since.
+            if (distrusted := self._site.journal.state.sites[self.site].required.get("rows")) != self._distrusted:
+                self._cursor, self._distrusted = "", distrusted
+            while True:
+                cursor, operations, findings = await self._call_peer(m.Changes(self._cursor), 10.0)
+                await self._casebook.record(findings)
+                for operation in operations:
+                    await self._casebook.save(operation)
+                self._cursor = cursor
+                if len(operations) + len(findings) < _CHANGES // 2:
+                    return
+
+    async def _exchange(self) -> None:
+        await self._pull()
+        await self._call_peer(m.Sync(), 120.0)
+
+    # Looking.
+
+    async def status(self) -> Status:
+        status = await self._observer.status()
+        mine = [run for run in self._runs.values() if run.operation.outcome is None and not run.operation.order.dry_run]
+        if mine:
+            status.operation = mine[-1].refresh()
+        elif status.operation and status.operation.id in self._runs:
+            status.operation = None
+        elif status.operation:
+            with contextlib.suppress(*FAULTS):
+                async with asyncio.timeout(0.2):
+                    latest = await self.watch(status.operation.id, 0, 0)
+                    status.operation = latest if latest and latest.outcome is None else None
+        return status
+
+    async def _catch_up(self) -> None:
+        with contextlib.suppress(*FAULTS):
+            async with asyncio.timeout(2):
+                await self._pull()
+
+    async def history(self, limit: int) -> list[Operation]:
+        await self._catch_up()
+        return await self._casebook.operations(limit)
+
+    async def report(self, operation: str | None) -> tuple[Operation, dict[tuple[str, FindingState], int]] | None:
+        with contextlib.suppress(Unreachable):
+            await self._pull()
+        if operation == cases.DAMAGE:
+            found: Operation | None = Operation(
+                operation, cases.Audit(), "the auditors", 0, outcome="done", complete=True
+            )
+        elif operation:
+            found = await self._casebook.operation(operation)
+        else:
+            found = next((op for op in await self._casebook.operations(1000) if "report" in op.resume), None)
+        return (found, await self._casebook.counts(found.id)) if found else None
+
+    async def findings(
+        self,
+        operation: str | None,
+        states: Sequence[FindingState] = (),
+        *,
+        search: str = "",
+        after: tuple[Key, str] | None = None,
+        limit: int = 10_000,
+    ) -> list[Finding]:
+        return await self._casebook.findings(operation, states, search=search, after=after, limit=limit)
+
+    async def conflict(self, key: Key, version: Version | None) -> tuple[Version, Payload, Payload | None]:
+        return await conflicts.show_conflict(self._site, key, version)
+
+    async def explain(self, key: Key) -> dict[str, Any]:
+        return await inspect.explain(self._site, key)
+
+    async def check(self) -> list[Problem]:
+        return await inspect.check(self._site)

@@ -1,0 +1,85 @@
+"""Looking without changing: one key in every store, and the stores' own settings."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import Any
+
+from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.keys import Key
+from siteswitch.protocol.messages import Peek
+from siteswitch.protocol.versions import show
+from siteswitch.site import Site, Stores
+from siteswitch.waiting import FAULTS, together
+from siteswitch.wholeness import is_whole, with_broken_links
+
+_TIMEOUT_S = 4.0
+
+
+async def explain(site: Site, key: Key) -> dict[str, Any]:
+    async def at(name: str) -> dict[str, Any]:
+        try:
+            async with asyncio.timeout(_TIMEOUT_S):
+                seen = await _look(site.stores_of(name), key)
+            if (standing := site.journal.state.sites[name].standing) != "member":
+                seen |= {"served_as": "unavailable", "why": f"the site is {standing}"}
+        except FAULTS:
+            return {"served_as": "unknown", "why": "its stores do not answer"}
+        return seen
+
+    findings = [
+        {"operation": f.operation, "version": show(f.version), "finding": f.finding, "state": f.state, "note": f.note}
+        for f in await site.stores.casebook.findings(keys=[key])
+        if "/" not in f.operation
+    ]
+    sites = dict(zip(site.config.sites, await together(map(at, site.config.sites)), strict=True))
+    return {"kind": key[0], "key": key[1], "sites": sites, "findings": findings}
+
+
+async def _look(stores: Stores, key: Key) -> dict[str, Any]:
+    revisions = []
+    for revision in await stores.shard(key).history(key):
+        line: dict[str, Any] = {"version": show(revision.version), "deleted": revision.deleted}
+        if revision.body:
+            whole = await is_whole(stores, (key, revision.version), revision.body)
+            line[revision.body.store] = "whole" if whole else "missing or corrupt"
+        revisions.append(line)
+    head = (await stores.heads([key])).get(key)
+    if head is None or head.deleted:
+        served_as, why = "not found", f"it was deleted at {show(head.version)}" if head else "it has no row"
+    elif not await is_whole(stores, (key, head.version), head.body):
+        served_as, why = "unavailable", f"the body of {show(head.version)} is missing or corrupt"
+    elif await with_broken_links(stores, [head]):
+        served_as, why = "unavailable", "a key that it lists is missing"
+    else:
+        served_as, why = show(head.version), "that is its newest revision here, and it is whole"
+    cached = bool(stores.caches) and (await stores.caches[stores.cache_index(key)].get([key]))[1][0] is not None
+    stranded = [show(revision.version) for revision in await stores.stranded([key])]
+    return {"served_as": served_as, "why": why, "revisions": revisions, "stranded": stranded, "cached": cached}
+
+
+async def check(site: Site) -> list[Problem]:
+    async def store(where: str, problems: Callable[[], Awaitable[list[Problem]]]) -> list[Problem]:
+        try:
+            async with asyncio.timeout(_TIMEOUT_S):
+                return [Problem(where, found.problem, found.fix) for found in await problems()]
+        except FAULTS as error:
+            return [Problem(where, f"It does not answer: {error!r}", "Start it, or correct its address or password.")]
+
+    async def keepers() -> list[Problem]:
+        tips = await site.journal.ask(Peek(), 2.0)
+        return [
+            Problem(
+                name, f"The keeper is {tips[name].health if name in tips else 'silent'}.", "Start it and its peers."
+            )
+            for name in site.journal.keepers
+            if name not in tips or tips[name].health != "voting"
+        ]
+
+    checks = [keepers]
+    for name in site.config.sites:
+        stores = site.stores_of(name)
+        checks += [partial(store, f"{name} rows {index}", rows.problems) for index, rows in enumerate(stores.rows)]
+        checks += [partial(store, f"{name} {kind}", bodies.problems) for kind, bodies in stores.bodies.items()]
+        checks += [partial(store, f"{name} cache {index}", cache.problems) for index, cache in enumerate(stores.caches)]
+    return [problem for found in await together(one() for one in checks) for problem in found]

@@ -1,0 +1,131 @@
+"""The report of a failover: every key whose newest write before it is lost, dangling or was put right in time.
+
+The journal names every write that the old site can have made, and the promotion has recorded which rows were absent.
+So the cost follows the lag, not the size of the stores, and running it again gives the same lines.
+"""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import islice
+
+from msgspec.structs import replace
+
+from siteswitch import clock
+from siteswitch.auditor.verify import missing_bodies
+from siteswitch.config import BodyStore
+from siteswitch.operations.run import Run
+from siteswitch.protocol.cases import Finding, FindingName, promotion_notes
+from siteswitch.protocol.journal import STORES, Failover, Intent, Loss, Store
+from siteswitch.protocol.keys import Key, key_hash
+from siteswitch.protocol.ledger import Ledger
+from siteswitch.protocol.versions import Version, sequence_of
+from siteswitch.site import Site
+from siteswitch.waiting import FAULTS, each, persist, together
+from siteswitch.wholeness import with_broken_links
+
+_VERSIONS_PER_PASS = 250_000
+"""Bounds memory: a longer window is read several times, for a share of the keys each time."""
+_PAGE = 2_000
+_DEADLINE_S = 240.0
+
+
+@dataclass
+class _Window:
+    written: dict[Key, Intent] = field(default_factory=dict)
+    lost: dict[Key, Loss] = field(default_factory=dict)
+    """The newest of each for a key."""
+
+    def pages(self) -> Iterator[list[Key]]:
+        keys = iter(self.written.keys() | self.lost.keys())
+        while page := list(islice(keys, _PAGE)):
+            yield page
+
+    def loss(self, key: Key) -> Loss | None:
+        """The key's newest loss, unless a write that did arrive has made it moot."""
+        loss, written = self.lost.get(key), self.written.get(key)
+        return loss if loss and (not written or loss.intent.version >= written.covers) else None
+
+
+async def write_report(run: Run, failover: Failover) -> str:
+    """Returns what the report cannot know, if anything."""
+    site, deadline = run.site, clock.now() + _DEADLINE_S - run.refresh().seconds
+    span = sequence_of(failover.opened) - sequence_of(failover.since)
+    passes, through = max(1, math.ceil(span / _VERSIONS_PER_PASS)), site.journal.tip.last
+    run.step("report")
+    checked = unchecked = 0
+    for part in range(passes):
+        window = await persist(lambda: _read(site, failover, through, part, passes), _DEADLINE_S)  # noqa: B023
+        total = checked + len(window.written.keys() | window.lost.keys()) * (passes - part)
+
+        async def check(keys: list[Key], window: _Window = window, total: int = total) -> None:
+            nonlocal checked, unchecked
+            try:
+                findings = await persist(lambda: _findings(site, failover, window, keys), deadline - clock.now())
+            except FAULTS:
+                unchecked += len(keys)
+                newest = [window.written.get(key) or window.lost[key].intent for key in keys]
+                findings = [Finding(failover.operation, i.key, i.version, "maybe_lost", STORES[:3]) for i in newest]
+            await persist(lambda: site.stores.casebook.record(findings), _DEADLINE_S)
+            checked += len(keys)
+            run.advance(checked, total)
+
+        await each(window.pages(), check, at_once=3)
+    # From here on the findings, not the watermarks, stand for what is missing.
+    for store in ("content", "blobs"):
+        await site.stores.advance(store, failover.since, failover.opened)
+        if store in site.stores.bodies and not unchecked:
+            await site.stores.bodies[store].set_beacon(failover.opened)
+    late = f"a store did not answer, so {unchecked:,} keys are listed as maybe lost unchecked" if unchecked else ""
+    return "; ".join(filter(None, [failover.doubt, late]))
+
+
+async def _read(site: Site, failover: Failover, through: Version, part: int, parts: int) -> _Window:
+    window = _Window()
+    async for batch in site.journal.replay(Ledger(failover.since), through):
+        for intent in batch.committed:
+            if intent.version < failover.opened and (parts == 1 or key_hash(intent.key) % parts == part):
+                known = window.written.get(intent.key)
+                if not known or known.version < intent.version:
+                    window.written[intent.key] = intent
+        for loss in batch.losses:
+            key = loss.intent.key
+            if key_hash(key) % parts == part and (
+                key not in window.lost or window.lost[key].intent.version < loss.intent.version
+            ):
+                window.lost[key] = loss
+    return window
+
+
+async def _findings(site: Site, failover: Failover, window: _Window, keys: list[Key]) -> list[Finding]:
+    stores = site.stores
+    losses = {key: loss for key in keys if (loss := window.loss(key))}
+    newest = {key: losses[key].intent if key in losses else window.written[key] for key in keys}
+    faults: dict[Key, set[Store]] = {key: {"rows"} for key in losses}
+
+    async def check_bodies(store: BodyStore) -> None:
+        intents = [intent for intent in newest.values() if intent.body and intent.body.store == store]
+        for intent in await missing_bodies(stores, store, intents):
+            faults.setdefault(intent.key, set()).add(store)
+
+    await together(check_bodies(store) for store in stores.bodies)
+    heads = await stores.heads(key for key in keys if key not in faults)
+    current = [head for key, head in heads.items() if head.version == newest[key].version]
+    faults |= await with_broken_links(stores, current)
+    known = await stores.casebook.findings(keys=keys, limit=100 * len(keys))
+    notes = {f.key: f for f in known if f.operation == promotion_notes(failover.operation)}
+    reported = {
+        (f.key, f.version) for f in known if f.finding in ("lost", "maybe_lost") and f.operation != failover.operation
+    }
+    findings = []
+    for key, intent in newest.items():
+        at_fault = tuple(store for store in STORES if store in faults.get(key, ()))
+        if key in losses:
+            if (key, intent.version) not in reported:
+                name: FindingName = "lost" if losses[key].certain else "maybe_lost"
+                findings.append(Finding(failover.operation, key, intent.version, name, at_fault))
+        elif at_fault:
+            findings.append(Finding(failover.operation, key, intent.version, "dangling", at_fault))
+        elif (note := notes.get(key)) and (note.version == intent.version or note.finding == "stale"):
+            findings.append(replace(note, operation=failover.operation, version=intent.version))
+    return findings

@@ -1,0 +1,100 @@
+"""One operation as it runs: its steps, its outcome, and the record of both that outlives the controller."""
+
+import asyncio
+import contextlib
+import logging
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterable
+from typing import Literal
+
+from siteswitch import clock
+from siteswitch.calls import Unreachable
+from siteswitch.protocol.cases import Operation, Outcome, Step
+from siteswitch.protocol.journal import State
+from siteswitch.site import Site
+from siteswitch.waiting import FAULTS, Signal
+
+log = logging.getLogger(__name__)
+
+
+class Ended(Exception):
+    """Ends an operation early. The reason says what happened and the next step; the state now is added to it."""
+
+    def __init__(self, outcome: Outcome, happened: str, next_step: str = "") -> None:
+        super().__init__(happened)
+        self.outcome, self.happened, self.next_step = outcome, happened, next_step
+
+
+class Run:
+    def __init__(self, site: Site, operation: Operation, exchange: Callable[[], Awaitable[None]]) -> None:
+        self.site, self.operation = site, operation
+        self.exchange = exchange
+        """Swaps casebooks with the other site."""
+        self.resumed = bool(operation.steps)
+        self.changed = Signal()
+        self._started = clock.now() - operation.seconds
+        self._step_started = clock.now() - (operation.steps[-1].seconds if operation.steps else 0)
+        self._saving = asyncio.Lock()
+        self._saved = operation.revision
+
+    def step(self, name: str, total: int | None = None) -> None:
+        steps = self.refresh().steps
+        if not steps or steps[-1].name != name:
+            log.info("step: %s", name, extra={"operation": self.operation.id})
+            steps.append(Step(name, total=total))
+            self._step_started = clock.now()
+            self.touch()
+
+    def advance(self, done: int, total: int | None = None) -> None:
+        step = self.operation.steps[-1]
+        step.done, step.total = done, step.total if total is None else total
+
+    def touch(self) -> None:
+        self.operation.revision += 1
+        self.changed.notify()
+
+    def refresh(self) -> Operation:
+        operation = self.operation
+        if operation.outcome is None:
+            operation.seconds = clock.now() - self._started
+            if operation.steps:
+                operation.steps[-1].seconds = clock.now() - self._step_started
+        return operation
+
+    async def save(self) -> None:
+        """Raises `Ended` if another controller has taken the operation over. A dry run leaves no record."""
+        async with self._saving:
+            if not self.operation.order.dry_run:
+                self.operation.revision += 1
+                if not await self.site.stores.casebook.save(self.refresh()):
+                    raise Ended("unknown", "Another controller has taken this operation over.", "Ask `status`.")
+
+    async def state(self, timeout_s: float = 3.0) -> State:
+        """As a quorum of keepers has it now."""
+        deadline = clock.now() + timeout_s
+        while not self.site.journal.decisive(await self.site.journal.survey()):
+            if clock.now() > deadline:
+                raise Unreachable("fewer than two places answer")
+            await asyncio.sleep(0.1)
+        return self.site.journal.state
+
+    async def count(self, operations: Iterable[str], by: Literal["finding", "state"]) -> dict[str, int]:
+        counts: Counter[str] = Counter()
+        for operation in operations:
+            for (finding, state), lines in (await self.site.stores.casebook.counts(operation)).items():
+                counts[finding if by == "finding" else state] += lines
+        self.operation.counts = dict(+counts)
+        return self.operation.counts
+
+    def end(self, ending: Ended) -> None:
+        operation, now = self.refresh(), "The epoch and the writer are not known here."
+        with contextlib.suppress(*FAULTS):
+            state = self.site.journal.state
+            operation.epoch, operation.writer = state.epoch, state.writer
+            now = f"{state.writer} is the writer, in epoch {state.epoch}."
+        unchanged = "Nothing changed: " if ending.outcome == "refused" or operation.order.dry_run else ""
+        operation.reason = " ".join(filter(None, [ending.happened, unchanged + now, ending.next_step]))
+        operation.outcome = ending.outcome
+        log.info(
+            "%s: %s", ending.outcome, operation.reason, extra={"operation": operation.id, "epoch": operation.epoch}
+        )

@@ -1,0 +1,191 @@
+"""Who writes, how far each store trails, and what a failover would lose now.
+
+It follows the journal and remembers the keys above each watermark, so an answer costs no query. A lag that cannot be
+known is None, never zero.
+"""
+
+import asyncio
+import contextlib
+from collections import OrderedDict, deque
+from functools import partial
+
+from siteswitch import clock
+from siteswitch.protocol import quorum
+from siteswitch.protocol.cases import Operation, SiteStatus, Status, StoreLag
+from siteswitch.protocol.journal import STORES, Intent, Lane, State, Store
+from siteswitch.protocol.keys import Key
+from siteswitch.protocol.ledger import Ledger
+from siteswitch.protocol.messages import Ping
+from siteswitch.protocol.versions import Version, sequence_of
+from siteswitch.site import Site
+from siteswitch.waiting import FAULTS, repeat
+
+_KEYS_KEPT = 150_000
+_SILENT_S = 2.0
+
+
+class _Backlog:
+    """One store's keys above its mark. Past a limit the oldest are only counted, so a key may count twice."""
+
+    def __init__(self) -> None:
+        self.keys: OrderedDict[Key, Version] = OrderedDict()
+        self._batches: deque[tuple[Version, int]] = deque()
+        """Each one's newest version and its time."""
+        self._spilled: deque[tuple[Version, int]] = deque()
+        self.spilled = 0
+        self.mark: Version = 0
+        self.moved_at = clock.now()
+
+    def add(self, intents: list[Intent], elapsed_ms: int) -> None:
+        if intents := sorted((i for i in intents if i.version > self.mark), key=lambda i: i.version):
+            for intent in intents:
+                self.keys[intent.key] = max(intent.version, self.keys.pop(intent.key, 0))
+            if len(self._batches) > 100 and elapsed_ms - self._batches[-1][1] < 1000:
+                elapsed_ms = self._batches.pop()[1]
+            self._batches.append((intents[-1].version, elapsed_ms))
+        if len(self.keys) > _KEYS_KEPT:
+            spill = [self.keys.popitem(last=False)[1] for _ in range(_KEYS_KEPT // 10)]
+            self._spilled.append((max(spill), len(spill)))
+            self.spilled += len(spill)
+
+    def prune(self, mark: Version) -> None:
+        if mark > self.mark:
+            self.mark, self.moved_at = mark, clock.now()
+        while self.keys and next(iter(self.keys.values())) <= mark:
+            self.keys.popitem(last=False)
+        while self._batches and self._batches[0][0] <= mark:
+            self._batches.popleft()
+        while self._spilled and self._spilled[0][0] <= mark:
+            self.spilled -= self._spilled.popleft()[1]
+
+    def lag(self, now_ms: float) -> StoreLag:
+        behind = len(self.keys) + self.spilled
+        return StoreLag(
+            behind, round(max(0.001, (now_ms - self._batches[0][1]) / 1000), 3) if behind and self._batches else 0
+        )
+
+
+def _concerns(intent: Intent, store: Store) -> bool:
+    return store in ("rows", "cache") or (intent.body is not None and intent.body.store == store)
+
+
+class Observer:
+    def __init__(self, site: Site) -> None:
+        self._site, self._journal = site, site.journal
+        self._backlogs: dict[str, dict[Store, _Backlog]] = {}
+        self._ledger = Ledger(0)
+        self._own_marks: tuple[float, dict[Lane, Version]] = (-_SILENT_S, {})
+        self.running: dict[str, tuple[float, list[str]]] = {}
+        """When each controller last answered, and with what operations."""
+
+    def start(self) -> None:
+        tasks = self._site.tasks
+        tasks.spawn(repeat("following the journal", self._follow, 0.2))
+        tasks.spawn(repeat("reading the watermarks", self._read_marks, 0.2))
+        for place in self._site.config.places.values():
+            for name in place.controllers:
+                tasks.spawn(repeat(f"calling {name}", partial(self._ping, name), 0.3))
+
+    async def _ping(self, name: str) -> None:
+        asked_at = clock.now()
+        self.running[name] = asked_at, await self._site.network.call(name, Ping(), _SILENT_S)
+
+    def answers(self, controller: str) -> bool:
+        return controller in self.running and clock.now() - self.running[controller][0] < _SILENT_S
+
+    def reachable(self, site: str) -> bool:
+        place = self._site.config.places[site]
+        return any(map(self.answers, place.controllers)) or any(name in self._journal.tips for name in place.keepers)
+
+    def stuck(self, site: str, store: Store) -> bool:
+        return site in self._backlogs and clock.now() - self._backlogs[site][store].moved_at > 1.5
+
+    async def _read_marks(self) -> None:
+        self._own_marks = clock.now(), await self._site.stores.marks()
+
+    def _marks(self, site: str) -> dict[Lane, Version]:
+        if site == self._site.name and clock.now() - self._own_marks[0] < _SILENT_S:
+            return self._own_marks[1]
+        return self._journal.state.sites[site].marks
+
+    def _prune(self) -> bool:
+        """False if a store has gone backwards, so that what was forgotten is needed again."""
+        start = self._journal.tip.start
+        for site, backlogs in self._backlogs.items():
+            marks = self._marks(site)
+            for store, backlog in backlogs.items():
+                mark = marks.get(store, 0)
+                if start <= mark < backlog.mark and clock.now() - backlog.moved_at > _SILENT_S:
+                    return False
+                backlog.prune(mark if mark >= start else 0)
+        return True
+
+    async def _follow(self) -> None:
+        sites, start = self._site.config.sites, self._journal.tip.start
+        marks = [mark for site in sites for store in STORES if (mark := self._marks(site).get(store, 0)) >= start]
+        self._ledger = Ledger(min(marks, default=start))
+        self._backlogs = {site: {store: _Backlog() for store in STORES} for site in sites}
+        async for batch in self._journal.follow(self._ledger, pace_s=0.1):
+            if not self._prune():
+                return
+            for store in STORES:
+                intents = [intent for intent in batch.committed if _concerns(intent, store)]
+                for backlogs in self._backlogs.values():
+                    backlogs[store].add(intents, batch.elapsed_ms)
+
+    async def status(self) -> Status:
+        site, journal = self._site, self._journal
+        await journal.refresh_nearest()
+        status = Status(None, None, None, None, None, {}, quorum.holding(journal.places, journal.tips))
+        with contextlib.suppress(*FAULTS):
+            async with asyncio.timeout(0.25):
+                counts = await site.stores.casebook.counts()
+                status.open_findings = sum(lines for (_, state), lines in counts.items() if state == "open")
+                status.conflicts = sum(lines for (_, state), lines in counts.items() if state == "conflict")
+                status.operation = next(filter(self._is_running, await site.stores.casebook.operations(20)), None)
+        if not any(tip.state for tip in journal.tips.values()):
+            unknown = {store: StoreLag() for store in STORES}
+            status.sites = {name: SiteStatus("unreachable", unknown, "no keeper answers") for name in site.config.sites}
+            return status
+        state = journal.state
+        self._prune()
+        status.epoch, status.writer = state.epoch, state.writer
+        status.sites = {name: self._site_status(name, state) for name in site.config.sites}
+        standby = site.config.peer_of(state.writer)
+        if self._current() and all(self._marks(standby).get(store, 0) >= journal.tip.start for store in STORES[:3]):
+            backlogs = [self._backlogs[standby][store] for store in STORES[:3]]
+            keys = {intent.key for intent in self._ledger.open.values()}.union(*(b.keys for b in backlogs))
+            status.at_risk_keys = len(keys) + max(backlog.spilled for backlog in backlogs)
+        return status
+
+    def _is_running(self, operation: Operation) -> bool:
+        return operation.outcome is None and self.reachable(self._site.config.find(operation.controller)[0])
+
+    def _current(self) -> bool:
+        journal = self._journal
+        unread = sequence_of(journal.tip.safe) - sequence_of(self._ledger.read)
+        return bool(self._backlogs) and journal.decisive(journal.tips) and unread < 10_000
+
+    def _site_status(self, name: str, state: State) -> SiteStatus:
+        journal, published = self._journal, state.sites[name]
+        result = SiteStatus("standby", {store: StoreLag() for store in STORES})
+        silent_s = min(tip.silent_s for tip in journal.tips.values())
+        if not self.reachable(name):
+            result.state = "unreachable"
+        elif name == state.writer and not journal.decisive(journal.tips):
+            result.state, result.note = "fenced", "it cannot reach a second place, so it takes no writes"
+        elif name == state.writer:
+            result.state, result.note = "writer", "no scribe is in office" if silent_s > _SILENT_S else ""
+        elif published.standing != "member":
+            result.state = "rejoining" if published.standing == "rejoining" else "fenced"
+        fresh = journal.tip.elapsed_ms - published.reported_ms < 1000 * _SILENT_S and silent_s < _SILENT_S
+        if name == self._site.name:
+            fresh = clock.now() - self._own_marks[0] < _SILENT_S
+        if fresh and self._current() and result.state not in ("unreachable", "fenced"):
+            marks = self._marks(name)
+            for store in STORES:
+                if marks.get(store, 0) >= journal.tip.start:
+                    result.stores[store] = self._backlogs[name][store].lag(journal.tip.elapsed_ms + 1000 * silent_s)
+                else:
+                    result.note = f"its first copy of {store} is not finished"
+        return result

@@ -1,0 +1,85 @@
+"""The new site's own proof, during a switch, that its stores hold everything the old site has committed.
+
+It does the auditors' work again from their watermarks, since it must not wait for their next round or depend on their
+being alive. It reads entries before they are safe: a fate is a fact about the old site's database either way.
+"""
+
+import math
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from siteswitch.auditor.verify import apply_tombstones, ensure, evictions_of, objects_of
+from siteswitch.protocol.journal import Intent, Lane
+from siteswitch.protocol.ledger import Batch, Ledger
+from siteswitch.protocol.versions import Version
+from siteswitch.site import Site, cache_name
+from siteswitch.waiting import Signal, Tasks, persist, repeat, together
+
+_POLL_S = 0.004
+_MAX_BEHIND = 10_000
+_MAX_BATCHES = 64
+
+
+class Drain:
+    def __init__(self, site: Site, marks: dict[Lane, Version], tasks: Tasks) -> None:
+        self._site, self._marks, self._tasks = site, marks, tasks
+        self._changed = Signal()
+        self._pending: dict[int, Batch] = {}
+        self._ledger = Ledger(0)
+        self.failed_caches: set[str] = set()
+        self.waiting_for: dict[str, int] = {}
+        """How many batches each store is holding up."""
+        if marks["cache"] < site.journal.tip.start:
+            self.failed_caches = {cache_name(index) for index in range(len(site.stores.caches))}
+        tasks.spawn(repeat("draining", self._follow, 0))
+
+    @property
+    def behind(self) -> int:
+        return sum(len(batch.committed) for batch in self._pending.values())
+
+    async def reach(self, version: Version, timeout_s: float) -> bool:
+        """Wait until every write that was known to be committed at this entry is here."""
+
+        def reached() -> bool:
+            return self._ledger.read >= version and all(batch.since >= version for batch in self._pending.values())
+
+        return await self._changed.until(reached, timeout_s)
+
+    def whole_at(self, final: Version) -> bool:
+        return self._ledger.read == final and not self._ledger.open and not self._pending
+
+    async def _follow(self) -> None:
+        self._ledger = Ledger(max(self._site.journal.tip.start, min(self._marks.values())))
+        async for batch in self._site.journal.follow(self._ledger, pace_s=_POLL_S, unsafe=True):
+            if batch.committed or batch.losses:
+                self._pending[id(batch)] = batch
+                self._tasks.spawn(self._verify(batch))
+            self._changed.notify()
+            await self._changed.until(lambda: self.behind < _MAX_BEHIND and len(self._pending) < _MAX_BATCHES, 3600)
+
+    async def _verify(self, batch: Batch) -> None:
+        await together(
+            [
+                self._wait_for("rows", partial(self._rows, batch)),
+                *(
+                    self._wait_for(store, partial(ensure, self._site, store, self._above(store, batch), _POLL_S))
+                    for store in self._site.stores.bodies
+                ),
+            ]
+        )
+        del self._pending[id(batch)]
+        self._changed.notify()
+
+    async def _wait_for(self, store: str, work: Callable[[], Awaitable[None]]) -> None:
+        self.waiting_for[store] = self.waiting_for.get(store, 0) + 1
+        await persist(work, math.inf)
+        self.waiting_for[store] -= 1
+
+    def _above(self, lane: Lane, batch: Batch) -> list[Intent]:
+        return [intent for intent in batch.committed if intent.version > self._marks[lane]]
+
+    async def _rows(self, batch: Batch) -> None:
+        stores = self._site.stores
+        await apply_tombstones(stores, Batch(self._above("tombstones", batch), losses=batch.losses))
+        await ensure(self._site, "rows", self._above("rows", batch), _POLL_S)
+        await stores.evict(objects_of(self._above("cache", batch)) + evictions_of(batch), self.failed_caches)

@@ -1,0 +1,137 @@
+"""Opening an epoch by asking for promises, which seals every earlier one."""
+
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from siteswitch.calls import Unreachable
+from siteswitch.journal.client import newest
+from siteswitch.protocol import messages as m
+from siteswitch.protocol import quorum
+from siteswitch.protocol.journal import Entry, Failover, State
+from siteswitch.protocol.journal import Site as SiteState
+from siteswitch.protocol.versions import Version, pack, sequence_of
+from siteswitch.scribe.term import Term
+from siteswitch.site import Site
+
+_TIMEOUT_S = 1.5
+
+
+class Refusal(Exception):
+    """The epoch must not be opened. The message is for the operator."""
+
+
+@dataclass(frozen=True)
+class Mandate:
+    """By default a takeover, which is allowed only if the newest epoch is this site's own. So is an abort."""
+
+    failover: str = ""
+    """The operation that may take the writing from the other site."""
+    down: tuple[str, ...] = ()
+    """Places that the operator says are stopped."""
+    widen: bool = False
+    """Make every configured place a voter."""
+    expect_epoch: int | None = None
+
+
+def opening_version(epoch: int, previous: Version) -> Version:
+    return pack(epoch, sequence_of(previous) + 1)
+
+
+async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
+    journal, everyone = site.journal, tuple(site.config.places)
+    left = tuple(place for place in everyone if place not in mandate.down)
+
+    def ordinary(tips: dict[str, m.Tip]) -> bool:
+        voting = {keeper: tip for keeper, tip in tips.items() if tip.health == "voting"}
+        # A site that wrote alone and then stopped cannot know that the other was not told to go on without it.
+        needs_all = mandate.widen or mandate.failover or not any(tip.attentive for tip in voting.values())
+        return journal.decisive(tips) and (not needs_all or quorum.is_quorum(journal.places, everyone, voting))
+
+    # Look first, so that a scribe with no right to the epoch does not disturb the one that has.
+    tips = await journal.ask(m.Peek(), _TIMEOUT_S, ordinary)
+    forced = not ordinary(tips)
+    if forced:
+        tips = {keeper: tip for keeper, tip in tips.items() if tip.health != "amnesiac"}
+        if not mandate.down or site.name not in left or not quorum.is_quorum(journal.places, left, tips):
+            raise Unreachable(f"only {', '.join(quorum.holding(journal.places, tips)) or 'no place'} answered")
+    seen = _check(site, mandate, newest(tips).state)
+    doubt = _doubt(site, seen, tips, forced)
+    promised = [tip.promised for tip in tips.values()]
+    epoch = quorum.blind_epoch(promised, site.config.sites.index(site.name)) if doubt else quorum.next_epoch(promised)
+
+    def granted(replies: dict[str, tuple[bool, m.Tip]]) -> dict[str, m.Tip]:
+        return {keeper: tip for keeper, (yes, tip) in replies.items() if yes}
+
+    def enough(replies: dict[str, tuple[bool, m.Tip]]) -> bool:
+        return quorum.is_quorum(journal.places, left, granted(replies)) if forced else ordinary(granted(replies))
+
+    replies = await journal.ask(m.Promise(epoch, forced), _TIMEOUT_S, enough)
+    if not enough(replies):
+        raise Unreachable(f"too few places promised epoch {epoch}")
+    tip = newest(granted(replies))
+    before = _check(site, mandate, tip.state)
+    if before.writer != seen.writer:
+        raise Unreachable("the writer changed meanwhile")
+    voters = left if forced else everyone if mandate.widen or mandate.failover else before.voters
+    state = replace(before, scribe=scribe, voters=voters, opened=opening_version(epoch, tip.last), cause="takeover")
+    if before.writer != site.name:
+        state = _seized(state, site.name, mandate.failover, doubt, tip.last)
+    silent_ms = int(1000 * min(tip.silent_s for tip in tips.values()))
+    term = Term(site, Entry(tip.last, 0, tip.intents, tip.elapsed_ms + silent_ms), state)
+    opening = term.opening()
+    if not forced and voters != before.voters:
+        term.widened = True
+        await _tell_old_voters(site, before.voters, m.Append(epoch, [opening], 0))
+    term.start()
+    return term
+
+
+def _check(site: Site, mandate: Mandate, state: State | None) -> State:
+    if state is None:
+        sites = {name: SiteState() for name in site.config.sites}
+        state = State(site.config.first_writer, "", tuple(site.config.places), 0, "first", sites)
+    if state.writer != site.name and not mandate.failover:
+        raise Refusal(f"{state.writer} writes in epoch {state.epoch}")
+    if state.writer != site.name and mandate.expect_epoch not in (None, state.epoch):
+        raise Refusal(f"the epoch is {state.epoch}, not {mandate.expect_epoch}")
+    return state
+
+
+def _doubt(site: Site, state: State, tips: dict[str, m.Tip], forced: bool) -> str:
+    """Why a failover cannot be sure that the other site did not go on alone, if it cannot."""
+    answered = quorum.holding(site.journal.places, tips)
+    if state.writer == site.name or state.writer in answered:
+        return ""
+    if forced or not any(tip.attentive for tip in tips.values()):
+        why = (
+            "too few places answered"
+            if forced
+            else f"{' and '.join(answered)} had both stopped since they last heard from it"
+        )
+        return f"{why}, so any writes that {state.writer} made alone are not listed; its rejoin will find them"
+    return ""
+
+
+def _seized(state: State, writer: str, operation: str, doubt: str, previous: Version) -> State:
+    return replace(
+        state,
+        writer=writer,
+        cause="failover",
+        operation=operation,
+        sites={**state.sites, state.writer: replace(state.sites[state.writer], standing="fenced")},
+        failover=Failover(operation, state.opened, doubt),
+        voids=(*state.voids, (previous, state.opened)) if doubt else state.voids,
+    )
+
+
+async def _tell_old_voters(site: Site, voters: tuple[str, ...], call: m.Append) -> None:
+    """They must hold a change of voters before anyone else sees it, or both sets could act apart."""
+    places = site.journal.places
+
+    def enough(replies: dict[str, m.Appended]) -> bool:
+        return quorum.is_quorum(places, voters, {keeper for keeper, reply in replies.items() if reply.held})
+
+    keepers = [keeper for place in voters for keeper in places.get(place, ())]
+    if not enough(await site.journal.ask(call, _TIMEOUT_S, enough, keepers)):
+        raise Unreachable("the earlier voters did not take the change")

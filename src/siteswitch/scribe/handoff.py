@@ -1,0 +1,144 @@
+"""A planned switch, from both ends.
+
+The old scribe stops admitting, fences its database, and writes a last entry that leaves no intent open. That gives its
+heir the next epoch without any promises. The heir opens it only once its own stores hold everything. If the heir is
+silent or late, the old site opens a later epoch, which it may do only if the heir's opening has not been seen.
+"""
+
+import asyncio
+import contextlib
+
+from msgspec.structs import replace
+
+from siteswitch import clock
+from siteswitch.calls import Unreachable
+from siteswitch.protocol import messages as m
+from siteswitch.protocol.cases import Switch
+from siteswitch.protocol.journal import whole_through
+from siteswitch.protocol.versions import sequence_of
+from siteswitch.scribe.drain import Drain
+from siteswitch.scribe.election import opening_version
+from siteswitch.scribe.move import Move
+from siteswitch.scribe.promotion import settle
+from siteswitch.scribe.term import Term
+from siteswitch.site import Site
+from siteswitch.waiting import FAULTS, Tasks
+
+_STRAGGLER_S = 0.1
+_HEIR_SILENT_S = 2.0
+_QUICK_ROUND_S = 0.3
+_AUDITORS_BACKLOG = 20_000
+
+
+class GaveUp(Exception):
+    """The switch will not open its epoch. The message says why."""
+
+
+def drain_budget_s(max_pause_s: float) -> float:
+    """The rest of the pause is kept for reopening the old site."""
+    return max_pause_s - min(max_pause_s / 2, 3.0)
+
+
+async def hand_over(site: Site, term: Term) -> m.Handoff:
+    """The old scribe's part, once it has stopped admitting."""
+    started = clock.now()
+    if term.open:
+        await term.make_safe(next(reversed(term.open)))
+        await term.changed.until(lambda: not term.open, _STRAGGLER_S)
+    await site.stores.fence(term.state.epoch, writable=False)
+    await settle(site, term, [intent for intent, _ in term.open.values()])
+    return m.Handoff(term.close(), clock.now() - started)
+
+
+async def stand_by(site: Site, term: Term, call: m.Yield) -> None:
+    """The old scribe watches its heir, and returns when the switch is over or must be given up."""
+    heard_at = clock.now()
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(drain_budget_s(call.max_pause_s)):
+            while site.journal.state.opened <= term.state.opened and clock.now() - heard_at < _HEIR_SILENT_S:
+                with contextlib.suppress(Unreachable):
+                    progress = await site.network.call(call.heir, m.Inquire(call.operation), 1.0)
+                    if progress is None or progress.outcome:
+                        return
+                    heard_at = clock.now()
+                await asyncio.sleep(0.05)
+
+
+async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[Term, set[str]]:
+    """The heir's part. Returns its term, just opened, and the cache nodes that it could not bring up to date."""
+    tasks, state = Tasks(), site.journal.state
+    try:
+        move.step("drain")
+        drain = await _drain_while_writing(site, order, move, tasks)
+        if site.journal.state.writer != state.writer or site.journal.state.failover:
+            raise GaveUp("a failover came first")
+        state = site.journal.state
+        move.step("fence")
+        move.fenced_at = clock.now() + site.journal.round_trip_s / 2
+        deadline = clock.now() + drain_budget_s(order.max_pause_s)
+        call = m.Yield(move.progress.operation, state.epoch, scribe, order.max_pause_s)
+        try:
+            handoff = await site.network.call(state.scribe, call, min(deadline - clock.now(), 10))
+        except Unreachable:
+            handoff = None
+        if handoff is None:
+            raise GaveUp(f"{state.writer} did not fence its database and hand over in time")
+        move.step("drain the rest")
+        final = handoff.final
+        if not await drain.reach(final.version, deadline - clock.now()) or not drain.whole_at(final.version):
+            raise GaveUp(f"{_laggards(drain)} did not catch up within the allowed pause")
+    finally:
+        tasks.cancel()
+    move.step("open the new epoch")
+    assert final.state
+    opened = opening_version(state.epoch + 1, final.version)
+    changes = {"writer": site.name, "scribe": scribe, "cause": "switch", "operation": move.progress.operation}
+    term = Term(site, final, replace(final.state, opened=opened, **changes))
+    term.inherit(())
+    term.opening()
+    term.start()
+    return term, drain.failed_caches
+
+
+async def _drain_while_writing(site: Site, order: Switch, move: Move, tasks: Tasks) -> Drain:
+    """Go round until a round is quick, or has stopped getting quicker and fits the pause."""
+    deadline, drain, last_round_s = clock.now() + order.drain_timeout_s, None, None
+
+    def check() -> None:
+        if move.cancelled:
+            raise GaveUp("an operator ended it")
+        if clock.now() > deadline:
+            raise GaveUp(f"{_laggards(drain)} did not catch up within {order.drain_timeout_s:g} s")
+
+    # A large backlog is left to the auditors, who share it among them, for as long as they make headway.
+    best, moved_at = 0, clock.now()
+    while drain is None:
+        with contextlib.suppress(*FAULTS):
+            marks = await site.stores.proven_marks()
+            mark = whole_through(marks)
+            if mark > best:
+                best, moved_at = mark, clock.now()
+            move.progress.behind = sequence_of(site.journal.tip.last) - sequence_of(mark)
+            few = move.progress.behind < _AUDITORS_BACKLOG or clock.now() - moved_at > 2
+            if few and mark >= site.journal.tip.start:
+                drain = Drain(site, marks, tasks)
+                break
+        check()
+        await asyncio.sleep(0.05)
+    while True:
+        started = clock.now()
+        target = max((tip.last for tip in (await site.journal.survey()).values()), default=site.journal.tip.last)
+        while not await drain.reach(target, 0.1):
+            move.progress.behind = drain.behind
+            check()
+        round_s = clock.now() - started
+        quick = round_s < _QUICK_ROUND_S + site.journal.round_trip_s
+        fits = 1.5 * round_s < drain_budget_s(order.max_pause_s)
+        if fits and not move.cancelled and (quick or (last_round_s is not None and round_s > 0.8 * last_round_s)):
+            return drain
+        check()
+        last_round_s = round_s
+
+
+def _laggards(drain: Drain | None) -> str:
+    return " and ".join(store for store, count in (drain.waiting_for if drain else {}).items() if count) or "the stores"

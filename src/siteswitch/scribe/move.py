@@ -1,0 +1,26 @@
+"""How a switch or a failover stands, for the controller that follows it."""
+
+from typing import Literal
+
+from siteswitch.protocol.messages import Progress
+from siteswitch.waiting import Signal
+
+
+class Move:
+    def __init__(self, operation: str) -> None:
+        self.progress = Progress(operation, ["check"])
+        self.cancelled = False
+        self.fenced_at: float | None = None
+        self._changed = Signal()
+
+    def step(self, name: str) -> None:
+        self.progress.steps.append(name)
+        self._changed.notify()
+
+    def end(self, outcome: Literal["done", "refused", "aborted"], reason: str = "") -> None:
+        self.progress.outcome, self.progress.reason = outcome, reason
+        self._changed.notify()
+
+    async def follow(self, seen_step: str) -> Progress:
+        await self._changed.until(lambda: self.progress.outcome or self.progress.step != seen_step, 0.5)
+        return self.progress

@@ -1,0 +1,115 @@
+"""What a scribe does while its term lasts: ready the site, admit intents, settle the abandoned, amend the state."""
+
+import math
+from collections.abc import Sequence
+
+from siteswitch import clock
+from siteswitch.protocol import messages as m
+from siteswitch.protocol.journal import Fate, Intent
+from siteswitch.protocol.leases import LEASE_S
+from siteswitch.protocol.versions import Version
+from siteswitch.scribe.promotion import Promotion, settle, take_up
+from siteswitch.scribe.term import Deposed, Term
+from siteswitch.site import Site
+from siteswitch.waiting import Signal, persist, repeat
+
+_SAFE_WAIT_S = 2.0
+_MAX_OPEN = 50_000
+_ABANDONED_S = 3.0
+_SLOWEST_BYTES_PER_S = 2_000_000
+
+
+class Office:
+    def __init__(self, site: Site, term: Term, changed: Signal, failed_caches: set[str]) -> None:
+        self._site, self.term, self._changed = site, term, changed
+        self._ready = False
+        self.yielded = False
+        # Readers may still hold leases from the voters before, which a quorum of the new ones need not include.
+        self._deletes_from = clock.now() + LEASE_S if term.widened else 0
+        term.on_end = changed.notify
+        term.tasks.spawn(self._serve(failed_caches))
+
+    @property
+    def preparing(self) -> bool:
+        return not self._ready and not self.term.ended
+
+    def may_yield(self, epoch: int) -> bool:
+        term = self.term
+        settled_in = self._ready and term.safe and term.inherited is None and not term.state.failover
+        return bool(settled_in) and term.state.epoch == epoch and not term.ended and not term.stalled
+
+    async def _serve(self, failed_caches: set[str]) -> None:
+        site, term = self._site, self.term
+        if term.state.failover and not term.state.failover.promoted:
+            failed_caches = await persist(lambda: Promotion(site, term).run(), math.inf)
+        if failed_caches:
+            version = max(term.distrust(site.name, name) for name in failed_caches)
+            await term.make_safe(version, math.inf)
+            await site.journal.await_cleared(version, term.state.voters, math.inf)
+        term.tasks.spawn(repeat("opening the fence", self._open_fence, 0.5))
+        self._ready = True
+        self._changed.notify()
+        await persist(lambda: take_up(site, term), math.inf)
+        await repeat("settling abandoned intents", self._settle_abandoned, 0.25)
+
+    async def _open_fence(self) -> None:
+        """Again and again, since a database that was restored comes back with an older fence."""
+        if not self.yielded:
+            await self._site.stores.fence(self.term.state.epoch, writable=True)
+
+    async def _settle_abandoned(self) -> None:
+        now, term = clock.now(), self.term
+        abandoned = [
+            intent
+            for intent, since in term.open.values()
+            if now - since > _ABANDONED_S + (intent.body.size / _SLOWEST_BYTES_PER_S if intent.body else 0)
+        ]
+        await settle(self._site, term, abandoned)
+
+    async def admit(self, intents: Sequence[Intent]) -> m.Admission:
+        term = self.term
+        if term.ended:
+            return m.Admission("not_me")
+        if term.stalled or len(term.open) > _MAX_OPEN:
+            return m.Admission("overloaded")
+        if not intents:
+            return m.Admission("yes")
+        if any(intent.deleted for intent in intents):
+            if len(term.state.voters) < 2:
+                return m.Admission("alone")
+            if clock.now() < self._deletes_from:
+                return m.Admission("soon")
+        first = term.intend(intents)
+        try:
+            await term.make_safe(first + len(intents) - 1, _SAFE_WAIT_S)
+        except Deposed:
+            # Nobody will be told these versions, so they can never commit.
+            term.decide((first + offset, Fate.REFUSED) for offset in range(len(intents)))
+            return m.Admission("unknown")
+        return m.Admission("yes", first)
+
+    async def amend(self, call: m.Amend) -> Version | None:
+        term, state = self.term, self.term.state
+        if self.yielded or term.stalled:
+            return None
+        match call:
+            case m.Marks(site, marks, floor):
+                return term.amend_site(
+                    site, marks=marks, reported_ms=term.last.elapsed_ms, floor=max(floor, state.sites[site].floor)
+                )
+            case m.Distrust(site, store):
+                version = term.distrust(site, store)
+            case m.Lose(_, losses):
+                term.lose(losses)
+                version = term.amend()
+            case m.Standing(site, standing, opened_by) if opened_by == state.operation and site != state.writer:
+                if standing == "member":
+                    here = state.sites[site]
+                    term.amend_site(site, floor=max(here.floor, here.marks.get("tombstones", 0)))
+                version = term.amend_site(site, urgent=True, standing=standing)
+            case m.Reported(_, operation) if state.failover and state.failover.operation == operation:
+                version = term.amend(failover=None)
+            case _:
+                version = term.amend()
+        await term.make_safe(version, _SAFE_WAIT_S)
+        return version

@@ -1,0 +1,121 @@
+"""What a new scribe owes to earlier epochs: a fate for every intent, and after a failover, a site fit to write.
+
+It is all safe to repeat, since a scribe that dies part way leaves the next one to start again.
+"""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from siteswitch.auditor.verify import apply_tombstones, evictions_of, missing_rows, objects_of
+from siteswitch.protocol.cases import Finding, promotion_notes
+from siteswitch.protocol.journal import Fate, Intent, Loss, whole_through
+from siteswitch.protocol.keys import Result, Revision, Write
+from siteswitch.protocol.ledger import Batch, Ledger
+from siteswitch.protocol.versions import Version
+from siteswitch.scribe.term import Term
+from siteswitch.site import Site, cache_name
+from siteswitch.stores.base import Floors
+
+
+async def settle(site: Site, term: Term, intents: Sequence[Intent]) -> None:
+    """Decide intents that their writers have abandoned, in a way that blocks a late commit."""
+    if not intents:
+        return
+    published = term.state.sites[site.name]
+    found = await site.stores.by_shard(intents, lambda i: i.key, lambda rows, p: rows.settle([i.version for i in p]))
+    committed = set().union(*found)
+    # A database that has gone backwards may have forgotten a commit, so it cannot prove a refusal. The auditors will
+    # fetch such a row from the other site, or report it lost.
+    forgetful = (await site.stores.marks())["rows"] < published.marks.get("rows", 0)
+    unsure_below = term.upcoming if forgetful else term.state.sites[site.name].required.get("rows", 0)
+    term.decide(
+        (i.version, Fate.COMMITTED if i.version in committed or i.version < unsure_below else Fate.REFUSED)
+        for i in intents
+    )
+
+
+async def take_up(site: Site, term: Term) -> None:
+    """Find the intents that earlier scribes of this site left open."""
+    if term.inherited is not None:
+        ledger = Ledger(term.inherited)
+        async for _ in site.journal.replay(ledger, term.state.opened):
+            pass
+        term.inherit(intent for intent in ledger.open.values() if intent.version < term.state.opened)
+
+
+class Promotion:
+    """Applies every delete, declares lost each write whose row is not here, and evicts what the cache has missed."""
+
+    def __init__(self, site: Site, term: Term) -> None:
+        assert term.state.failover
+        self._site, self._term, self._failover = site, term, term.state.failover
+        self._notes = promotion_notes(self._failover.operation)
+        self._failed_caches: set[str] = set()
+
+    async def run(self) -> set[str]:
+        """Returns the cache nodes that could not be reached."""
+        site, term, stores = self._site, self._term, self._site.stores
+        marks = await stores.proven_marks()
+        if marks["cache"] < site.journal.tip.start:
+            self._failed_caches = {cache_name(index) for index in range(len(stores.caches))}
+        since = max(site.journal.tip.start, min(marks["tombstones"], marks["rows"], marks["cache"], term.state.settled))
+        await term.make_safe(term.state.opened)
+        ledger = Ledger(since)
+        async for batch in site.journal.replay(ledger, term.state.opened):
+            await self._take(batch)
+        term.inherit(ledger.open.values())
+        await self._decide([intent for intent, _ in term.open.values()])
+        # The losses are safe before any row is undone, and come back through the journal like everyone else's.
+        await term.make_safe(end := term.amend())
+        async for batch in site.journal.replay(ledger, end):
+            await self._take(batch)
+        for lane in ("tombstones", "rows", "cache"):
+            await stores.advance(lane, since, ledger.read)
+        here = term.state.sites[site.name]
+        if here.standing != "member":
+            term.amend_site(site.name, standing="member", floor=max(here.floor, ledger.read))
+        since = max(site.journal.tip.start, min(since, whole_through(marks)))
+        term.amend(failover=replace(self._failover, promoted=True, since=since))
+        return self._failed_caches
+
+    async def _take(self, batch: Batch) -> None:
+        stores = self._site.stores
+        missing = await missing_rows(stores, batch.committed)
+        self._term.lose([Loss(intent, certain=True) for intent in missing if not intent.deleted])
+        absent = {intent.version for intent in missing if not intent.deleted}
+        batch.committed = [intent for intent in batch.committed if intent.version not in absent]
+        await stores.casebook.record(
+            [Finding(self._notes, i.key, i.version, "resurrected", ("rows",), "removed") for i in missing if i.deleted]
+        )
+        await apply_tombstones(stores, batch)
+        await stores.evict(evictions_of(batch), self._failed_caches)
+        puts = [intent for intent in batch.committed if not intent.deleted]
+        dropped = set(await stores.evict(objects_of(puts), self._failed_caches))
+        await stores.casebook.record(
+            [Finding(self._notes, i.key, i.version, "stale", ("cache",), "restored") for i in puts if i.key in dropped]
+        )
+
+    async def _decide(self, intents: list[Intent]) -> None:
+        """The old site never said how these ended."""
+        stores = self._site.stores
+        here = {revision.version for revision in await stores.revisions(objects_of(intents))}
+        fates: list[tuple[Version, Fate]] = []
+        for intent in intents:
+            if intent.version in here:
+                fates.append((intent.version, Fate.COMMITTED))
+            elif not intent.deleted:
+                fates.append((intent.version, Fate.UNKNOWN))
+            else:
+                refused = await self._known_refused(intent)
+                fates.append((intent.version, Fate.REFUSED if refused else Fate.COMMITTED))
+        self._term.lose([Loss(i, certain=False) for i in intents if not i.deleted and i.version not in here])
+        self._term.decide(fates)
+
+    async def _known_refused(self, delete: Intent) -> bool:
+        rows = self._site.stores.shard(delete.key)
+        if delete.request:
+            resend = Write(Revision(delete.key, delete.version, deleted=True), request=delete.request)
+            if (await rows.preview(resend, Floors(0, 0))).result == Result.DUPLICATE:
+                return True
+        return any(delete.covers < revision.version < delete.version for revision in await rows.history(delete.key))

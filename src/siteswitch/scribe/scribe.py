@@ -1,0 +1,212 @@
+"""A scribe: in office it admits intents; out of office it waits to take over, to inherit a switch, or to fail over."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+from siteswitch import clock
+from siteswitch.calls import Unreachable
+from siteswitch.protocol import messages as m
+from siteswitch.protocol import quorum
+from siteswitch.scribe import handoff
+from siteswitch.scribe.election import Mandate, Refusal, elect
+from siteswitch.scribe.move import Move
+from siteswitch.scribe.office import Office
+from siteswitch.scribe.term import Term
+from siteswitch.site import Site
+from siteswitch.waiting import FAULTS, Signal, persist, repeat
+
+log = logging.getLogger(__name__)
+_SILENT_S = 1.2
+_STAGGER_S = 0.3
+_MOVES_KEPT = 32
+
+
+class Scribe:
+    def __init__(self, site: Site, name: str) -> None:
+        self._site, self._name, self._journal = site, name, site.journal
+        self._rank = list(site.config.places[site.name].scribes).index(name)
+        self._office: Office | None = None
+        self._changed = Signal()
+        self._opening = asyncio.Lock()
+        """Held while this scribe opens an epoch, or is giving one up."""
+        self._moves: dict[str, Move] = {}
+        self._heir: Move | None = None
+        self._yielding = False
+        self._just_started = True
+
+    async def run(self) -> None:
+        try:
+            self._journal.watch()
+            await repeat("watching the epoch", self._supervise, 0.05)
+        finally:
+            self._leave()
+            self._site.tasks.cancel()
+
+    async def handle(self, call: m.Call[Any]) -> Any:
+        match call:
+            case m.Intend():
+                return await self._admit(call)
+            case m.Settle(fates):
+                return self._office.term.decide(fates) if self._office else None
+            case m.Amend():
+                return await self._office.amend(call) if self._office else None
+            case m.Yield():
+                return await self._yield(call)
+            case m.Inherit(operation, _, seen_step):
+                return await self._move(operation, lambda move: self._inherit(call, move)).follow(seen_step)
+            case m.Seize(operation, _, _, seen_step):
+                return await self._move(operation, lambda move: self._seize(call, move)).follow(seen_step)
+            case m.Inquire(operation, cancel):
+                if move := self._moves.get(operation):
+                    move.cancelled |= cancel
+                return move and move.progress
+        raise Unreachable(f"a scribe does not take {type(call).__name__}")
+
+    async def _admit(self, call: m.Intend) -> m.Admission:
+        def holding() -> bool:
+            return bool(self._heir and self._heir.fenced_at) or bool(self._office and self._office.preparing)
+
+        if not await self._changed.until(lambda: not holding(), 1.0):
+            return m.Admission("soon")
+        if self._yielding:
+            return m.Admission("elsewhere")
+        return await self._office.admit(call.intents) if self._office else m.Admission("not_me")
+
+    # Holding office.
+
+    def _enter(self, term: Term, failed_caches: set[str] | None = None) -> Office:
+        self._leave()
+        log.info("opened epoch %d (%s)", term.state.epoch, term.state.cause)
+        self._office = Office(self._site, term, self._changed, failed_caches or set())
+        return self._office
+
+    def _leave(self) -> None:
+        if self._office:
+            self._office.term.end()
+        self._office = None
+        self._changed.notify()
+
+    async def _supervise(self) -> None:
+        if self._opening.locked():
+            return
+        if self._office and (self._office.term.ended or (self._journal.tips and self._replaced(self._office.term))):
+            log.warning("epoch %d has been sealed", self._office.term.state.epoch)
+            self._leave()
+        if mandate := self._reason_to_open():
+            async with self._opening:
+                await self._take_over(mandate)
+
+    def _replaced(self, term: Term) -> bool:
+        return any(tip.state and tip.state.opened > term.state.opened for tip in self._journal.tips.values())
+
+    def _reason_to_open(self) -> Mandate | None:
+        tips, places = self._journal.tips, self._journal.places
+        if self._office:
+            term = self._office.term
+            following = {keeper for keeper, held in term.held.items() if held >= term.safe - 10_000 and keeper in tips}
+            if term.state.voters != tuple(places) and quorum.is_quorum(places, tuple(places), following):
+                return Mandate(widen=True)
+            # A keeper that promised a failed election follows nobody until a later epoch opens.
+            return Mandate() if clock.now() - term.superseded_at > 2 * _SILENT_S else None
+        if not self._journal.decisive(tips):
+            return None
+        state = max(tips.values(), key=lambda tip: tip.last).state
+        eager = self._just_started and (state.scribe == self._name if state else self._rank == 0)
+        self._just_started = False
+        silent = min(tip.silent_s for tip in tips.values()) > _SILENT_S + self._rank * _STAGGER_S
+        ours = (state.writer if state else self._site.config.first_writer) == self._site.name
+        return Mandate() if ours and (eager or silent) else None
+
+    async def _take_over(self, mandate: Mandate) -> None:
+        with contextlib.suppress(Refusal):
+            self._enter(await elect(self._site, self._name, mandate))
+        await self._journal.survey()
+
+    # Giving it up.
+
+    async def _yield(self, call: m.Yield) -> m.Handoff | None:
+        office = self._office
+        if self._opening.locked() or not office or not office.may_yield(call.epoch):
+            return None
+        await self._opening.acquire()
+        self._yielding = office.yielded = True
+        handing = office.term.tasks.spawn(handoff.hand_over(self._site, office.term))
+        self._site.tasks.spawn(self._stand_by(office.term, call))
+        await asyncio.wait([handing])
+        return None if handing.cancelled() or handing.exception() else handing.result()
+
+    async def _stand_by(self, term: Term, call: m.Yield) -> None:
+        try:
+            await handoff.stand_by(self._site, term, call)
+            self._leave()
+            self._yielding = self._journal.state.writer != self._site.name
+            await self._take_over(Mandate())
+        finally:
+            self._yielding = False
+            self._opening.release()
+
+    # Moves.
+
+    def _move(self, operation: str, work: Callable[[Move], Coroutine[Any, Any, None]]) -> Move:
+        if operation not in self._moves:
+            self._moves = dict(list(self._moves.items())[-_MOVES_KEPT:])
+            self._moves[operation] = Move(operation)
+            self._site.tasks.spawn(work(self._moves[operation]))
+        return self._moves[operation]
+
+    async def _inherit(self, call: m.Inherit, move: Move) -> None:
+        async with self._opening:
+            await self._journal.survey()
+            if self._journal.state.writer == self._site.name:
+                return move.end("done")
+            old, self._heir = self._journal.state, move
+            try:
+                term, failed_caches = await handoff.inherit(self._site, self._name, call.order, move)
+            except (handoff.GaveUp, *FAULTS) as error:
+                move.end("aborted", str(error))
+                # Keep holding writes until the old site takes them again, or they would bounce between the sites.
+                await self._journal.changed.until(
+                    lambda: not move.fenced_at or self._journal.state.opened > old.opened, 2
+                )
+                return None
+            finally:
+                self._heir = None
+                asyncio.get_running_loop().call_soon(self._changed.notify)
+            self._enter(term, failed_caches)
+            move.progress.pause_s = clock.now() - (move.fenced_at or 0)
+        while not await term.changed.until(lambda: term.safe, 0.1):
+            # Our opening counts if a later epoch was built on it.
+            tip = self._journal.tip
+            if tip.state and tip.state.opened > term.state.opened and tip.safe >= tip.state.opened:
+                if tip.state.operation != call.operation:
+                    return move.end("aborted", f"{tip.state.writer} opened a later epoch first")
+                break
+        return move.end("done")
+
+    async def _seize(self, call: m.Seize, move: Move) -> None:
+        for other in self._moves.values():
+            other.cancelled |= other is not move
+        mandate = Mandate(call.operation, call.confirm_down, expect_epoch=call.expect_epoch)
+        async with self._opening:
+            office = self._office
+            if not office or office.term.ended or not office.term.safe or call.confirm_down:
+                move.step("seal")
+                try:
+                    office = self._enter(await persist(lambda: self._seal(mandate), 5.0))
+                except (Refusal, Unreachable) as error:
+                    return move.end("refused", str(error))
+        move.step("apply tombstones")
+        await self._changed.until(lambda: not office.preparing, 3600)
+        return move.end("aborted" if office.term.ended else "done", "a later epoch was opened meanwhile")
+
+    async def _seal(self, mandate: Mandate) -> Term:
+        term = await elect(self._site, self._name, mandate)
+        try:
+            await term.make_safe(term.state.opened, 3.0)
+        except BaseException:
+            term.end()
+            raise
+        return term

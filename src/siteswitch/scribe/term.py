@@ -1,0 +1,223 @@
+"""One scribe's time in office: it numbers the records of one epoch, batches them into entries and makes them safe."""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Callable, Iterable
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from siteswitch import clock
+from siteswitch.calls import Unreachable
+from siteswitch.protocol import quorum
+from siteswitch.protocol.journal import Entry, Fate, Intent, Loss, Records, State
+from siteswitch.protocol.messages import Append
+from siteswitch.protocol.versions import Version
+from siteswitch.site import Site
+from siteswitch.waiting import Signal, Tasks, repeat
+
+_BATCH_S = 0.004
+_HEARTBEAT_S = 0.1
+_RESEND_S = 0.5
+_STALLED_S = 2.0
+_LOSSES_PER_ENTRY = 2_000
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Deposed(Unreachable):
+    """The term has ended."""
+
+
+class Term:
+    def __init__(self, site: Site, base: Entry, state: State) -> None:
+        """`base` is the entry that the epoch builds on, and `state.opened` the version of its first."""
+        self._site, self._journal = site, site.journal
+        self.state = state
+        self.tasks = Tasks()
+        self.changed = Signal()
+        self.open: dict[Version, tuple[Intent, float]] = {}
+        """Intents with no fate yet, and when each was made."""
+        self.inherited: Version | None = state.settled
+        """Until earlier epochs' open intents are in `open`, the settled mark stays here."""
+        self.safe: Version = 0
+        self.held: dict[str, Version] = {}
+        self.ended = False
+        self.on_end: Callable[[], None] = lambda: None
+        self.widened = False
+        self.superseded_at = math.inf
+        """When a keeper first showed a higher promise."""
+        self.last = base
+        self._next = state.opened
+        self._zero_s = clock.now() - base.elapsed_ms / 1000
+        self._records = Records()
+        self._delete_fates: list[tuple[Version, Fate]] = []
+        self._amended = self._urgent = True
+        self._closed = False
+        self._flushing: asyncio.TimerHandle | None = None
+        self._flushed_at = 0.0
+        self._unsafe: deque[tuple[Entry, float]] = deque()
+        self._refusing: set[str] = set()
+        self._resending: set[str] = set()
+
+    def opening(self) -> Entry:
+        return self._cut()
+
+    def start(self) -> None:
+        self._send(self._journal.keepers, [self.last])
+        self.tasks.spawn(repeat("heartbeat", self._beat, _HEARTBEAT_S))
+
+    def close(self) -> Entry:
+        """Make the last entry of the epoch. The term goes on resending, and keeps the spares from taking over."""
+        self._amended = True
+        self._flush()
+        self._closed = True
+        return self.last
+
+    def end(self) -> None:
+        self.ended = self._closed = True
+        self.changed.notify()
+        self.on_end()
+        self.tasks.cancel()
+
+    @property
+    def stalled(self) -> bool:
+        return bool(self._unsafe) and clock.now() - self._unsafe[0][1] > _STALLED_S
+
+    @property
+    def lagging(self) -> bool:
+        return bool(self._unsafe) and clock.now() - self._unsafe[0][1] > _RESEND_S
+
+    @property
+    def upcoming(self) -> Version:
+        """The entry that will hold what has been recorded so far is at or above this."""
+        return self._next
+
+    async def make_safe(self, version: Version, timeout_s: float = 10.0) -> None:
+        await self.changed.until(lambda: self.safe >= version or self.ended, timeout_s)
+        if self.safe < version:
+            raise Deposed("two places do not hold the record")
+
+    # Records.
+
+    def intend(self, intents: Iterable[Intent]) -> Version:
+        first, now = self._next, clock.now()
+        for intent in intents:
+            numbered = replace(intent, version=self._next)
+            self._records.intents.append(numbered)
+            self.open[self._next] = numbered, now
+            self._next += 1
+        self._flush_soon()
+        return first
+
+    def inherit(self, intents: Iterable[Intent]) -> None:
+        self.open = {intent.version: (intent, -math.inf) for intent in intents} | self.open
+        self.inherited = None
+
+    def decide(self, fates: Iterable[tuple[Version, Fate]]) -> None:
+        for version, fate in fates:
+            if decided := self.open.pop(version, None):
+                self._records.fates.append((version, fate))
+                if decided[0].deleted:
+                    self._delete_fates.append((version, fate))
+        self._flush_soon()
+        if not self.open:
+            self.changed.notify()
+
+    def lose(self, losses: list[Loss]) -> None:
+        for start in range(0, len(losses), _LOSSES_PER_ENTRY):
+            self._records.losses += losses[start : start + _LOSSES_PER_ENTRY]
+            self._flush()
+
+    def amend(self, *, urgent: bool = False, **changes: Any) -> Version:
+        self.state = replace(self.state, **changes)
+        self._amended = True
+        self._urgent |= urgent
+        self._flush_soon()
+        return self._next
+
+    def amend_site(self, name: str, *, urgent: bool = False, **changes: Any) -> Version:
+        return self.amend(urgent=urgent, sites={**self.state.sites, name: replace(self.state.sites[name], **changes)})
+
+    def distrust(self, site: str, store: str) -> Version:
+        return self.amend_site(site, urgent=True, required={**self.state.sites[site].required, store: self._next})
+
+    # Entries.
+
+    def _flush_soon(self) -> None:
+        if self._flushing is None:
+            delay_s = max(0.0, self._flushed_at + _BATCH_S - clock.now())
+            self._flushing = asyncio.get_running_loop().call_later(delay_s, self._flush)
+
+    def _flush(self) -> None:
+        if self._flushing:
+            self._flushing.cancel()
+        self._flushing, self._flushed_at = None, clock.now()
+        if not self._closed:
+            self._send(self._journal.keepers, [self._cut()])
+
+    def _cut(self) -> Entry:
+        records, self._records = self._records, Records()
+        deletes = tuple(intent for intent in records.intents if intent.deleted)
+        intents = self.last.intents + len(records.intents)
+        if self._amended:
+            settled = next(iter(self.open)) - 1 if self.open else self._next
+            self.state = replace(self.state, settled=self.inherited or settled, intents=intents)
+        self.last = Entry(
+            version=self._next,
+            previous=self.last.version,
+            intents=intents,
+            elapsed_ms=int((clock.now() - self._zero_s) * 1000),
+            packed=_encode(records) if records.intents or records.fates or records.losses else b"",
+            deletes=deletes,
+            delete_fates=tuple(self._delete_fates),
+            state=self.state if self._amended else None,
+            urgent=self._urgent or bool(deletes),
+        )
+        self._next += 1
+        self._delete_fates, self._amended, self._urgent = [], False, False
+        self._unsafe.append((self.last, clock.now()))
+        return self.last
+
+    def _send(self, keepers: Iterable[str], entries: list[Entry]) -> None:
+        call = Append(self.state.epoch, entries, self.safe)
+        for keeper in keepers:
+            self.tasks.spawn(self._append(keeper, call))
+
+    async def _append(self, keeper: str, call: Append) -> None:
+        reply = await self._site.network.call(keeper, call, _STALLED_S)
+        places, voters = self._journal.places, self.state.voters
+        if reply.promised > call.epoch:
+            self._refusing.add(keeper)
+            self.superseded_at = min(self.superseded_at, clock.now())
+            if not quorum.is_quorum(places, voters, set(self._journal.keepers) - self._refusing):
+                self.end()
+        elif reply.held > self.held.get(keeper, 0):
+            self.held[keeper] = reply.held
+            if reply.held > self.safe and (safe := quorum.safe_version(places, voters, self.held)) > self.safe:
+                self.safe = safe
+                while self._unsafe and self._unsafe[0][0].version <= safe:
+                    self._unsafe.popleft()
+                self.changed.notify()
+                if not self._unsafe:
+                    self._send(self._journal.keepers, [])
+
+    async def _beat(self) -> None:
+        if self._closed or self.stalled:
+            self._send(self._journal.keepers, [])
+        else:
+            self.amend()
+        if self.lagging:
+            for keeper in self._journal.keepers:
+                if keeper not in self._resending:
+                    self.tasks.spawn(self._resend(keeper))
+
+    async def _resend(self, keeper: str) -> None:
+        self._resending.add(keeper)
+        try:
+            if entries := [entry for entry, _ in self._unsafe if entry.version > self.held.get(keeper, 0)]:
+                await self._append(keeper, Append(self.state.epoch, entries, self.safe))
+                await asyncio.sleep(_RESEND_S)
+        finally:
+            self._resending.discard(keeper)

@@ -1,0 +1,55 @@
+"""Whether a site holds what a row names: its body, and the keys that it lists."""
+
+from collections.abc import Iterable
+
+from siteswitch.payload import Payload
+from siteswitch.protocol.journal import Store
+from siteswitch.protocol.keys import Body, Head, Key, Link
+from siteswitch.site import Stores
+from siteswitch.stores.base import ObjectId
+from siteswitch.waiting import each
+
+_DIGEST_BYTES = 1 << 20
+
+
+async def load_body(stores: Stores, object_: ObjectId, body: Body) -> Payload | None:
+    """None if it is absent or corrupt."""
+    payload = await stores.bodies[body.store].get(object_)
+    return payload if payload and payload.matches(body) else None
+
+
+async def is_whole(stores: Stores, object_: ObjectId, body: Body | None) -> bool:
+    """A large body is taken to be whole if its size is right. Its digest is checked whenever it is itself read."""
+    if body is None:
+        return True
+    if body.size <= _DIGEST_BYTES:
+        return await load_body(stores, object_, body) is not None
+    return await stores.bodies[body.store].size(object_) == body.size
+
+
+async def broken_links(stores: Stores, links: Iterable[Link]) -> dict[Link, Store]:
+    """The links whose key is not deleted and has no whole revision here that is new enough, with the store at fault."""
+    listed = dict.fromkeys(link for link in links if link.version)
+    heads = await stores.heads(link.key for link in listed)
+    broken: dict[Link, Store] = {}
+
+    async def check(link: Link) -> None:
+        head = heads.get(link.key)
+        if head is None or head.version < link.version:
+            broken[link] = "rows"
+        elif head.last_delete < link.version and not await is_whole(stores, (head.key, head.version), head.body):
+            for older in (await stores.shard(link.key).history(link.key))[1:]:
+                if older.version >= link.version and await is_whole(stores, (link.key, older.version), older.body):
+                    return
+            broken[link] = head.body.store if head.body else "rows"
+
+    await each(listed, check, at_once=64)
+    return broken
+
+
+async def with_broken_links(stores: Stores, heads: Iterable[Head]) -> dict[Key, set[Store]]:
+    """The heads that cannot be served for want of something that they list."""
+    listing = [head for head in heads if head.links]
+    broken = await broken_links(stores, (link for head in listing for link in head.links))
+    faults = {head.key: {broken[link] for link in head.links if link in broken} for head in listing}
+    return {key: at_fault for key, at_fault in faults.items() if at_fault}
