@@ -1,6 +1,7 @@
 """Turns the API's answers into text for people. A figure that is not known reads "unknown", never zero."""
 
 from collections.abc import Iterator, Sequence
+from textwrap import indent
 
 from siteswitch import escaping
 from siteswitch.cli.outcome import Json
@@ -30,10 +31,10 @@ def table(rows: Sequence[Sequence[str]]) -> str:
 def step(step: Json, running: bool = False) -> str:
     done, total = step["done"], step["total"]
     line = f"  {step['name']:<24} {duration(step['seconds']):>8}"
-    if total:
-        line += f"  {done:,} of {total:,}"
-    elif done:
-        line += f"  {done:,}"
+    if done:
+        line += f"  {done:,} of {total:,}" if total else f"  {done:,}"
+    elif total and running:
+        line += f"  {total:,} to go"
     if running and total and 0 < done < total:
         line += f", about {duration(step['seconds'] * (total - done) / done)} left"
     return f"{line} ..." if running else line
@@ -144,15 +145,29 @@ FINDINGS_HEADING = finding(
 )
 
 
-def outline(value: Json) -> str:
-    def lines(value: Json, indent: str) -> Iterator[str]:
-        width = max(map(len, value), default=0)
-        for name, inner in value.items():
-            if isinstance(inner, dict):
-                yield f"{indent}{escaping.name(name)}"
-                yield from lines(inner, f"{indent}  ")
-            else:
-                text = ", ".join(map(str, inner)) if isinstance(inner, list) else "" if inner is None else str(inner)
-                yield f"{indent}{escaping.name(name):<{width}}  {escaping.name(text) or 'none'}"
+def outline(tree: Json) -> str:
+    """Nested objects as indented lines, and lists of objects as tables."""
 
-    return "\n".join(lines(value, ""))
+    def plain(value: object) -> str:
+        if isinstance(value, dict):
+            return ", ".join(f"{name} {plain(inner)}" for name, inner in value.items()) or "none"
+        if isinstance(value, list):
+            return ", ".join(map(plain, value)) or "none"
+        if isinstance(value, bool):
+            return "yes" if value else "no"
+        return "none" if value is None else escaping.name(str(value))
+
+    def lines(tree: Json) -> Iterator[str]:
+        width = max(map(len, tree), default=0)
+        for name, value in tree.items():
+            label = name.replace("_", " ")
+            if isinstance(value, dict):
+                yield f"{label}\n{indent(outline(value), '  ')}"
+            elif isinstance(value, list) and value and isinstance(value[0], dict):
+                columns = list(dict.fromkeys(column for row in value for column in row))
+                rows = [[plain(row.get(column)) for column in columns] for row in value]
+                yield f"{label}\n{indent(table([[column.upper() for column in columns], *rows]), '  ')}"
+            else:
+                yield f"{label:<{width}}  {plain(value)}"
+
+    return "\n".join(lines(tree))

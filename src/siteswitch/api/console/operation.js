@@ -6,6 +6,8 @@ const BUDGET_SECONDS = 60;
 const PAUSE_STEPS = ["fence", "drain the rest", "open the new epoch"];
 const TONES = { done: "good", refused: "warn", aborted: "warn" };
 
+const budgetOf = ({ order }) => Math.min(order.max_pause_s ?? BUDGET_SECONDS, BUDGET_SECONDS);
+
 export function title({ type, order, dry_run }) {
   const subject = order.to ? ` to ${order.to}` : order.site ? ` ${order.site}` : "";
   return [
@@ -18,7 +20,7 @@ export function title({ type, order, dry_run }) {
 
 function stepRow({ name, seconds, done, total }, running, budget) {
   const left = running && done > 0 && total > done ? `, about ${duration((seconds * (total - done)) / done)} left` : "";
-  const amount = total ? `${count(done)} of ${count(total)}${left}` : done ? count(done) : "";
+  const amount = done && total ? `${count(done)} of ${count(total)}${left}` : done ? count(done) : total && running ? `${count(total)} to go` : "";
   return h(running ? "li.now" : "li",
     h("span", capital(name), h("span.quiet", amount && ` ${amount}`)),
     meter(budget ? seconds / budget : total ? done / total : Number(!running)),
@@ -29,7 +31,7 @@ export function figures(operation) {
   const { writes_open_seconds: opened, counts, complete, dry_run, steps } = operation;
   const pausing = operation.type === "switch" ? steps.filter(({ name }) => PAUSE_STEPS.includes(name)) : [];
   const paused = operation.write_pause_seconds ?? (pausing.length ? pausing.reduce((sum, step) => sum + step.seconds, 0) : null);
-  const budget = operation.order.max_pause_s ?? BUDGET_SECONDS;
+  const budget = budgetOf(operation);
   const rows = [
     paused != null && [dry_run ? "Expected write pause" : "Write pause",
       [`${duration(paused)} of ${duration(budget)} allowed`, meter(paused / budget, paused > budget / 2 ? "warn" : "good")]],
@@ -43,8 +45,8 @@ export function figures(operation) {
 export const verdict = (operation) => notice(TONES[operation.outcome] ?? "bad", operation.reason);
 
 export function details(operation) {
-  const { steps, outcome, type, order } = operation;
-  const budget = type === "switch" || type === "failover" ? (order.max_pause_s ?? BUDGET_SECONDS) : null;
+  const { steps, outcome, type } = operation;
+  const budget = type === "switch" || type === "failover" ? budgetOf(operation) : null;
   return [
     h("ol.steps", steps.map((step, index) => stepRow(step, !outcome && index === steps.length - 1, budget))),
     figures(operation),

@@ -14,6 +14,10 @@ const ORDERS = {
     label: `Fail over to ${site}`, style: "danger", rehearse: true, body: { to: site },
     about: `For emergencies. ${site} takes writes at once, without waiting for what it lacks. The report lists every such key.`,
   }),
+  alone: (site) => ({
+    type: "failover", label: `Go on alone in ${site}`, style: "danger", rehearse: true, body: { to: site },
+    about: `${site} cannot reach a second place, so it takes no writes. It may go on alone only if the others are stopped.`,
+  }),
   giveUp: (site) => ({
     type: "reconcile", label: `Give up on ${site}`, style: "danger", rehearse: true, body: { give_up_on: site },
     about: `Declares the data stranded in ${site} gone for good. Each lost key is left at an earlier revision, or removed.`,

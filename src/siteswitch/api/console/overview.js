@@ -34,10 +34,10 @@ function buttons(session, status, site) {
   if (!session.mayAct || !status) return [];
   const { state } = status.sites[site];
   const silent = session.places.filter((place) => !status.places_answering.includes(place));
+  if (state === "writer" || state === "unreachable") return [];
+  if (site === status.writer) return orderButton("alone", site, silent);
   if (state === "standby") return [orderButton("switch", site), orderButton("failover", site, silent)];
-  if (state === "fenced" || state === "rejoining") return orderButton("rejoin", site);
-  const outvoted = silent.length * 2 >= session.places.length;
-  return site === session.site && outvoted ? orderButton("failover", site, silent) : [];
+  return orderButton("rejoin", site);
 }
 
 function siteCard(session, site) {
@@ -48,7 +48,7 @@ function siteCard(session, site) {
     element.dataset.state = state;
     redraw(head, [state, note], () => [h("div.heading", h("h2", site), badge(state)), note && h("p.quiet", note)]);
     put(stores, Object.entries(lags).map(([store, lag]) => storeRow(site, store, lag)));
-    redraw(actions, [state, status?.places_answering], () => buttons(session, status, site));
+    redraw(actions, [state, status?.writer, status?.places_answering], () => buttons(session, status, site));
   }
   return { element, update };
 }

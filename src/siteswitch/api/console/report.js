@@ -95,7 +95,7 @@ export function report(session, named) {
 
   function update(status) {
     if (!status) return;
-    const away = session.sites.filter((site) => ["fenced", "unreachable"].includes(status.sites[site].state));
+    const away = session.sites.filter((site) => site !== status.writer && ["fenced", "unreachable"].includes(status.sites[site].state));
     const lost = status.open_findings ? away : [];
     redraw(actions, lost, () => session.mayAct &&
       [lost.map((site) => orderButton("giveUp", site)), orderButton("audit"), orderButton("reconcile")]);
