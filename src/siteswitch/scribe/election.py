@@ -74,7 +74,13 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
     if before.writer != seen.writer:
         raise Unreachable("the writer changed meanwhile")
     voters = left if forced else everyone if mandate.widen or mandate.failover else before.voters
-    state = replace(before, scribe=scribe, voters=voters, opened=opening_version(epoch, tip.last), cause="takeover")
+    state = replace(
+        before,
+        scribe=scribe,
+        voters=voters,
+        opened=opening_version(epoch, tip.last),
+        cause="takeover" if before.opened else "first",
+    )
     if before.writer != site.name:
         state = _seized(state, site.name, mandate.failover, doubt, tip.last)
     silent_ms = int(1000 * min(tip.silent_s for tip in tips.values()))

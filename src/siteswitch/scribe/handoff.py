@@ -73,6 +73,7 @@ async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[T
         if site.journal.state.writer != state.writer or site.journal.state.failover:
             raise GaveUp("a failover came first")
         state = site.journal.state
+        await site.network.call(state.scribe, m.Inquire(""), 3.0)  # Connect now, not inside the pause.
         move.step("fence")
         move.fenced_at = clock.now() + site.journal.round_trip_s / 2
         deadline = clock.now() + drain_budget_s(order.max_pause_s)
