@@ -80,7 +80,7 @@ class Writer:
             verdict = await self._preview(write)
             if verdict.result == Result.DUPLICATE:
                 return await self._acknowledge(write, verdict.version, Receipt(verdict.version))
-            intent = replace(intent, expected=max(verdict.version, 1) if write.condition else 0)
+            intent = replace(intent, expected=max(write.condition.one_of or [0]) if write.condition else 0)
         version = await self.admission.intend(intent)
         try:
             write = await self._store_parts(write, version, body, links)
@@ -101,7 +101,7 @@ class Writer:
             return await self._acknowledge(write, version, Receipt(version, verdict.result == Result.CREATED))
         await self._refuse(version, deleted)
         if verdict.result == Result.DUPLICATE:
-            return await self._acknowledge(write, version, Receipt(verdict.version))
+            return await self._acknowledge(write, max(version, verdict.version), Receipt(verdict.version))
         if verdict.result != Result.FENCED:
             raise _refusal(verdict.result)
         return None

@@ -42,7 +42,7 @@ class Intent(Struct, frozen=True, array_like=True, gc=False):
     @property
     def covers(self) -> Version:
         """The highest version that this delete removes."""
-        return self.expected or self.version
+        return min(self.expected or self.version, self.version)
 
 
 class Fate(IntEnum):

@@ -162,6 +162,6 @@ class Holder:
                 fate = self.fates.get(delete.version)
                 if fate == Fate.COMMITTED:
                     return "deleted"
-                if fate is None:
+                if fate != Fate.REFUSED:
                     verdict = "undecided"
         return verdict

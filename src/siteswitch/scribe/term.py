@@ -186,14 +186,18 @@ class Term:
             self.tasks.spawn(self._append(keeper, call))
 
     async def _append(self, keeper: str, call: Append) -> None:
-        reply = await self._site.network.call(keeper, call, _STALLED_S)
+        try:
+            reply = await self._site.network.call(keeper, call, _STALLED_S)
+        except Unreachable:
+            self.held.pop(keeper, None)  # It may be coming back without its disk, so its old word no longer counts.
+            raise
         places, voters = self._journal.places, self.state.voters
         if reply.promised > call.epoch:
             self._refusing.add(keeper)
             self.superseded_at = min(self.superseded_at, clock.now())
             if not quorum.is_quorum(places, voters, set(self._journal.keepers) - self._refusing):
                 self.end()
-        elif reply.held > self.held.get(keeper, 0):
+        else:
             self.held[keeper] = reply.held
             if reply.held > self.safe and (safe := quorum.safe_version(places, voters, self.held)) > self.safe:
                 self.safe = safe
