@@ -90,10 +90,11 @@ class Database:
                 "Run the release that wrote it."
             )
 
-    def in_background(self, chore: Coroutine[Any, Any, None]) -> None:
+    def in_background(self, chore: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(chore)
         self._chores.add(task)
         task.add_done_callback(self._chores.discard)
+        return task
 
     async def close(self) -> None:
         self._closed = True
@@ -117,7 +118,7 @@ class Database:
                 try:
                     yield connection
                 except BaseException:
-                    self.in_background(_abandon(connection))
+                    self._abandon(connection)
                     raise
                 connection.remove_log_listener(listen)
                 self._idle.append(connection)
@@ -164,6 +165,16 @@ class Database:
             max_cached_statement_lifetime=0,
         )
 
+    def _abandon(self, connection: asyncpg.Connection) -> None:
+        """Let the request to cancel reach the server, or backends that wait for a lost replica would pile up."""
+
+        async def close() -> None:
+            with contextlib.suppress(*_FAILURES):
+                async with asyncio.timeout(TIMEOUT_S):
+                    await connection.close()
+
+        self.in_background(close()).add_done_callback(lambda _: connection.terminate())
+
     def _drop_idle(self) -> None:
         while self._idle:
             self._idle.pop().terminate()
@@ -172,13 +183,3 @@ class Database:
 def _drop_loser(attempt: "asyncio.Task[asyncpg.Connection]") -> None:
     if not attempt.cancelled() and not attempt.exception():
         attempt.result().terminate()
-
-
-async def _abandon(connection: asyncpg.Connection) -> None:
-    """Let the request to cancel reach the server. Backends that wait for a lost replica would pile up without it."""
-    try:
-        with contextlib.suppress(*_FAILURES):
-            async with asyncio.timeout(TIMEOUT_S):
-                await connection.close()
-    finally:
-        connection.terminate()

@@ -154,6 +154,10 @@ class PostgresRows:
         sql = "SELECT * FROM losses WHERE version > $2 AND NOT ($3 AND released) ORDER BY version LIMIT $1"
         return [columns.to_loss(row) for row in await self._page(sql, limit, after, unreleased)]
 
+    async def lost(self, versions: Sequence[Version]) -> list[Loss]:
+        rows = await self._batch("SELECT * FROM losses WHERE version = ANY ($1) ORDER BY version", versions)
+        return [columns.to_loss(row) for row in rows]
+
     async def stranded(self, keys: Sequence[Key]) -> list[Revision]:
         rows = await self._batch("SELECT * FROM stranded WHERE key = ANY ($1)", [columns.from_key(k) for k in keys])
         return sorted((columns.to_revision(row) for row in rows), key=lambda revision: revision.version)
