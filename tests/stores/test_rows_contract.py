@@ -212,6 +212,7 @@ async def test_stranding_undoes_a_revision_whenever_it_arrives(writer):
     assert await writer.holds([(A, v(2)), (A, v(5))]) == {v(2), v(5)}
     assert await writer.settle([v(2)]) == set()
     assert await writer.losses(v(2), 2) == losses[1:3]
+    assert await writer.lost([v(1), v(3)]) == [losses[1]]
 
 
 async def test_stranding_a_tombstone_uncovers_the_revision_below(rows):

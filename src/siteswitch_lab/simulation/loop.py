@@ -11,7 +11,7 @@ import itertools
 from collections import deque
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 T = TypeVar("T")
 
@@ -52,7 +52,7 @@ class Process:
 _PROCESS: contextvars.ContextVar[Process] = contextvars.ContextVar("process")
 
 
-class VirtualLoop(asyncio.AbstractEventLoop):  # type: ignore[misc]
+class VirtualLoop:
     def __init__(self) -> None:
         self.now = 0.0
         self.steps = 0
@@ -62,9 +62,10 @@ class VirtualLoop(asyncio.AbstractEventLoop):  # type: ignore[misc]
         self._ready: deque[Callback] = deque()
         self._timers: list[tuple[float, int, Callback]] = []
         self._order = itertools.count()
+        self._loop = cast(asyncio.AbstractEventLoop, self)  # It has no sockets, signals or threads.
 
     def run(self, main: Coroutine[Any, Any, T]) -> T:
-        asyncio._set_running_loop(self)
+        asyncio._set_running_loop(self._loop)
         task = self.start(self.outside, main)
         ready, timers = self._ready, self._timers
         while not task.done():
@@ -93,7 +94,7 @@ class VirtualLoop(asyncio.AbstractEventLoop):  # type: ignore[misc]
         return task.result()
 
     def start(self, process: Process, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
-        return asyncio.Task(work, loop=self, context=process.context)
+        return asyncio.Task(work, loop=self._loop, context=process.context)
 
     def after(self, seconds: float, process: Process, function: Callable[..., object], *args: Any) -> Callback:
         """Like `call_later`, but in true time and in the given process."""
@@ -118,19 +119,19 @@ class VirtualLoop(asyncio.AbstractEventLoop):  # type: ignore[misc]
     def time(self) -> float:
         return self.current.clock_offset + self.now * self.current.clock_rate
 
-    def call_soon(self, callback: Any, *args: Any, context: Any = None) -> Any:
+    def call_soon(self, callback: Any, *args: Any, context: Any = None) -> Callback:
         handle = Callback(callback, args, self.current.context if context is None else context)
         self._ready.append(handle)
         return handle
 
-    def call_later(self, delay: float, callback: Any, *args: Any, context: Any = None) -> Any:
+    def call_later(self, delay: float, callback: Any, *args: Any, context: Any = None) -> Callback:
         return self.after(max(delay, 0) / self.current.clock_rate, self.current, callback, *args)
 
-    def call_at(self, when: float, callback: Any, *args: Any, context: Any = None) -> Any:
+    def call_at(self, when: float, callback: Any, *args: Any, context: Any = None) -> Callback:
         return self.call_later(when - self.time(), callback, *args)
 
     def create_future(self) -> asyncio.Future[Any]:
-        return asyncio.Future(loop=self)
+        return asyncio.Future(loop=self._loop)
 
     def create_task(self, coro: Any, **_: Any) -> asyncio.Task[Any]:
         return self.start(self.current, coro)

@@ -14,9 +14,6 @@ _FORGET_SECONDS = 7200
 _FIRST_SWEEP_AGAIN_SECONDS = 2
 _DAY_SECONDS = 86_400
 
-Stream = list[tuple[Revision, bool]]
-"""The revisions that a shard added by any means but replication, in order, each with whether it was early."""
-
 
 @dataclass
 class Sweep:
@@ -52,16 +49,17 @@ def _now() -> float:
 class MemoryRows:
     def __init__(self) -> None:
         self.tables = Tables()
-        self.outbox: Stream = []
-        self._stream: Stream | None = None
+        self.outbox: list[Revision] = []
+        """What was committed here, in order."""
+        self._stream: list[Revision] | None = None
         self._position = 0
 
-    def replicate(self, peer: "MemoryRows", through: int | None = None) -> None:
-        if self._stream is peer.outbox:
-            arrived = peer.outbox[self._position : through]
+    def replicate(self, stream: list[Revision], through: int) -> None:
+        if self._stream is stream:
+            arrived = stream[self._position : through]
             self._position += len(arrived)
-            for revision, early in arrived:
-                self._admit(revision, early)
+            for revision in arrived:
+                self._add(revision)
 
     def restore(self, tables: Tables) -> None:
         """Go back to a backup. That breaks replication in both directions."""
@@ -82,9 +80,9 @@ class MemoryRows:
         return []
 
     async def follow(self, peer: Rows) -> None:
-        outbox: Stream = getattr(peer, "outbox")  # noqa: B009 - the peer may be wrapped in a simulated link
-        if self._stream is not outbox:
-            self._stream, self._position = outbox, len(outbox)
+        assert isinstance(peer, MemoryRows)
+        if self._stream is not peer.outbox:
+            self._stream, self._position = peer.outbox, len(peer.outbox)
 
     async def fence(self, epoch: int, *, writable: bool) -> bool:
         tables = self.tables
@@ -147,12 +145,15 @@ class MemoryRows:
     async def void(self, above: Version, below: Version) -> None:
         self.tables.voids.append((above, below))
         for revision in [revision for version, revision in self.tables.revisions.items() if above < version < below]:
-            self._admit(revision, early=False)
+            self._add(revision)
 
     async def losses(self, after: Version, limit: int, *, unreleased: bool = False) -> list[Loss]:
         skipped = self.tables.released if unreleased else ()
         versions = sorted(version for version in self.tables.losses if version > after and version not in skipped)
         return [self.tables.losses[version] for version in versions[:limit]]
+
+    async def lost(self, versions: Sequence[Version]) -> list[Loss]:
+        return [self.tables.losses[version] for version in versions if version in self.tables.losses]
 
     async def stranded(self, keys: Sequence[Key]) -> list[Revision]:
         return [revision for _, revision in sorted(self.tables.stranded.items()) if revision.key in keys]
@@ -248,6 +249,7 @@ class MemoryRows:
         verdict = self._judge(write, revision.version)
         if verdict.committed:
             self._add(revision)
+            self.outbox.append(revision)
             self._remember(write.request, write.origin or revision.version)
         return verdict
 
@@ -279,18 +281,13 @@ class MemoryRows:
         return any(above < version < below for above, below in self.tables.voids)
 
     def _add(self, revision: Revision, *, early: bool = False) -> None:
-        if self._admit(revision, early):
-            self.outbox.append((revision, early))
-
-    def _admit(self, revision: Revision, early: bool) -> bool:
-        """Whether it became a new row."""
         tables, version = self.tables, revision.version
         if self._is_void(version):
             self._lose(Loss(Intent(revision.key, version, revision.deleted, revision.body), certain=True))
         if version in tables.losses:
             if not early and version not in tables.released:
                 tables.stranded.setdefault(version, revision)
-            return False
+            return
         is_new = version not in tables.revisions
         if not early:
             tables.early.discard(version)
@@ -299,7 +296,6 @@ class MemoryRows:
         if is_new:
             tables.revisions[version] = revision
             tables.versions[revision.key] = sorted([*tables.versions.get(revision.key, []), version])
-        return is_new
 
     def _lose(self, loss: Loss) -> None:
         tables, intent = self.tables, loss.intent

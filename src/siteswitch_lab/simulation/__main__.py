@@ -1,0 +1,39 @@
+import time
+from collections import Counter
+
+import click
+
+from siteswitch_lab.simulation.run import run_seeds
+
+
+def _seeds(text: str) -> range:
+    first, colon, end = text.partition(":")
+    return range(int(first), int(end) if colon else int(first) + 1)
+
+
+@click.command()
+@click.option("--seeds", type=_seeds, required=True, metavar="A[:B]", help="One seed, or those from A up to B.")
+@click.option("--jobs", type=click.IntRange(1), default=1, help="How many to run at once.")
+@click.option("-v", "--trace", count=True, help="Print what happens. Twice adds every call.")
+@click.option("--paths", is_flag=True, help="End with how often each path was reached, and by how many seeds.")
+def main(seeds: range, jobs: int, trace: int, paths: bool) -> None:
+    """Run the harness under simulated faults, and exit 1 if a promise was broken."""
+    started, simulated_seconds, failed = time.monotonic(), 0.0, 0
+    times: Counter[str] = Counter()
+    runs: Counter[str] = Counter()
+    for outcome in run_seeds(seeds, 1 if trace else jobs, trace):
+        times += outcome.reached
+        runs.update(outcome.reached.keys())
+        simulated_seconds += outcome.simulated_seconds
+        failed += bool(outcome.offences)
+        for promise, why in dict(reversed(outcome.offences)).items():
+            click.echo(f"seed {outcome.seed}: {promise}: {why}")
+    for path in sorted(times) if paths else ():
+        click.echo(f"{times[path]:10,} {runs[path]:7,}  {path}")
+    seconds = time.monotonic() - started
+    click.echo(f"{failed:,} of {len(seeds):,} seeds failed. {simulated_seconds:,.0f} s simulated in {seconds:,.0f} s.")
+    raise SystemExit(bool(failed))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,166 @@
+"""Clients that write and read a few keys through the guards of both sites, and the record of what they were told."""
+
+import asyncio
+import itertools
+import math
+from dataclasses import dataclass, field
+from typing import Any, Literal
+
+from siteswitch.guard import Condition, Found, Guard, NotFound, OutcomeUnknown, Payload, Receipt, Refused, WrongSite
+from siteswitch.protocol.keys import Key
+from siteswitch.protocol.versions import Version, show
+from siteswitch_lab.simulation.layout import SITES, render
+from siteswitch_lab.simulation.world import Gone, World
+
+PAGES: list[Key] = [("page", f"p{number}") for number in range(12)]
+FILES: list[Key] = [("media", f"f{number}") for number in range(6)]
+KEYS = PAGES + FILES
+_WEIGHTS = [1 / (1 + rank) ** 1.3 for keys in (PAGES, FILES) for rank in range(len(keys))]
+_PATIENCE_SECONDS = 25.0
+
+
+@dataclass(frozen=True)
+class Change:
+    """One write, however often it is sent. A put's `data` is unique, so any read can be traced to its write."""
+
+    number: int
+    key: Key
+    deleted: bool = False
+    links: tuple[Key, ...] = ()
+    condition: Condition | None = None
+    idempotent: bool = False
+
+    @property
+    def data(self) -> bytes:
+        return b"%d" % self.number
+
+
+@dataclass
+class Attempt:
+    change: Change
+    site: str
+    start: float
+    resend: bool = False
+    end: float = math.inf
+    outcome: Literal["acknowledged", "refused", "unknown"] = "unknown"
+    version: Version = 0
+
+
+@dataclass
+class Read:
+    key: Key
+    site: str
+    start: float
+    end: float = math.inf
+    outcome: Literal["found", "absent", "unavailable"] = "unavailable"
+    found: Found | None = None
+    listed_by: "Read | None" = None
+    """The read of the page whose link this read followed."""
+
+
+@dataclass
+class Record:
+    attempts: list[Attempt] = field(default_factory=list)
+    reads: list[Read] = field(default_factory=list)
+
+
+class Clients:
+    def __init__(self, world: World) -> None:
+        self._world, self._dice = world, world.dice("clients")
+        self.record = Record()
+        self._numbers = itertools.count(1)
+        self._writer = SITES[0]
+        self._seen: dict[Key, Version] = {}
+        self._delete_share = self._dice.choice([0.05, 0.15, 0.35])
+        self._requests: list[asyncio.Task[object]] = []
+
+    async def run(self) -> None:
+        """Requests arrive on their own schedule, whether or not earlier ones have been answered."""
+        dice, per_second = self._dice, self._dice.choice([6, 12, 24])
+        while True:
+            await asyncio.sleep(dice.expovariate(per_second))
+            [key] = dice.choices(KEYS, _WEIGHTS)
+            for _ in range(dice.choices([1, 3], [9, 1])[0]):
+                request = self._browse(key, dice.choice(SITES)) if dice.random() < 0.4 else self._edit(key)
+                self._requests.append(asyncio.create_task(request))
+
+    async def finish(self) -> None:
+        await asyncio.gather(*self._requests)
+
+    def new_put(self, key: Key) -> Change:
+        return Change(next(self._numbers), key)
+
+    async def write(self, change: Change, site: str, *, resend: bool = False) -> Attempt:
+        world = self._world
+        self.record.attempts.append(attempt := Attempt(change, site, world.loop.now, resend))
+        name = self._dice.choice(world.named(site, "web"))
+        try:
+            if name not in world.services:
+                raise Refused("not connected")
+            receipt = await world.ask(name, self._send(world.services[name], change), _PATIENCE_SECONDS)
+            attempt.outcome, attempt.version, told = "acknowledged", receipt.version, show(receipt.version)
+            self._writer, self._seen[change.key] = site, receipt.version
+        except Refused as refusal:
+            attempt.outcome, told = "refused", type(refusal).__name__
+            if isinstance(refusal, WrongSite):
+                self._writer = refusal.site
+        except (OutcomeUnknown, Gone) as error:
+            told = str(error)
+        attempt.end = world.loop.now
+        what = f"{'resent ' if resend else ''}{'delete' if change.deleted else 'put'} {attempt.outcome}"
+        world.events.reach(what, f"#{change.number} {change.key[1]} at {site} since {attempt.start:.4f}: {told}")
+        return attempt
+
+    async def read(self, key: Key, site: str, listed_by: Read | None = None) -> Read:
+        world = self._world
+        self.record.reads.append(read := Read(key, site, world.loop.now, listed_by=listed_by))
+        name, told = self._dice.choice(world.named(site, "web")), ""
+        try:
+            if name in world.services:
+                read.found = await world.ask(name, world.services[name].get(*key), _PATIENCE_SECONDS)
+                read.outcome, told = "found", f"#{read.found.data.decode()} {show(read.found.version)}"
+                self._seen[key] = read.found.version
+        except NotFound:
+            read.outcome = "absent"
+        except (Refused, Gone) as error:
+            told = str(error)
+        read.end = world.loop.now
+        world.events.reach(f"read {read.outcome}", f"{key[1]} at {name} since {read.start:.4f}: {told}")
+        return read
+
+    async def _send(self, guard: Guard, change: Change) -> Receipt:
+        key = str(change.number) if change.idempotent else None
+        options: dict[str, Any] = {"condition": change.condition, "idempotency_key": key}
+        if change.deleted:
+            return await guard.delete(*change.key, **options)
+        body = Payload(render(change.data))
+        return await guard.put(*change.key, data=change.data, body=body, links=change.links, **options)
+
+    def _draw(self, key: Key) -> Change:
+        dice = self._dice
+        deleted = dice.random() < self._delete_share
+        links = tuple(dice.sample(FILES, 1)) if key in PAGES and not deleted and dice.random() < 0.3 else ()
+        condition = None
+        if dice.random() < 0.3:
+            matching = Condition(one_of=(self._seen.get(key, 0),))
+            condition = matching if deleted or dice.random() < 0.8 else Condition(exists=False)
+        return Change(next(self._numbers), key, deleted, links, condition, idempotent=dice.random() < 0.5)
+
+    async def _edit(self, key: Key) -> None:
+        dice, change = self._dice, self._draw(key)
+        site = self._writer if dice.random() < 0.75 else dice.choice(SITES)
+        attempt = await self.write(change, site)
+        if attempt.outcome == "refused" and self._writer != site:
+            attempt = await self.write(change, self._writer)
+        if attempt.outcome == "acknowledged" and (change.deleted or dice.random() < 0.3):
+            await asyncio.gather(*(self._browse(key, at) for at in SITES))
+        # An answer may be lost on its way, so even an acknowledged write is sometimes sent again.
+        for _ in range(3):
+            if change.idempotent and dice.random() < (0.9 if attempt.outcome == "unknown" else 0.12):
+                await asyncio.sleep(8 * dice.random() ** 2)
+                attempt = await self.write(change, self._writer, resend=True)
+
+    async def _browse(self, key: Key, site: str) -> None:
+        read = await self.read(key, site)
+        for link in read.found.links if read.found else ():
+            await self.read(link, site, read)

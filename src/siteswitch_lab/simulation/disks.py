@@ -1,0 +1,27 @@
+"""A keeper's disk: the production log on an in-memory database, with the ways in which a disk can fail."""
+
+import sqlite3
+from collections.abc import Callable
+
+from siteswitch.journal.log import Facts, Log
+
+
+class Disk(Log):
+    def __init__(self, before_sync: Callable[[], bool]) -> None:
+        """`before_sync` says whether the machine still has power."""
+        super().__init__(":memory:")
+        self._before_sync = before_sync
+
+    def sync(self, facts: Facts) -> None:
+        if self._before_sync():
+            super().sync(facts)
+
+    def backup(self) -> sqlite3.Connection | None:
+        """None while a write is under way."""
+        if self._db.in_transaction:
+            return None
+        self._db.backup(copy := sqlite3.connect(":memory:"))
+        return copy
+
+    def restore(self, backup: sqlite3.Connection) -> None:
+        backup.backup(self._db)

@@ -1,0 +1,250 @@
+"""The faults. Each is a coroutine that does its harm, waits, and puts things back, so any may overlap."""
+
+import asyncio
+import copy
+from collections.abc import Callable, Coroutine, Iterator
+from contextlib import contextmanager
+from typing import Any
+
+from siteswitch.payload import Payload
+from siteswitch_lab.simulation.layout import SITES
+from siteswitch_lab.simulation.servers import Server
+from siteswitch_lab.simulation.world import World
+
+Fault = Callable[[], Coroutine[Any, Any, None]]
+
+_TELLING_MOMENTS = (
+    *("Promise", "Yield", "Inherit", "Seize", "Inquire", "Intend", "Settle", "AwaitCleared", "Standing", "Reported"),
+    *("sync", "rows.commit", "rows.settle", "rows.strand", "rows.copy_in", "rows.release", "rows.stranded"),
+    *("cache.evict", "cache.fill", "cache.reset", "blobs.put", "content.put", "blobs.remove", "casebook.record"),
+)
+"""Calls right after which a process is worth killing, freezing or cutting off."""
+
+
+class Faults:
+    def __init__(self, world: World) -> None:
+        self._world, self._dice = world, world.dice("faults")
+        self._running: list[asyncio.Task[None]] = []
+        self._mending_keeper = False
+        self.blocking_until = 0.0
+        """When the last fault that can stop writes ended, or infinity while there is one."""
+        self._blocking = 0
+        # Each seed uses only some kinds, since a run that has them all is down too much to reach anything subtle.
+        ordinary: list[Fault] = [
+            *(self._kill, self._pause, self._cut, self._rough_links, self._ambush, self._ambush, self._blackout),
+            *(self._keeper_disk, self._store_down, self._store_hangs, self._slow_stores, self._cache_restart),
+        ]
+        self._menu = [fault for fault in ordinary if self._dice.random() < 0.35] + [self._lag]
+        self.loses_data = self._dice.random() < 0.2
+        """Whether stores lose what they had made durable. Less is promised then."""
+        if self.loses_data:
+            self._menu += self._dice.sample([self._rows_restored, self._bodies_wiped, self._body_damaged], 2)
+
+    async def run(self) -> None:
+        mean_gap_seconds = self._dice.choice([0.7, 2, 5])
+        while True:
+            await asyncio.sleep(self._dice.expovariate(1 / mean_gap_seconds))
+            self.begin(self._dice.choice(self._menu)())
+
+    def begin(self, fault: Coroutine[Any, Any, None]) -> None:
+        self._running.append(self._world.loop.start(self._world.loop.outside, fault))
+
+    async def finish(self) -> None:
+        self._world.events.tripwires.clear()
+        await asyncio.gather(*self._running)
+
+    @contextmanager
+    def _in_force(self, name: str, detail: object, *, blocking: bool = True) -> Iterator[None]:
+        self._world.events.reach(f"fault: {name}", str(detail))
+        self._blocking += blocking
+        self.blocking_until = float("inf") if self._blocking else self.blocking_until
+        yield
+        self._blocking -= blocking
+        if blocking and not self._blocking:
+            self.blocking_until = self._world.loop.now
+        self._world.events.say(f"over: {name} {detail}")
+
+    @contextmanager
+    def stopped(self, *places: str) -> Iterator[None]:
+        """The places lose power."""
+        world = self._world
+        names = [name for place in places for name in world.named(place)]
+        servers = [server for place in places if place in SITES for server in self._servers(place)]
+        with self._in_force("power loss", places):
+            for name in names:
+                world.kill(name, silently=True)
+            with self._down(servers):
+                yield
+            for name in names:
+                world.start(name)
+
+    @contextmanager
+    def isolated(self, place: str) -> Iterator[None]:
+        others = [other for other in self._world.config.places if other != place]
+        with self._cuts([cut for other in others for cut in ((place, other), (other, place))]):
+            yield
+
+    @contextmanager
+    def lagging(self, role: str, seconds: float) -> Iterator[None]:
+        lags = self._world.storage.weather.lag_seconds
+        with self._in_force("lag", f"{role} {seconds:.1f} s", blocking=False):
+            lags[role] = seconds
+            yield
+            lags.pop(role, None)
+
+    @contextmanager
+    def _cuts(self, cuts: list[tuple[str, str]]) -> Iterator[None]:
+        with self._in_force("cut" if len(cuts) > 1 else "one-way cut", cuts):
+            self._world.links.cuts += cuts
+            yield
+            self._world.links.heal(cuts)
+
+    @contextmanager
+    def _down(self, servers: list[Server]) -> Iterator[None]:
+        for server in servers:
+            server.down += 1
+            if server.role == "cache":
+                server.store.restart()
+        yield
+        for server in servers:
+            server.down -= 1
+
+    def _servers(self, site: str, role: str | None = None) -> list[Server]:
+        servers = self._world.storage.sites[site].servers
+        return [server for name, group in servers.items() if role in (None, name) for server in group]
+
+    def _draw_store(self) -> list[Server]:
+        site = self._dice.choice(SITES)
+        server = self._dice.choice([server for server in self._servers(site) if server.role != "casebook"])
+        shares_its_database = server is self._servers(site, "rows")[0]
+        return [server, *self._servers(site, "casebook")] if shares_its_database else [server]
+
+    async def _a_while(self) -> None:
+        await asyncio.sleep(self._dice.choice([0.3, 2, 5, 12]) * self._dice.random())
+
+    async def _kill(self, name: str = "", *, already: bool = False) -> None:
+        name = name or self._dice.choice(self._world.named())
+        with self._in_force(f"kill a {self._world.nodes[name][1]}", name):
+            if not already:
+                self._world.kill(name, silently=self._dice.random() < 0.3)
+            await self._a_while()
+            self._world.start(name)
+
+    async def _pause(self, name: str = "") -> None:
+        name = name or self._dice.choice(self._world.named())
+        process = self._world.process(name)
+        with self._in_force(f"pause a {self._world.nodes[name][1]}", name):
+            self._world.loop.pause(process)
+            await self._a_while()
+            self._world.loop.resume(process)
+
+    async def _cut(self, place: str = "") -> None:
+        places = list(self._world.config.places)
+        place = place or self._dice.choice(places)
+        other = self._dice.choice([other for other in places if other != place])
+        cuts = self._dice.choice([[(place, other)], [(other, place)], [(place, other), (other, place)], None])
+        with self._cuts(cuts) if cuts else self.isolated(place):
+            await self._a_while()
+
+    async def _ambush(self) -> None:
+        self.ambush(self._dice.choice(_TELLING_MOMENTS))
+
+    def ambush(self, moment: str) -> None:
+        """Kill, freeze or cut off the next process that makes this call."""
+        world = self._world
+
+        def strike() -> None:
+            victim, luck = world.loop.current, self._dice.random()
+            world.events.reach(f"ambush at {moment}")
+            if luck < 0.4 or moment == "sync":
+                world.kill(victim.name)
+                self.begin(self._kill(victim.name, already=True))
+            else:
+                self.begin(self._pause(victim.name) if luck < 0.7 else self._cut(victim.place))
+
+        world.events.tripwires[moment] = strike
+
+    async def _rough_links(self) -> None:
+        with self._in_force("rough links", ""):
+            self._world.links.roughness = self._dice.choice([0.003, 0.03, 0.1])
+            await self._a_while()
+            self._world.links.roughness = 0
+
+    async def _blackout(self) -> None:
+        places = list(self._world.config.places)
+        with self.stopped(*self._dice.sample(places, self._dice.choice([1, 1, 2, len(places)]))):
+            await self._a_while()
+
+    async def _keeper_disk(self) -> None:
+        """One keeper at a time gets an empty or an old disk. The next waits until that one votes again."""
+        world, name = self._world, self._dice.choice(self._world.named(role="keeper"))
+        backup = world.disks[name].backup() if self._dice.random() < 0.5 else None
+        await self._a_while()
+        if self._mending_keeper:
+            return
+        self._mending_keeper = True
+        with self._in_force("an old disk" if backup else "an empty disk", name):
+            world.kill(name)
+            world.disks[name] = world.new_disk()
+            if backup:
+                world.disks[name].restore(backup)
+            await asyncio.sleep(self._dice.random())
+            world.start(name)
+        self._world.loop.start(world.loop.outside, self._await_vote(name))
+
+    async def _await_vote(self, name: str) -> None:
+        while name not in self._world.services or not self._world.services[name]._checked:
+            await asyncio.sleep(0.5)
+        self._mending_keeper = False
+
+    async def _store_down(self) -> None:
+        servers = self._draw_store()
+        with self._in_force(f"{servers[0].role} down", servers[0].process.name), self._down(servers):
+            await self._a_while()
+
+    async def _store_hangs(self) -> None:
+        servers = self._draw_store()
+        with self._in_force(f"{servers[0].role} hangs", servers[0].process.name):
+            for server in servers:
+                self._world.loop.pause(server.process)
+            await self._a_while()
+            for server in servers:
+                self._world.loop.resume(server.process)
+
+    async def _slow_stores(self) -> None:
+        with self._in_force("slow stores", ""):
+            self._world.storage.weather.slowness = self._dice.choice([0.02, 0.2])
+            await self._a_while()
+            self._world.storage.weather.slowness = 0
+
+    async def _cache_restart(self) -> None:
+        """It comes back empty, or from a snapshot."""
+        for server in self._servers(self._dice.choice(SITES), "cache")[:1]:
+            mark, entries = server.store.mark, dict(server.store.entries)
+            await self._a_while()
+            with self._in_force("cache restart", server.process.name), self._down([server]):
+                if self.loses_data:
+                    server.store.mark, server.store.entries = mark, entries
+
+    async def _lag(self) -> None:
+        with self.lagging(self._dice.choice(["rows", "rows", "content", "blobs"]), self._dice.choice([0.3, 2, 30])):
+            await self._a_while()
+
+    async def _rows_restored(self) -> None:
+        server = self._dice.choice(self._servers(self._dice.choice(SITES), "rows"))
+        backup = copy.deepcopy(server.store.tables)
+        await self._a_while()
+        with self._in_force("rows restored from a backup", server.process.name), self._down([server]):
+            server.store.restore(backup)
+            await self._a_while()
+
+    async def _bodies_wiped(self) -> None:
+        [server] = self._servers(self._dice.choice(SITES), self._dice.choice(["content", "blobs"]))
+        with self._in_force(f"{server.role} wiped", server.process.name):
+            server.store.wipe()
+
+    async def _body_damaged(self) -> None:
+        [server] = self._servers(self._dice.choice(SITES), self._dice.choice(["content", "blobs"]))
+        for object_ in list(server.store.objects)[-3:]:
+            with self._in_force("a body corrupted", f"{server.process.name} {object_}"):
+                server.store.objects[object_] = Payload(b"garbled")

@@ -1,0 +1,127 @@
+"""The links within and between places, and the harness's calls over them."""
+
+import asyncio
+import functools
+import random
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+
+from msgspec import msgpack
+
+from siteswitch.calls import Handler, NotDelivered, Unreachable
+from siteswitch.protocol.messages import Call, reply_type
+from siteswitch_lab.simulation.events import Events
+from siteswitch_lab.simulation.loop import Process, VirtualLoop
+
+R = TypeVar("R")
+
+_LOCAL_SECONDS = 0.0003
+_DEAD_LINK_SECONDS = 3.5
+_encode = msgpack.Encoder().encode
+_decoder: Callable[[Any], msgpack.Decoder[Any]] = functools.cache(msgpack.Decoder)
+
+
+class Links:
+    def __init__(self, loop: VirtualLoop, dice: random.Random, round_trip_seconds: float) -> None:
+        self._loop, self._random = loop, dice.random
+        self._one_way_seconds = round_trip_seconds / 2
+        self.cuts: list[tuple[str, str]] = []
+        """From and to. Faults overlap, so one pair may be here several times."""
+        self.roughness = 0.0
+        """The chance that a message is lost, and likewise that it is duplicated, or held up and overtaken."""
+        self._held: list[Callable[[], None]] = []
+        self._last_arrival: dict[tuple[Process, Process], float] = {}
+
+    def send(self, source: Process, target: Process, deliver: Callable[..., None], *args: Any) -> None:
+        """Messages between two processes keep their order, unless the link is rough or cut."""
+        loop, draw = self._loop, self._random
+        if (source.place, target.place) in self.cuts:
+            if draw() < 0.3:  # A connection that outlives the cut delivers what it was holding.
+                self._held.append(functools.partial(self.send, source, target, deliver, *args))
+            return
+        seconds = _LOCAL_SECONDS * (1 + 3 * draw())
+        if source.place != target.place:
+            seconds += self._one_way_seconds * (1 + draw() / 10)
+        if self.roughness and (luck := draw() / self.roughness) < 3:
+            if luck > 1:
+                loop.after(seconds + 3 * draw() ** 3, target, deliver, *args)
+            if luck < 2:
+                return
+        pair = source, target
+        arrival = self._last_arrival[pair] = max(loop.now + seconds, self._last_arrival.get(pair, 0) + 1e-7)
+        loop.after(arrival - loop.now, target, deliver, *args)
+
+    def heal(self, cuts: list[tuple[str, str]]) -> None:
+        for cut in cuts:
+            self.cuts.remove(cut)
+        held, self._held = self._held, []
+        for resend in held:
+            resend()
+
+
+def resolve(answer: asyncio.Future[Any], outcome: Any) -> None:
+    if not answer.done():
+        if isinstance(outcome, Exception):
+            answer.set_exception(outcome)
+        else:
+            answer.set_result(outcome)
+
+
+class Listener:
+    """One life of a node, as the network sees it."""
+
+    def __init__(self, process: Process) -> None:
+        self.process = process
+        self.handler: Handler | None = None
+        self.open_calls: dict[asyncio.Future[Any], Process] = {}
+
+
+class SimulatedNetwork:
+    """Calls go through the wire's own encoding, so that processes share no object."""
+
+    def __init__(self, loop: VirtualLoop, links: Links, events: Events) -> None:
+        self._loop, self._links, self._events = loop, links, events
+        self.listeners: dict[str, Listener] = {}
+
+    async def call(self, node: str, message: Call[R], timeout_s: float) -> R:
+        loop, kind = self._loop, type(message)
+        caller, listener, answer = loop.current, self.listeners[node], loop.create_future()
+        if listener.process.alive:
+            listener.open_calls[answer] = caller
+            self._links.send(caller, listener.process, self._arrive, listener, kind, _encode(message), caller, answer)
+        else:
+            self._links.send(listener.process, caller, resolve, answer, NotDelivered(f"{node}: it is not running"))
+        if (listener.process.place, caller.place) in self._links.cuts or not listener.process.running:
+            timeout_s = min(timeout_s, _DEAD_LINK_SECONDS)
+        timer = loop.call_later(timeout_s, self._expire, answer, node)
+        self._events.trip(kind.__name__)
+        try:
+            reply = _decoder(reply_type(kind)).decode(await answer)
+        finally:
+            timer.cancel()
+            listener.open_calls.pop(answer, None)
+        if self._events.verbosity > 1:
+            self._events.say(f"{node} {message} -> {reply}")
+        return cast(R, reply)
+
+    def hang_up(self, listener: Listener) -> None:
+        """The node's machine is still up, so its callers hear at once that it died."""
+        for answer, caller in listener.open_calls.items():
+            self._links.send(listener.process, caller, resolve, answer, Unreachable("the connection was lost"))
+
+    def _expire(self, answer: asyncio.Future[Any], node: str) -> None:
+        resolve(answer, Unreachable(f"{node}: no answer in time"))
+
+    def _arrive(self, listener: Listener, kind: Any, body: bytes, caller: Process, answer: asyncio.Future[Any]) -> None:
+        self._loop.create_task(self._serve(listener, _decoder(kind).decode(body), caller, answer))
+
+    async def _serve(self, listener: Listener, call: Call[Any], caller: Process, answer: asyncio.Future[Any]) -> None:
+        reply: bytes | Exception
+        try:
+            if listener.handler is None:
+                raise Unreachable("it is starting")
+            reply = _encode(await listener.handler(call))
+        except Exception as error:
+            self._events.crashed(error)
+            reply = Unreachable(repr(error))
+        self._links.send(listener.process, caller, resolve, answer, reply)

@@ -1,0 +1,154 @@
+"""An operator who moves the site at bad moments, but never lies: a place that is confirmed down is down."""
+
+import asyncio
+import contextlib
+import itertools
+import math
+from dataclasses import dataclass, field
+
+from siteswitch.protocol import cases
+from siteswitch.protocol.cases import AnyOrder, Finding, Operation
+from siteswitch.protocol.keys import Head, Key
+from siteswitch.protocol.versions import Version
+from siteswitch.waiting import FAULTS
+from siteswitch_lab.simulation.clients import KEYS
+from siteswitch_lab.simulation.faults import Faults
+from siteswitch_lab.simulation.layout import SITES
+from siteswitch_lab.simulation.world import Gone, World
+
+_PATIENCE_SECONDS = 90.0
+
+
+@dataclass
+class Inventory:
+    """What the new site held when the operator heard that a move was done."""
+
+    heads: dict[Key, Head]
+    dangling: set[Key]
+    losses: set[Version]
+    findings: list[Finding]
+
+
+@dataclass
+class Command:
+    order: AnyOrder
+    start: float
+    end: float = math.inf
+    operation: Operation | None = None
+    """None unless the operator saw it end."""
+    inventory: Inventory | None = None
+    disturbed: bool = True
+    """Whether any fault but lag was in force while it ran."""
+
+
+@dataclass
+class Operator:
+    world: World
+    faults: Faults
+    commands: list[Command] = field(default_factory=list)
+
+    def __post_init__(self) -> None:
+        self._dice = self.world.dice("operator")
+        self._ids = itertools.count(1)
+
+    @property
+    def writer(self) -> str:
+        state = self.world.state()
+        return state.writer if state else SITES[0]
+
+    @property
+    def standby(self) -> str:
+        return self.world.config.peer_of(self.writer)
+
+    async def work_until(self, moment: float) -> None:
+        dice = self._dice
+        while self.world.loop.now < moment:
+            await asyncio.sleep(dice.choice([0.2, 3, 6]) * dice.random())
+            state = self.world.state()
+            if state and state.sites[self.standby].standing != "member":
+                actions = {self._rejoin: 8, self._fail_over: 1.5, self._repair: 1.5, self._switch: 0.5}
+            else:
+                actions = {self._switch: 5, self._fail_over: 5, self._repair: 1.5, self._go_alone: 0.7}
+            await dice.choices(list(actions), list(actions.values()))[0]()
+
+    async def order(self, order: AnyOrder, patience_seconds: float = _PATIENCE_SECONDS) -> Operation | None:
+        """Like the command line, it tries any controller, and repeats itself under one id."""
+        world, id_ = self.world, f"op{next(self._ids)}"
+        self.commands.append(command := Command(order, world.loop.now))
+        world.events.say(f"operator: {id_} {order}")
+        seen: Operation | None = None
+        while world.loop.now < command.start + patience_seconds and not (seen and seen.outcome):
+            name = self._choose_controller(getattr(order, "to", self.writer))
+            with contextlib.suppress(Gone, *FAULTS):
+                if desk := world.services.get(name):
+                    work = desk.watch(id_, seen.revision, 1) if seen else desk.start(id_, order, "operator")
+                    seen = await world.ask(name, work, 4) or seen
+            await asyncio.sleep(0.01 if seen else 0.2)
+        outcome = seen and seen.outcome
+        world.events.reach(f"{type(order).__name__.lower()}: {outcome or 'not awaited'}", seen.reason if seen else "")
+        if seen and outcome:
+            command.end, command.operation = world.loop.now, seen
+            command.disturbed = self.faults.blocking_until > command.start - 5
+            if isinstance(order, cases.Switch | cases.Failover) and outcome == "done" and self.writer == order.to:
+                command.inventory = self._take_inventory(order.to)
+        return command.operation
+
+    def _choose_controller(self, site: str) -> str:
+        return self._dice.choice(self.world.named(site if self._dice.random() < 0.9 else None, "controller"))
+
+    def _take_inventory(self, name: str) -> Inventory:
+        site = self.world.storage.sites[name]
+        heads = {key: head for key in KEYS if (head := site.shard(key).head(key))}
+        dangling = {key for key, head in heads.items() if not site.is_whole(head)}
+        losses = {version for rows in site.rows for version in rows.tables.losses}
+        return Inventory(heads, dangling, losses, site.findings())
+
+    def _draw_patience(self) -> float:
+        return self._dice.choices([0.3, 4, 25], [1, 1, 6])[0]
+
+    async def _switch(self) -> None:
+        dice = self._dice
+        order = cases.Switch(self.standby, dice.choice([1, 5, 60]), dice.choice([2, 15]))
+        if dice.random() < 0.3:
+            self.faults.ambush(dice.choice(["Yield", "Yield", "Inherit", "Inquire"]))
+        if not await self.order(order, self._draw_patience()) and dice.random() < 0.5:
+            await self.order(cases.Abort(), 5)
+
+    async def _fail_over(self) -> None:
+        """The old site is stopped, cut off, or in perfect health."""
+        dice, old, new = self._dice, self.writer, self.standby
+        with contextlib.ExitStack() as disaster:
+            for role in dice.sample(["rows", "content", "blobs"], dice.choice([0, 1, 1, 3])):
+                disaster.enter_context(self.faults.lagging(role, dice.choice([1, 30])))
+            await asyncio.sleep(3 * dice.random())
+            if stopped := dice.random() < 0.5:
+                disaster.enter_context(self.faults.stopped(old))
+            elif dice.random() < 0.7:
+                disaster.enter_context(self.faults.isolated(old))
+            await asyncio.sleep(dice.choice([0, 0.5, 4]) * dice.random())
+            if dice.random() < 0.3:
+                self.faults.ambush(dice.choice(["Seize", "Promise", "rows.strand", "casebook.record", "Reported"]))
+            operation = await self.order(cases.Failover(new), self._draw_patience())
+            if stopped and operation and operation.outcome == "refused":
+                await self.order(cases.Failover(new, confirm_down=(old,)))
+            await asyncio.sleep(4 * dice.random())
+
+    async def _go_alone(self) -> None:
+        alone = self.writer
+        others = tuple(place for place in self.world.config.places if place != alone)
+        with self.faults.stopped(*others):
+            await self.order(cases.Failover(alone, confirm_down=others))
+            await asyncio.sleep(4 * self._dice.random())
+
+    async def _rejoin(self) -> None:
+        await self.order(cases.Rejoin(self.standby), self._draw_patience())
+
+    async def _repair(self) -> None:
+        dice = self._dice
+        findings = self.world.storage.sites[self.writer].findings()
+        conflicts = [finding for finding in findings if finding.state == "conflict"]
+        order: AnyOrder = cases.Reconcile(give_up_on=self.standby if dice.random() < 0.3 else None)
+        if conflicts and dice.random() < 0.7:
+            conflict = dice.choice(conflicts)
+            order = cases.Resolve(conflict.key, "current" if dice.random() < 0.4 else "stranded", conflict.version)
+        await self.order(order, self._draw_patience())

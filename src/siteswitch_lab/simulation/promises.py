@@ -1,0 +1,197 @@
+"""The five promises, judged from what clients and the operator were told, and from what truly committed."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+from siteswitch.guard.guard import _request
+from siteswitch.protocol import cases
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.keys import Key, Write
+from siteswitch.protocol.versions import Version, epoch_of, show
+from siteswitch_lab.simulation.clients import Attempt, Change, Read, Record
+from siteswitch_lab.simulation.layout import render
+from siteswitch_lab.simulation.operator import Command
+from siteswitch_lab.simulation.world import World
+
+Offences = Iterator[tuple[str, str]]
+
+_PAUSE_SLACK_SECONDS = 1.0
+
+
+def _lists(findings: list[Finding], key: Key, version: Version) -> bool:
+    return any(finding.key == key and finding.version >= version for finding in findings)
+
+
+def _told(attempt: Attempt) -> str:
+    return f"#{attempt.change.number} ({attempt.change.key[1]} {show(attempt.version)}, at {attempt.site})"
+
+
+def _seen(read: Read) -> str:
+    what = f"#{read.found.data.decode()} {show(read.found.version)}" if read.found else "nothing"
+    return f"the read of {read.key[1]} at {read.site} from {read.start:.4f} s found {what}"
+
+
+class Promises:
+    def __init__(self, world: World, record: Record, commands: list[Command], stores_lost_data: bool) -> None:
+        self._world, self._record, self._commands = world, record, commands
+        self._stores_lost_data = stores_lost_data
+        self._committed = world.storage.committed
+        self._acknowledged = [attempt for attempt in record.attempts if attempt.outcome == "acknowledged"]
+        self._first_answers = [attempt for attempt in self._acknowledged if not attempt.resend]
+        self._attempts: dict[Change, list[Attempt]] = defaultdict(list)
+        for attempt in record.attempts:
+            self._attempts[attempt.change].append(attempt)
+        self._puts = {change.data: change for change in self._attempts if not change.deleted}
+        self._by_key: dict[Key, list[Attempt]] = defaultdict(list)
+        for attempt in self._acknowledged:
+            self._by_key[attempt.change.key].append(attempt)
+        self._commits: dict[Key, list[Write]] = defaultdict(list)
+        for _, write in sorted(self._committed.items()):
+            self._commits[write.revision.key].append(write)
+        sites = world.storage.sites.values()
+        self._lost = {version for site in sites for rows in site.rows for version in rows.tables.losses}
+        self._findings = [finding for site in sites for finding in site.findings()]
+
+    def offences(self) -> Offences:
+        yield from self._one_writer()
+        yield from self._refusals_are_final()
+        for read in self._record.reads:
+            yield from self._true_and_undeleted(read)
+        # A store that loses what it had made durable can lose acknowledged writes with no move at all.
+        if not self._stores_lost_data:
+            for command in self._commands:
+                yield from self._move(command)
+            for read in self._record.reads:
+                yield from self._fresh(read)
+            yield from self._nothing_lost_silently()
+            yield from self._once_and_on_condition()
+
+    def _one_writer(self) -> Offences:
+        writers: dict[int, Attempt] = {}
+        for attempt in self._first_answers:
+            first = writers.setdefault(epoch_of(attempt.version), attempt)
+            if first.site != attempt.site:
+                yield "one_writer", f"both sites wrote in one epoch: {_told(first)} and {_told(attempt)}"
+        fences = [(attempt.end, epoch) for epoch, attempt in writers.items()]
+        fences += [(c.end, c.operation.epoch or 0) for c in self._commands if c.operation and c.inventory]
+        for attempt in self._first_answers:
+            for moment, epoch in fences:
+                if moment < attempt.start and epoch_of(attempt.version) < epoch:
+                    yield "one_writer", f"{_told(attempt)} began after epoch {epoch} was open, and was acknowledged"
+
+    def _refusals_are_final(self) -> Offences:
+        written = {write.revision.data for write in self._committed.values()}
+        for change, attempts in self._attempts.items():
+            if all(attempt.outcome == "refused" for attempt in attempts):
+                request = _request("delete", change.key, str(change.number))
+                if request in self._world.storage.applied_requests if change.deleted else change.data in written:
+                    yield "one_writer", f"#{change.number} was refused, yet took effect"
+
+    def _born(self, change: Change, at_most: Version) -> Version:
+        """The version under which the client's own write committed. Repairs write the same data again, higher."""
+        writes = [write for write in self._commits[change.key] if write.revision.data == change.data]
+        resends = [w for w in writes if w.request and w.request == writes[0].request and not w.origin]
+        return max(write.revision.version for write in (writes[0], *resends) if write.revision.version <= at_most)
+
+    def _true_and_undeleted(self, read: Read) -> Offences:
+        if not (found := read.found):
+            return
+        change, write = self._puts.get(found.data), self._committed.get(found.version)
+        if not (change and write and change.key == read.key and write.revision.data == found.data):
+            yield "no_wrong_data", f"{_seen(read)}, which was never committed"
+            return
+        if not found.body or found.body.read() != render(found.data) or found.links != change.links:
+            yield "no_wrong_data", f"{_seen(read)}, with another write's body or links"
+        born = self._born(change, found.version)
+        for delete in self._by_key[read.key]:
+            if delete.change.deleted and delete.end < read.start and born < delete.version:
+                yield "deletes_last", f"{_seen(read)}, after the delete {_told(delete)} was acknowledged"
+
+    def _move(self, command: Command) -> Offences:
+        order, operation, held = command.order, command.operation, command.inventory
+        if isinstance(order, cases.Switch) and operation and not command.disturbed:
+            if operation.outcome not in ("done", "refused", "aborted"):
+                yield "planned_switch", f"with nothing broken, {operation.id} ended as {operation.outcome}"
+            if (pause := operation.write_pause_seconds or 0) > order.max_pause_s + _PAUSE_SLACK_SECONDS:
+                yield "planned_switch", f"{operation.id} paused writes for {pause:.1f} s of {order.max_pause_s} allowed"
+        if not (operation and held and isinstance(order, cases.Switch | cases.Failover)) or operation.complete is False:
+            return
+        promise = "planned_switch" if isinstance(order, cases.Switch) else "complete_report"
+        for key, attempts in self._by_key.items():
+            before = [a for a in attempts if a.site != order.to and epoch_of(a.version) < (operation.epoch or 0)]
+            if not before:
+                continue
+            newest, head = max(before, key=lambda attempt: attempt.version), held.heads.get(key)
+            version = newest.version
+            gone = not head or head.version < version or (version in held.losses and not self._is_moot(key, version))
+            dangling = head and head.version == version and key in held.dangling
+            if (gone or dangling) and not _lists(held.findings, key, version):
+                state = "missing" if gone else "without its body"
+                yield promise, f"after {operation.id}, {_told(newest)} is {state} at {order.to}, and not reported"
+
+    def _is_moot(self, key: Key, version: Version) -> bool:
+        """Whether its own site had replaced the write with one that was not lost."""
+        sites = self._world.storage.committed_at
+        moves = (epoch_of(other) for other, site in sites.items() if other > version and site != sites.get(version))
+        before = min(moves, default=1 << 20)
+        later = [write.revision.version for write in self._commits[key] if write.revision.version not in self._lost]
+        later += [v for at, v in self._world.storage.tombstones if at == key]
+        return any(version < other and epoch_of(other) < before for other in later)
+
+    def _nothing_lost_silently(self) -> Offences:
+        for attempt in self._acknowledged:
+            key, version = attempt.change.key, attempt.version
+            if version in self._lost and not self._is_moot(key, version) and not _lists(self._findings, key, version):
+                yield "complete_report", f"{_told(attempt)} was lost, and is in no report"
+
+    def _fresh(self, read: Read) -> Offences:
+        """A site shows what it has acknowledged, and everything from before the last epoch that it wrote in."""
+        if read.outcome == "unavailable":
+            return
+        epochs = (epoch_of(a.version) for a in self._first_answers if a.site == read.site and a.end < read.start)
+        epoch = max(epochs, default=0)
+        owed = [
+            attempt.version
+            for attempt in self._by_key[read.key]
+            if attempt.end < read.start and (attempt.site == read.site or epoch_of(attempt.version) < epoch)
+        ]
+        floor = max((version for version in owed if version not in self._lost), default=0)
+        if (page := read.listed_by) and page.found and self._wrote_throughout(read.site, page.start, read.end):
+            [link] = self._committed[page.found.version].revision.links
+            if link.version > floor and not self._is_at_least(read, link.version):
+                yield "no_wrong_data", f"{_seen(page)}, listing {show(link.version)}, but then {_seen(read)}"
+        if floor and not self._is_at_least(read, floor):
+            yield "fresh_reads", f"{_seen(read)}, though {show(floor)} had been acknowledged"
+
+    def _is_at_least(self, read: Read, floor: Version) -> bool:
+        if not read.found:
+            return any(key == read.key and version >= floor for key, version in self._world.storage.tombstones)
+        write = self._committed.get(read.found.version)
+        origin = write.origin if write else 0
+        # A replay stands for its first version, unless what it replaced was an earlier replay.
+        return read.found.version >= floor and (
+            not origin or origin >= floor or floor in self._lost or self._is_replay(floor)
+        )
+
+    def _is_replay(self, version: Version) -> bool:
+        return version in self._committed and bool(self._committed[version].origin)
+
+    def _wrote_throughout(self, site: str, start: float, end: float) -> bool:
+        before = {epoch_of(a.version) for a in self._first_answers if a.site == site and a.end < start}
+        return any(a.site == site and a.start > end and epoch_of(a.version) in before for a in self._first_answers)
+
+    def _once_and_on_condition(self) -> Offences:
+        for key, commits in self._commits.items():
+            kept = [write for write in commits if write.revision.version not in self._lost]
+            requests = [write.request for write in kept if write.request]
+            if len(requests) != len(set(requests)):
+                yield "writes_once", f"a write to {key[1]} took effect twice"
+            for earlier, write in pairwise(kept):
+                expected = write.condition and write.condition.one_of
+                if expected and earlier.revision.version > max(expected):
+                    version = show(write.revision.version)
+                    yield (
+                        "writes_once",
+                        f"{key[1]} {version} expected an older version than {show(earlier.revision.version)}",
+                    )

@@ -1,0 +1,80 @@
+"""Once the faults stop: the operator's ordinary commands must bring both sites to one whole, writable, tidy state."""
+
+import asyncio
+from collections.abc import Callable, Iterator
+
+from siteswitch.protocol import cases
+from siteswitch.protocol.versions import show
+from siteswitch_lab.simulation.clients import FILES, KEYS, PAGES, Clients
+from siteswitch_lab.simulation.layout import SITES
+from siteswitch_lab.simulation.operator import Operator
+from siteswitch_lab.simulation.world import World
+
+_SETTLE_SECONDS = 5
+_TIDY_SECONDS = 150
+_TRIES = 3
+
+
+class Stuck(Exception):
+    pass
+
+
+async def recover(world: World, operator: Operator, clients: Clients, stores_lost_data: bool) -> None:
+    await asyncio.sleep(_SETTLE_SECONDS)
+    await _insist(operator, lambda: cases.Rejoin(operator.standby), ("done", "needs_attention")[: 1 + stores_lost_data])
+    if stores_lost_data:
+        await _insist(operator, cases.Audit, ("done", "needs_attention"))
+        await _insist(operator, lambda: cases.Reconcile(give_up_on=operator.standby))
+    for _ in range(2):
+        for key in (PAGES[0], FILES[0]):
+            if (await clients.write(clients.new_put(key), operator.writer)).outcome != "acknowledged":
+                raise Stuck(f"{operator.writer} does not take writes")
+        await _insist(operator, lambda: cases.Switch(operator.standby))
+        await asyncio.sleep(1)
+    for _ in range(_TIDY_SECONDS):
+        if not (fault := next(_untidy(world), None) or await _reads_differ(world, clients)):
+            return
+        await asyncio.sleep(1)
+    raise Stuck(fault)
+
+
+async def _insist(operator: Operator, order: Callable[[], cases.AnyOrder], good: tuple[str, ...] = ("done",)) -> None:
+    """An earlier command may still be running, and then the advice is to run this one again."""
+    for _ in range(_TRIES):
+        operation = await operator.order(order())
+        if operation and operation.outcome in good:
+            return
+        await asyncio.sleep(_SETTLE_SECONDS)
+    raise Stuck(f"{type(order()).__name__}: {operation.reason if operation else 'it does not end'}")
+
+
+def _untidy(world: World) -> Iterator[str]:
+    sites = world.storage.sites
+    for key in KEYS:
+        heads = [site.shard(key).head(key) for site in sites.values()]
+        if heads[0] != heads[1]:
+            yield f"the heads differ: {heads}"
+        for name, site in sites.items():
+            if heads[0] and not site.is_whole(heads[0]):
+                yield f"{name} lacks the body of {key[1]} {show(heads[0].version)}"
+    for name, site in sites.items():
+        for finding in site.findings():
+            if finding.state == "open":
+                yield f"a finding is open at {name}: {finding}"
+        for store, bodies in site.bodies.items():
+            for key, version in bodies.objects:
+                head = site.shard(key).head(key)
+                kept = any(version in other.shard(key).tables.stranded for other in sites.values())
+                if head and version < head.last_delete and not kept:
+                    yield f"deleted bytes remain in {name}'s {store}: {key[1]} {show(version)}"
+
+
+async def _reads_differ(world: World, clients: Clients) -> str | None:
+    for key in KEYS:
+        head = world.storage.sites[SITES[0]].shard(key).head(key)
+        for site in SITES:
+            read = await clients.read(key, site)
+            expected = ("found", head.version) if head and not head.deleted else ("absent", None)
+            if (read.outcome, read.found and read.found.version) != expected:
+                return f"{key[1]} reads as {read.outcome} {read.found and show(read.found.version)} at {site}: {head}"
+    return None

@@ -1,0 +1,108 @@
+"""Runs seeds, each in a process of its own, since a run takes over the clock and ends without tidying up."""
+
+import asyncio
+import gc
+import hashlib
+import logging
+import multiprocessing
+import sys
+import time
+import warnings
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from functools import partial
+
+from siteswitch import clock
+from siteswitch.protocol.journal import LANES
+from siteswitch.protocol.versions import ORIGIN
+from siteswitch_lab.simulation.clients import Clients
+from siteswitch_lab.simulation.events import Events
+from siteswitch_lab.simulation.faults import Faults
+from siteswitch_lab.simulation.loop import Livelock, VirtualLoop
+from siteswitch_lab.simulation.operator import Operator
+from siteswitch_lab.simulation.promises import Promises
+from siteswitch_lab.simulation.recovery import Stuck, recover
+from siteswitch_lab.simulation.servers import at_once
+from siteswitch_lab.simulation.world import World
+
+_STORM_SECONDS = 30.0
+_kept: list[object] = []
+"""Finalizing a run's coroutines would run their `finally` blocks, with no loop to run them on."""
+
+
+@dataclass(frozen=True)
+class Outcome:
+    seed: int
+    offences: list[tuple[str, str]]
+    """The promise, and how it was broken."""
+    reached: Counter[str]
+    simulated_seconds: float
+    fingerprint: str
+    """Of every answer and its time. Two runs of one seed have the same."""
+
+
+def run_seeds(
+    seeds: Iterable[int], jobs: int = 1, verbosity: int = 0, prepare: Callable[[], object] = dict
+) -> Iterator[Outcome]:
+    """Outcomes in the order of the seeds. `prepare` runs first in each process, and may patch what it likes."""
+    with multiprocessing.get_context("fork").Pool(jobs, prepare, maxtasksperchild=1) as pool:
+        yield from pool.imap(partial(_run, verbosity=verbosity), seeds)
+
+
+def _run(seed: int, verbosity: int) -> Outcome:
+    loop = VirtualLoop()
+    events = Events(loop, verbosity)
+    gc.disable()
+    warnings.simplefilter("ignore", RuntimeWarning)  # Killed processes leave coroutines that never began.
+    logging.basicConfig(level=logging.INFO, handlers=[events], force=True)
+    sys.set_asyncgen_hooks(finalizer=lambda generator: _kept.append(loop.create_task(generator.aclose())))
+    clock.now, time.time = loop.time, lambda: loop.now
+    story = _story(loop, events, seed)
+    _kept.append(loop)
+    try:
+        fingerprint = loop.run(story)
+    except Livelock as error:
+        fingerprint = ""
+        events.offend("progress", str(error))
+    sys.stdout.flush()
+    return Outcome(seed, events.offences, events.reached, loop.now, fingerprint)
+
+
+async def _story(loop: VirtualLoop, events: Events, seed: int) -> str:
+    world = World(loop, events, seed)
+    clients, faults = Clients(world), Faults(world)
+    operator = Operator(world, faults)
+    events.say(f"{', '.join(world.nodes)}; {world.config.retention}; stores lose data: {faults.loses_data}")
+    _install(world)
+    for name in world.nodes:
+        world.start(name)
+    await asyncio.sleep(1.5)
+    storm = [asyncio.create_task(clients.run()), asyncio.create_task(faults.run())]
+    await operator.work_until(_STORM_SECONDS)
+    for task in storm:
+        task.cancel()
+    await faults.finish()
+    await clients.finish()
+    events.say("the faults are over")
+    try:
+        await recover(world, operator, clients, faults.loses_data)
+    except Stuck as stuck:
+        events.offend("progress", str(stuck))
+    for promise, why in Promises(world, clients.record, operator.commands, faults.loses_data).offences():
+        events.offend(promise, why)
+    for finding in world.storage.sites[operator.writer].findings():
+        events.reached[f"finding: {finding.finding}, {finding.state}"] += 1
+    answers = [(a.end, a.outcome, a.version) for a in clients.record.attempts], [r.end for r in clients.record.reads]
+    return hashlib.sha256(repr((answers, loop.steps)).encode()).hexdigest()[:16]
+
+
+def _install(world: World) -> None:
+    """As the lab leaves the stores after loading nothing."""
+    for site in world.storage.sites.values():
+        for rows in site.rows:
+            at_once(rows.install(world.config.slices))
+            for lane in LANES:
+                at_once(rows.advance(lane, None, 0, ORIGIN))
+        for bodies in site.bodies.values():
+            at_once(bodies.set_beacon(ORIGIN))

@@ -1,0 +1,124 @@
+"""The in-memory stores behind links, so that calls take time, fail, hang, or take effect after their caller gave up."""
+
+import asyncio
+import copy
+import random
+from collections.abc import AsyncIterator, Callable
+from dataclasses import dataclass, field
+from typing import Any
+
+from siteswitch.stores.base import NotSent, ObjectId, StoreError
+from siteswitch_lab.simulation.events import Events
+from siteswitch_lab.simulation.links import Links, resolve
+from siteswitch_lab.simulation.loop import Process, VirtualLoop
+
+_TIMEOUT_SECONDS = {"rows": 5.0, "casebook": 5.0, "content": 10.0, "blobs": 10.0, "cache": 0.45}
+
+
+@dataclass
+class Server:
+    role: str
+    store: Any
+    process: Process
+    """Pausing it makes the store hang."""
+    down: int = 0
+    """How many faults are keeping it from taking connections."""
+
+
+@dataclass
+class Weather:
+    """How the stores' calls fare, beyond what the links do."""
+
+    lag_seconds: dict[str, float] = field(default_factory=dict)
+    """By role, for everything that crosses between the sites."""
+    slowness: float = 0.0
+    """The chance that a call waits up to a few seconds before it takes effect."""
+
+
+class Remote:
+    """Stands for any store. Each method call is carried to the server and run there in one step."""
+
+    def __init__(
+        self, server: Server, loop: VirtualLoop, links: Links, events: Events, weather: Weather, dice: random.Random
+    ) -> None:
+        self._server, self._loop, self._links, self._events = server, loop, links, events
+        self._weather, self._random = weather, dice.random
+
+    def __getattr__(self, name: str) -> Any:
+        attribute = getattr(self._server.store, name)
+        if not callable(attribute):
+            return attribute
+        label = f"{self._server.role}.{name}"
+        self.__dict__[name] = method = lambda *args, **options: self._call(label, attribute, args, options)
+        return method
+
+    def scan(self, *args: Any) -> Any:
+        if self._server.role == "rows":
+            return self._call("rows.scan", self._server.store.scan, args, {})
+        return self._pages(*args)
+
+    async def follow(self, peer: "Remote") -> None:
+        await peer.marks()
+        await self._call("rows.follow", self._server.store.follow, (peer._server.store,), {})
+
+    async def _pages(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId]]]:
+        async def first_page(after: str) -> Any:
+            return [page async for page in self._server.store.scan(after)][:1]
+
+        while pages := await self._call("bodies.scan", first_page, (after,), {}):
+            yield pages[0]
+            after = pages[0][0]
+
+    async def _call(self, label: str, method: Callable[..., Any], args: Any, options: Any) -> Any:
+        loop, server = self._loop, self._server
+        caller, answer = loop.current, loop.create_future()
+        if server.down:
+            self._links.send(server.process, caller, resolve, answer, NotSent(f"{server.process.name} is down"))
+        else:
+            work = method(*map(_snapshot, args), **options)
+            wait = self._weather.lag_seconds.get(server.role, 0) if caller.place != server.process.place else 0
+            if self._weather.slowness and self._random() < self._weather.slowness:
+                wait += 6 * self._random() ** 4
+            request = caller, server.process, self._arrive, work, caller, answer
+            if wait:
+                loop.after(wait, loop.outside, self._links.send, *request)
+            else:
+                self._links.send(*request)
+        timer = loop.call_later(_TIMEOUT_SECONDS[server.role], self._expire, answer)
+        self._events.trip(label)
+        try:
+            result = await answer
+        finally:
+            timer.cancel()
+        if self._events.verbosity > 1:
+            self._events.say(f"{server.process.name} {label}{args} {options or ''} -> {result}")
+        return result
+
+    def _expire(self, answer: asyncio.Future[Any]) -> None:
+        resolve(answer, StoreError(f"{self._server.process.name} did not answer"))
+
+    def _arrive(self, work: Any, caller: Process, answer: asyncio.Future[Any]) -> None:
+        if work.cr_frame is None:
+            return  # A duplicate. The stores' connections drop those.
+        if self._server.down:
+            work.close()
+            outcome = StoreError("the connection was lost")
+        else:
+            outcome = at_once(work)
+        self._links.send(self._server.process, caller, resolve, answer, outcome)
+
+
+def at_once(work: Any) -> Any:
+    """The result of an in-memory store's method, which never waits."""
+    try:
+        work.send(None)
+    except StopIteration as finished:
+        return finished.value
+    raise RuntimeError("an in-memory store tried to wait")
+
+
+def _snapshot(argument: Any) -> Any:
+    """A real call sends its arguments as they are when it is made."""
+    if isinstance(argument, list):
+        return list(argument)
+    return copy.deepcopy(argument) if hasattr(argument, "steps") else argument

@@ -1,0 +1,153 @@
+"""Both sites' stores, the replication that they do by themselves, and what truly committed in them."""
+
+import asyncio
+import random
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
+
+from siteswitch.config import BodyStore, Config
+from siteswitch.payload import Payload
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.keys import Head, Key, Verdict, Write, key_hash
+from siteswitch.protocol.versions import Version
+from siteswitch.stores.base import Floors, ObjectId
+from siteswitch.stores.connect import SiteStores
+from siteswitch_lab.simulation.events import Events
+from siteswitch_lab.simulation.links import Links
+from siteswitch_lab.simulation.loop import Process, VirtualLoop
+from siteswitch_lab.simulation.servers import Remote, Server, Weather, at_once
+from siteswitch_lab.simulation.stores.bodies import MemoryBlobs, MemoryContent
+from siteswitch_lab.simulation.stores.cache import MemoryCache
+from siteswitch_lab.simulation.stores.casebook import MemoryCasebook
+from siteswitch_lab.simulation.stores.rows import MemoryRows
+
+_STREAM_SECONDS = 0.03
+
+
+class _WatchedRows(MemoryRows):
+    def __init__(self, site: str, storage: "Storage") -> None:
+        super().__init__()
+        self._site, self._storage = site, storage
+
+    async def apply(self, committed: Sequence[Intent]) -> None:
+        await super().apply(committed)
+        for intent in committed:
+            if intent.deleted:
+                self._storage.note_delete(intent.key, intent.version, intent.request)
+
+    async def commit(self, writes: Sequence[Write], floors: Floors) -> list[Verdict]:
+        verdicts = await super().commit(writes, floors)
+        for write, verdict in zip(writes, verdicts, strict=True):
+            self._storage.note_verdict(self._site, write, verdict)
+        return verdicts
+
+
+class SiteStorage:
+    """One site's stores, as they are seen from outside the simulation: at once, and whatever has failed."""
+
+    def __init__(self, name: str, shards: int, caches: int, storage: "Storage") -> None:
+        self.rows = [_WatchedRows(name, storage) for _ in range(shards)]
+        self.content = MemoryContent()
+        self.bodies: dict[BodyStore, MemoryBlobs] = {"content": self.content, "blobs": MemoryBlobs()}
+        self.caches = [MemoryCache() for _ in range(caches)]
+        self.casebook = MemoryCasebook()
+        by_role: dict[str, Sequence[object]] = {
+            "rows": self.rows,
+            "content": [self.content],
+            "blobs": [self.bodies["blobs"]],
+            "cache": self.caches,
+            "casebook": [self.casebook],
+        }
+        self.servers = {
+            role: [Server(role, store, Process(f"{name}-{role}-{index}", name)) for index, store in enumerate(stores)]
+            for role, stores in by_role.items()
+        }
+
+    def shard(self, key: Key) -> MemoryRows:
+        return self.rows[key_hash(key) % len(self.rows)]
+
+    def is_whole(self, head: Head) -> bool:
+        if head.body is None:
+            return True
+        payload = self.bodies[head.body.store].objects.get((head.key, head.version))
+        return payload is not None and payload.matches(head.body)
+
+    def findings(self) -> list[Finding]:
+        return list(at_once(self.casebook.findings()))
+
+
+class Storage:
+    def __init__(self, config: Config, loop: VirtualLoop, links: Links, events: Events, dice: random.Random) -> None:
+        self._config, self._loop, self._links, self._events, self._dice = config, loop, links, events, dice
+        self.weather = Weather()
+        self.committed: dict[Version, Write] = {}
+        self.committed_at: dict[Version, str] = {}
+        self.tombstones: set[tuple[Key, Version]] = set()
+        self.applied_requests: set[bytes | None] = set()
+        caches, shards = dice.choices([0, 1, 2], [1, 6, 3])[0], len(config.places[config.first_writer].rows)
+        self.sites = {site: SiteStorage(site, shards, caches, self) for site in config.sites}
+        self._hints: list[tuple[str, ObjectId, int, Payload | None]] = []
+        for name, site in self.sites.items():
+            site.content.on_write = partial(self._pass_on, name)
+        loop.create_task(self._replicate())
+
+    def connect(self, name: str) -> SiteStores:
+        remotes: dict[str, list[Any]] = {
+            role: [Remote(s, self._loop, self._links, self._events, self.weather, self._dice) for s in servers]
+            for role, servers in self.sites[name].servers.items()
+        }
+        [content], [blobs], [casebook] = remotes["content"], remotes["blobs"], remotes["casebook"]
+        return SiteStores(remotes["rows"], {"content": content, "blobs": blobs}, remotes["cache"], casebook)
+
+    def note_delete(self, key: Key, version: Version, request: bytes | None) -> None:
+        self.tombstones.add((key, version))
+        self.applied_requests.add(request)
+
+    def note_verdict(self, site: str, write: Write, verdict: Verdict) -> None:
+        self._events.reached[f"verdict: {verdict.result.name}"] += 1
+        if verdict.committed:
+            self.committed[write.revision.version], self.committed_at[write.revision.version] = write, site
+            if write.revision.deleted:
+                self.note_delete(write.revision.key, write.revision.version, write.request)
+            if verdict.version > write.revision.version:
+                self._events.reached["a write committed below the head"] += 1
+
+    def _carry(self, role: str, index: int, source_site: str, deliver: Callable[[], None]) -> bool:
+        """Send a store's own replication to the other site. False if there is no way there now."""
+        target_site = self._config.peer_of(source_site)
+        source, target = (self.sites[site].servers[role][index] for site in (source_site, target_site))
+        if source.down or target.down or not source.process.running or (source_site, target_site) in self._links.cuts:
+            return False
+        seconds = self.weather.lag_seconds.get(role, 0) * (1 if role == "rows" else self._dice.random())
+
+        def leave() -> None:
+            if not source.down:
+                self._links.send(source.process, target.process, lambda: None if target.down else deliver())
+
+        self._loop.after(seconds, self._loop.outside, leave)
+        return True
+
+    def _pass_on(self, source: str, object_: ObjectId, timestamp: int, payload: Payload | None) -> None:
+        target = self.sites[self._config.peer_of(source)].content
+        if not self._carry("content", 0, source, partial(target.receive, object_, timestamp, payload)):
+            self._hints.append((source, object_, timestamp, payload))
+
+    async def _replicate(self) -> None:
+        sent: dict[MemoryRows, int] = {}
+        while True:
+            await asyncio.sleep(_STREAM_SECONDS)
+            again = self._dice.random() < 0.05  # The stream resends what was lost.
+            for name, site in self.sites.items():
+                for index, rows in enumerate(site.rows):
+                    if again or sent.get(rows) != len(rows.outbox):
+                        sent[rows] = len(rows.outbox)
+                        follower = self.sites[self._config.peer_of(name)].rows[index]
+                        self._carry("rows", index, name, partial(follower.replicate, rows.outbox, len(rows.outbox)))
+            if self._hints and self._dice.random() < 0.01:
+                hints, self._hints = self._hints, []
+                self._events.reached["late hints"] += 1
+                for hint in hints:
+                    if self._dice.random() < 0.95:
+                        self._pass_on(*hint)

@@ -1,0 +1,130 @@
+"""A whole deployment: the production keepers, scribes, auditors, controllers and guards, on simulated machines."""
+
+import random
+from collections.abc import Coroutine
+from typing import Any, TypeVar
+
+from siteswitch.auditor.auditor import Auditor
+from siteswitch.guard import Guard
+from siteswitch.journal.keeper import Keeper
+from siteswitch.operations.controller import Controller
+from siteswitch.protocol.journal import State
+from siteswitch.scribe.scribe import Scribe
+from siteswitch.site import Site
+from siteswitch_lab.simulation.disks import Disk
+from siteswitch_lab.simulation.events import Events
+from siteswitch_lab.simulation.layout import SITES, draw_config
+from siteswitch_lab.simulation.links import Links, Listener, SimulatedNetwork, resolve
+from siteswitch_lab.simulation.loop import Process, VirtualLoop
+from siteswitch_lab.simulation.storage import Storage
+
+T = TypeVar("T")
+
+_DRIFT = 0.02
+"""The leases allow two clocks to differ by 6%."""
+
+
+class Gone(Exception):
+    """The process died, or did not answer in time."""
+
+
+class World:
+    def __init__(self, loop: VirtualLoop, events: Events, seed: int) -> None:
+        self.loop, self.events, self._seed = loop, events, seed
+        self._dice = dice = self.dice("world")
+        self.config = draw_config(dice)
+        self.links = Links(loop, self.dice("links"), dice.choice([0.01, 0.08, 0.08, 0.08, 0.25]))
+        self.network = SimulatedNetwork(loop, self.links, events)
+        self.storage = Storage(self.config, loop, self.links, events, self.dice("storage"))
+        self.nodes: dict[str, tuple[str, str]] = {
+            name: (place_name, role)
+            for place_name, place in self.config.places.items()
+            for role, names in place.nodes().items()
+            for name in names
+        }
+        """The place and role of each."""
+        self.nodes |= {f"{site}-web-{index}": (site, "web") for site in SITES for index in range(dice.choice([1, 2]))}
+        self.disks = {name: self.new_disk() for name in self.named(role="keeper")}
+        self.services: dict[str, Any] = {}
+        self._stopped_by = dict.fromkeys(self.nodes, 1)
+        self._lives = 0
+
+    def dice(self, purpose: str) -> random.Random:
+        """Each part draws from its own, so that a change to one disturbs the others less."""
+        return random.Random(f"{self._seed} {purpose}")
+
+    def named(self, place: str | None = None, role: str | None = None) -> list[str]:
+        return [name for name, (at, does) in self.nodes.items() if place in (None, at) and role in (None, does)]
+
+    def process(self, name: str) -> Process:
+        return self.network.listeners[name].process
+
+    def state(self) -> State | None:
+        """The newest on any keeper's disk."""
+        entries = [entry for disk in self.disks.values() if (entry := disk.last(with_state=True))]
+        return max(entries, key=lambda entry: entry.version).state if entries else None
+
+    def new_disk(self) -> Disk:
+        def has_power() -> bool:
+            self.events.trip("sync")
+            return self.loop.current.alive
+
+        return Disk(has_power)
+
+    def start(self, name: str) -> None:
+        """Undoes one `kill`. The node runs again once every one has been undone."""
+        self._stopped_by[name] -= 1
+        if not self._stopped_by[name]:
+            self._lives += 1
+            rate, offset = 1 + self._dice.uniform(-_DRIFT, _DRIFT), self._dice.uniform(100, 10_000)
+            listener = self.network.listeners[name] = Listener(Process(name, self.nodes[name][0], rate, offset))
+            if name in self.disks:
+                self.disks[name].rollback()
+            self.loop.start(listener.process, self._run(name, listener))
+
+    def kill(self, name: str, *, silently: bool = False) -> None:
+        self._stopped_by[name] += 1
+        listener = self.network.listeners[name]
+        if listener.process.alive:
+            self.loop.kill(listener.process)
+            self.services.pop(name, None)
+            if not silently:
+                self.network.hang_up(listener)
+
+    async def ask(self, name: str, work: Coroutine[Any, Any, T], timeout_s: float) -> T:
+        """Run `work` inside a node, as a request from outside would. It goes on even if we stop waiting."""
+        answer, process = self.loop.create_future(), self.process(name)
+
+        async def serve() -> None:
+            try:
+                outcome: object = await work
+            except Exception as error:
+                outcome = error
+            if process.alive:
+                resolve(answer, outcome)
+
+        self.loop.start(process, serve())
+        timer = self.loop.call_later(timeout_s, resolve, answer, Gone(name))
+        try:
+            result: T = await answer
+        finally:
+            timer.cancel()
+        return result
+
+    async def _run(self, name: str, listener: Listener) -> None:
+        place, role = self.nodes[name]
+        service: Keeper | Scribe | Auditor | Controller
+        if role == "keeper":
+            service = Keeper(self.config, name, self.network, self.disks[name])
+        else:
+            own, peer = self.storage.connect(place), self.storage.connect(self.config.peer_of(place))
+            site = Site.assemble(self.config, place, self.network, own, peer)
+            if role == "web":
+                self.services[name] = Guard(site, f"{name}/{self._lives}")
+                return
+            service = (Scribe if role == "scribe" else Auditor if role == "auditor" else Controller)(site, name)
+        self.services[name], listener.handler = service, service.handle
+        try:
+            await service.run()
+        except Exception as error:
+            self.events.crashed(error)
