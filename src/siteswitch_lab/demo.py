@@ -22,7 +22,7 @@ MEANINGS = {
     "dangling": "the row arrived, but not its content or file",
     "lost": "the write never arrived",
     "maybe_lost": "the write never arrived, if it was committed at all",
-    "resurrected": "the delete never arrived, so the old data would have come back",
+    "resurrected": "the delete never arrived; the data would have come back",
     "stale": "the row is current, but another store holds an older copy",
     "orphan": "bytes that no row names",
 }
@@ -44,7 +44,9 @@ class Story:
 
     def tell(self, step: Step) -> None:
         if step.role == "command" and step.name in ("switch", "failover", "rejoin"):
-            self.say(f"$ siteswitch {words.describe(step)}", "cyan")
+            outcome = step.result.get("outcome")
+            why = "" if outcome == "done" else f": {step.result.get('reason') or step.result.get('broken')}"
+            self.say(f"$ siteswitch {step}  ({outcome} in {step.end - step.start:.1f} s{why})", "cyan")
         elif step.role in ("expectation", "premise") and (line := words.describe(step)):
             self.say(line, "red")
 
@@ -100,8 +102,8 @@ class Story:
         findings = trial.report(failover).findings
         for finding, count in Counter(line.finding for line in findings).most_common():
             self.say(f"{count:5,} {finding}: {MEANINGS.get(finding, '')}")
-            # A key that has been written again since would show nothing of interest.
-            for line in findings:
+            # The coldest pages make the plainest examples, since little else has happened to them.
+            for line in sorted(findings, key=lambda line: (line.kind, len(line.key), line.key), reverse=True):
                 read = answers.get((line.kind, line.key))
                 if line.finding == finding and read and record.epoch_of(read.version) < failover.result["epoch"]:
                     self._examples[finding] = line

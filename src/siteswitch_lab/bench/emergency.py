@@ -7,7 +7,7 @@ import click
 
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, load_writes
 from siteswitch_lab.judge.options import Finite
-from siteswitch_lab.judge.record import Record, Step, epoch_of
+from siteswitch_lab.judge.record import Record, Step
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.verdicts import PLANNED
 from siteswitch_lab.judge.workload import Workload
@@ -48,8 +48,8 @@ def _figures(record: Record) -> Figures:
     if not failovers:
         return {}
     failover, reports = failovers[0], record.commands("report")
-    epoch = failover.result["epoch"]
-    opened = [c.end for c in load_writes(record) if c.acknowledged and epoch_of(c.version) >= epoch]
+    site = failover.result["writer"]
+    opened = [c.end for c in load_writes(record) if c.acknowledged and c.site == site]
     surveyed = {(call.kind, call.key): call.status for call in record.calls if call.phase == "survey"}
     return {
         "open_writes_seconds": round(min(opened) - failover.start, 3) if opened else None,

@@ -14,6 +14,10 @@ KEY_GROUPS = 16
 Span = tuple[float, float]
 
 
+def kind_of(write: Call) -> str:
+    return "delete" if write.method == "DELETE" else write.kind
+
+
 def gaps(moments: list[float], span: Span) -> list[Span]:
     """Every gap between sorted moments that overlaps the span, at its full length. An open end stops at the span's."""
     start, end = span
@@ -32,7 +36,7 @@ class Pauses:
         self._by_group: defaultdict[int, list[float]] = defaultdict(list)
         writes = (call for call in calls if call.method != "GET" and call.acknowledged and not call.attempt)
         for call in sorted(writes, key=lambda call: call.end):
-            self._by_kind["delete" if call.method == "DELETE" else call.kind].append(call.end)
+            self._by_kind[kind_of(call)].append(call.end)
             self._by_group[zlib.crc32(call.key.encode()) % KEY_GROUPS].append(call.end)
 
     def by_kind(self, span: Span) -> dict[str, float]:

@@ -216,7 +216,7 @@ class Trial:
 
     def require(self, step: Step, *outcomes: str) -> Step:
         held = step.result.get("outcome") in outcomes
-        self.expect(held, f"`{step}` ends as {' or '.join(outcomes)}", step.result)
+        self.expect(held, f"`{step}` ends as {' or '.join(outcomes)}", step.result.get("outcome"))
         if not held:
             raise StuckError
         return step

@@ -25,7 +25,7 @@ def check(history: History, ledger: Ledger) -> None:
         for key in failover.lines.keys() - failover.last_lines.keys():
             ledger.offend(REPORT, key, f"its line vanished from the report of `{step}`")
         ledger.note(REPORT, "keys reported", len(failover.lines))
-        surveys = (s for s in history.record.steps if s.role == "survey" and s.args == [failover.site])
+        surveys = (s for s in history.record.steps if s.name == "survey" and s.args == [failover.site])
         if survey := next((s for s in surveys if s.result["epoch"] == failover.epoch), None):
             _check_survey(history, failover, survey, ledger)
         else:

@@ -1,11 +1,13 @@
 """A planned switch refuses writes for at most 60 s, and every command tells the truth about how it ended."""
 
+import itertools
 import math
 from bisect import bisect_left
+from collections import defaultdict
 
 from siteswitch_lab.judge import pauses
 from siteswitch_lab.judge.history import History
-from siteswitch_lab.judge.record import Step, epoch_of
+from siteswitch_lab.judge.record import Call, Step, epoch_of
 from siteswitch_lab.judge.verdicts import INTERFACE, PLANNED, Ledger
 
 MAX_PAUSE_SECONDS = 60
@@ -18,27 +20,40 @@ def check(history: History, ledger: Ledger) -> None:
     for step in record.steps:
         if step.role == "command" and (why := _misbehaved(step)):
             ledger.offend(INTERFACE, None, f"`{step}` at {step.start:.1f} s {why}")
-    acknowledged = sorted(call.end for call in history.first_acknowledgements)
-    offered = sorted(call.start for call in record.calls if call.method != "GET")
-    outages = pauses.outages(record.steps)
-    longest = 0.0
+    writes: defaultdict[str, list[Call]] = defaultdict(list)
+    for call in record.calls:
+        if call.method != "GET":
+            writes[pauses.kind_of(call)].append(call)
+    offered = {kind: sorted(call.start for call in calls) for kind, calls in writes.items()}
+    taken = {kind: sorted(call.end for call in calls if call.acknowledged) for kind, calls in writes.items()}
+    outages, longest = pauses.outages(record.steps), 0.0
     for step in record.commands("switch"):
         _check_outcome(history, step, ledger)
-        if bisect_left(offered, step.start - UNDER_LOAD_SECONDS) == bisect_left(offered, step.start):
+        if not any(_within(moments, step.start - UNDER_LOAD_SECONDS, step.start) for moments in offered.values()):
             continue
         ledger.evidence["switches under load"] += step.result.get("outcome") in ("done", "aborted")
-        never = [math.inf]  # If writes never resume, the pause lasts for as long as they were offered.
-        for start, end in pauses.gaps(acknowledged + never, (step.start, step.end)):
-            if end - start < longest:
-                continue
-            # Time in which nobody tried to write, or in which something was broken, is not the switch's doing.
-            tried = offered[bisect_left(offered, start) : bisect_left(offered, end)] or [start]
-            tries = pauses.gaps(tried, (tried[0], tried[-1]))
-            refusing = sum(b - a for a, b in tries if b - a < 1 and not any(x <= a < y for x, y in outages))
-            longest = max(longest, refusing)
-            if refusing > MAX_PAUSE_SECONDS:
-                ledger.offend(PLANNED, None, f"`{step}` left writes refused for {refusing:.1f} s from {start:.1f} s")
-    ledger.note(PLANNED, "longest pause, ms", round(longest * 1000))
+        for kind in writes:
+            # If writes never resume, the pause lasts for as long as they were offered.
+            for start, end in pauses.gaps([*taken[kind], math.inf], (step.start, step.end)):
+                refusing = _seconds_trying(_within(offered[kind], start, end), outages)
+                longest = max(longest, refusing)
+                if refusing > MAX_PAUSE_SECONDS:
+                    why = f"`{step}` left {kind} writes refused for {refusing:.1f} s from {start:.1f} s"
+                    ledger.offend(PLANNED, None, why)
+    ledger.note(PLANNED, "longest refusal, ms", round(longest * 1000))
+
+
+def _within(moments: list[float], start: float, end: float) -> list[float]:
+    return moments[bisect_left(moments, start) : bisect_left(moments, end)]
+
+
+def _seconds_trying(tries: list[float], outages: list[pauses.Span]) -> float:
+    """Time in which nobody tried to write, or in which something was broken, is not the switch's doing."""
+    return sum(
+        later - earlier
+        for earlier, later in itertools.pairwise(tries)
+        if later - earlier < UNDER_LOAD_SECONDS and not any(start <= earlier < end for start, end in outages)
+    )
 
 
 def _misbehaved(step: Step) -> str:
