@@ -11,7 +11,7 @@ def confirm(page, button, site=None):
     dialog.get_by_role("button", name="Close").click()
 
 
-def test_a_site_is_moved_lost_and_repaired_from_the_console(page, lab):
+def test_a_site_is_moved_lost_and_repaired_from_the_console(lab, page):
     east, west = (f"{lab.urls(site)[0]}/pages/Atlantis" for site in ("east", "west"))
     [controller] = lab.config().places["east"].controllers.values()
     page.goto(f"https://{controller.http}/#token={lab.info()['tokens']['operator']}")

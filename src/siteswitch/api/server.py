@@ -15,7 +15,7 @@ from siteswitch.api import findings, metrics, openapi, operations
 from siteswitch.api.routing import Gate, Refusal, json_response
 from siteswitch.config import Config, ConfigError, Node
 from siteswitch.operations.desk import Desk
-from siteswitch.stores.base import StoreError
+from siteswitch.waiting import FAULTS
 
 log = logging.getLogger(__name__)
 
@@ -89,7 +89,7 @@ async def _problems(request: web.Request, handler: Handler) -> web.StreamRespons
     except web.HTTPError as error:
         status, detail = error.status, error.text or error.reason
         headers = {name: value for name, value in error.headers.items() if name == "Allow"}
-    except (StoreError, TimeoutError) as error:
+    except FAULTS as error:
         status, detail = 503, f"This controller cannot reach what it needs ({error!r}). Ask another, or ask again."
     except Exception:
         log.exception("%s %s failed", request.method, request.path)

@@ -30,7 +30,7 @@ def table(rows: Sequence[Sequence[str]]) -> str:
 
 def step(step: Json, running: bool = False) -> str:
     done, total = step["done"], step["total"]
-    line = f"  {step['name']:<24} {duration(step['seconds']):>8}"
+    line = f"  {step['name']:<28} {duration(step['seconds']):>8}"
     if done:
         line += f"  {done:,} of {total:,}" if total else f"  {done:,}"
     elif total and running:

@@ -51,7 +51,7 @@ async function signIn() {
   session.mayAct = session.role === "operator";
   if (!session.mayAct) delete screens.conflicts;
   put(document.querySelector("#who"),
-    h("span.quiet", `${session.who} (${session.role}), at ${session.site}`),
+    h("span.quiet", `${session.who}${session.mayAct ? "" : ", view only"} · seen from ${session.site}`),
     h("button.plain", { onclick: signOut }, "Sign out"));
   show();
   poll();
