@@ -17,6 +17,7 @@ from siteswitch.protocol.keys import Head, Key, Revision, Verdict, Write
 from siteswitch.protocol.versions import Version
 
 ObjectId = tuple[Key, Version]
+Claim = Literal["named", "leaving"]
 
 
 class StoreError(Exception):
@@ -153,6 +154,18 @@ class Rows(Protocol):
 
     async def scan(self, after: Key | None, limit: int) -> list[Head]:
         """Heads, tombstones included, in the byte order of kind and name."""
+
+    async def damaged(self, after: Key | None, through: Key | None, limit: int) -> list[Key]:
+        """The keys in this range, in order, that were changed by other means than these: a revision fails its
+        checksum, or the head does not follow from the revisions. No method returns such a revision."""
+
+    async def mend(self, keys: Sequence[Key], good: Sequence[Revision]) -> None:
+        """In one transaction: drop these keys' damaged revisions, copy in good ones of theirs, and make their heads
+        again."""
+
+    async def claims(self, bodies: Sequence[Garbage]) -> list[Claim | None]:
+        """In one snapshot, `named` if a head, a revision, a stranded write or an unreleased loss needs the body, and
+        `leaving` if it is below a tombstone and not yet retired, or is due for removal."""
 
     async def problems(self) -> list[Problem]:
         """Settings of the live store that would break a promise."""

@@ -35,11 +35,12 @@ def _to_body(store: Any, size: int, digest: bytes) -> Body | None:
 
 
 def from_revision(r: Revision, source: Source) -> Row:
-    return r.version, from_key(r.key), r.deleted, r.conditional, *_from_body(r.body), _encode(r.links), r.data, source
+    body, links = _from_body(r.body), _encode(r.links)
+    return r.version, from_key(r.key), r.deleted, r.conditional, *body, links, r.data, source, None
 
 
 def to_revision(row: Record) -> Revision:
-    version, key, deleted, conditional, store, size, digest, links, data, _ = row
+    version, key, deleted, conditional, store, size, digest, links, data, _, _ = row
     body = _to_body(store, size, digest)
     return Revision(to_key(key), version, deleted, data, body, _decode_links(links), conditional)
 

@@ -13,13 +13,14 @@ from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import LANES, Intent, Lane, Loss
 from siteswitch.protocol.keys import Head, Key, Revision, Verdict, Write
 from siteswitch.protocol.versions import Version
-from siteswitch.stores.base import Floors, Garbage, NotSent, ObjectId, Rows, StoreError
+from siteswitch.stores.base import Claim, Floors, Garbage, NotSent, ObjectId, Rows, StoreError
 from siteswitch.stores.postgres import columns, replication
 from siteswitch.stores.postgres.database import TIMEOUT_S, Database, allowance, script
 from siteswitch.stores.postgres.replica import Replica
 
 _FORMAT = 1
 _SCHEMA = "siteswitch"
+_SCRIPTS = ("tables", "locks", "arrivals", "commits", "losses", "housekeeping", "audit", "replication")
 _HIGHEST: Version = (1 << 63) - 1
 _COPY_CHUNK = 1000
 _COPY_STREAMS = 4
@@ -33,7 +34,7 @@ class PostgresRows:
         )
 
     async def install(self, slices: int) -> None:
-        definitions = script("tables", "locks", "arrivals", "commits", "losses", "housekeeping", "replication")
+        definitions = script(*_SCRIPTS)
         marks = f"INSERT INTO marks SELECT *, 0 FROM unnest(ARRAY{list(LANES)}) l, generate_series(0, {slices - 1}) s;"
         await self._primary.install(definitions + marks, _FORMAT)
         if (stored := len((await self.marks())["rows"])) != slices:
@@ -74,7 +75,7 @@ class PostgresRows:
         return Floors(rows[0]["tombstones"], rows[0]["rows"]), {head.key: head for head in heads}
 
     async def revisions(self, versions: Sequence[Version]) -> list[Revision]:
-        sql = "SELECT * FROM revisions WHERE version = ANY ($1)"
+        sql = "SELECT * FROM revisions r WHERE version = ANY ($1) AND intact(r)"
         rows = []
         if self._replica and versions:
             rows = await self._replica.fetch(sql, versions, extra_s=allowance(len(versions)))
@@ -83,14 +84,14 @@ class PostgresRows:
         return [columns.to_revision(found[version]) for version in dict.fromkeys(versions) if version in found]
 
     async def history(self, key: Key) -> list[Revision]:
-        sql = "SELECT * FROM revisions WHERE key = $1 ORDER BY version + 0 DESC"
+        sql = "SELECT * FROM revisions r WHERE key = $1 AND intact(r) ORDER BY version + 0 DESC"
         return [columns.to_revision(row) for row in await self._primary.fetch(sql, columns.from_key(key))]
 
     async def holds(self, objects: Sequence[ObjectId]) -> set[Version]:
         rows = await self._batch(
             """SELECT make_durable(), ARRAY(
                    SELECT v FROM unnest($1::bytea[], $2::bigint[]) AS asked (k, v)
-                   WHERE (SELECT source <> 'early' FROM revisions WHERE version = v)
+                   WHERE (SELECT source <> 'early' FROM revisions WHERE version = v LIMIT 1)
                       OR (SELECT true FROM losses WHERE version = v)
                       OR EXISTS (SELECT FROM voids WHERE above < v AND v < below)
                       OR v < (SELECT last_delete FROM heads WHERE key = k))""",
@@ -159,7 +160,8 @@ class PostgresRows:
         return [columns.to_loss(row) for row in rows]
 
     async def stranded(self, keys: Sequence[Key]) -> list[Revision]:
-        rows = await self._batch("SELECT * FROM stranded WHERE key = ANY ($1)", [columns.from_key(k) for k in keys])
+        sql = "SELECT * FROM stranded s WHERE key = ANY ($1) AND intact(ROW(s.*)::revisions)"
+        rows = await self._batch(sql, [columns.from_key(key) for key in keys])
         return sorted((columns.to_revision(row) for row in rows), key=lambda revision: revision.version)
 
     async def release(self, versions: Sequence[Version]) -> None:
@@ -192,6 +194,22 @@ class PostgresRows:
         start = columns.from_key(after) if after else b""
         rows = await self._page("SELECT * FROM heads WHERE key > $2 ORDER BY key LIMIT $1", limit, start)
         return [columns.to_head(row) for row in rows]
+
+    async def damaged(self, after: Key | None, through: Key | None, limit: int) -> list[Key]:
+        bounds = columns.from_key(after) if after else b"", columns.from_key(through) if through else b"\xff"
+        return [columns.to_key(row[0]) for row in await self._page("SELECT damaged($2, $3, $1)", limit, *bounds)]
+
+    async def mend(self, keys: Sequence[Key], good: Sequence[Revision]) -> None:
+        await self._batch(
+            "SELECT mend($1, $2)",
+            [columns.from_key(key) for key in keys],
+            [columns.from_revision(revision, "copy") for revision in good],
+            size=sum(len(revision.data) for revision in good),
+        )
+
+    async def claims(self, bodies: Sequence[Garbage]) -> list[Claim | None]:
+        sql = "SELECT claim(version, key, store) FROM unnest($1::body_name[])"
+        return [row[0] for row in await self._batch(sql, [columns.from_garbage(item) for item in bodies])]
 
     async def problems(self) -> list[Problem]:
         found = [tuple(row) for row in await self._primary.fetch(script("problems"), len(self._primary.urls) > 1)]

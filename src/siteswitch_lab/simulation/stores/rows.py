@@ -8,7 +8,7 @@ from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import LANES, Intent, Lane, Loss
 from siteswitch.protocol.keys import Body, Condition, Head, Key, Result, Revision, Verdict, Write
 from siteswitch.protocol.versions import Version, epoch_of
-from siteswitch.stores.base import Floors, Garbage, ObjectId, Rows
+from siteswitch.stores.base import Claim, Floors, Garbage, ObjectId, Rows
 
 _FORGET_SECONDS = 7200
 _FIRST_SWEEP_AGAIN_SECONDS = 2
@@ -219,8 +219,31 @@ class MemoryRows:
         keys = sorted(key for key in self.tables.versions if after is None or key > after)
         return [head for key in keys if (head := self.head(key))][:limit]
 
+    async def damaged(self, after: Key | None, through: Key | None, limit: int) -> list[Key]:
+        """Nothing can reach these tables but the methods here."""
+        return []
+
+    async def mend(self, keys: Sequence[Key], good: Sequence[Revision]) -> None:
+        await self.copy_in(good)
+
+    async def claims(self, bodies: Sequence[Garbage]) -> list[Claim | None]:
+        return [self._claim(item) for item in bodies]
+
     async def close(self) -> None:
         pass
+
+    def _claim(self, item: Garbage) -> Claim | None:
+        tables, (key, version) = self.tables, item.object
+
+        def names(write: Revision | Intent | None) -> bool:
+            return bool(write and write.key == key and write.body and write.body.store == item.store)
+
+        loss = None if version in tables.released else tables.losses.get(version)
+        if names(tables.stranded.get(version)) or names(loss.intent if loss else None):
+            return "named"
+        if names(tables.revisions.get(version)) and (head := self.head(key)):
+            return "leaving" if version < head.last_delete else "named"
+        return "leaving" if item in tables.garbage and tables.garbage[item].due <= _now() else None
 
     def _history(self, key: Key) -> list[Revision]:
         return [self.tables.revisions[version] for version in reversed(self.tables.versions.get(key, []))]

@@ -37,7 +37,7 @@ END $$;
 CREATE FUNCTION confirm_early(r revisions) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     IF r.deleted AND r.source <> 'early' THEN
-        UPDATE revisions SET source = r.source, conditional = r.conditional, data = r.data
+        UPDATE revisions SET source = r.source, conditional = r.conditional, data = r.data, checksum = r.checksum
         WHERE version = r.version AND source = 'early';
     END IF;
 END $$;
@@ -74,6 +74,7 @@ DECLARE
 BEGIN
     PERFORM lock_keys(ARRAY(SELECT key FROM unnest(arrivals)));
     FOREACH r IN ARRAY arrivals LOOP
+        r.checksum := checksum(r);
         IF admit(r, 0) THEN
             INSERT INTO revisions SELECT (r).*;
         END IF;
@@ -89,7 +90,7 @@ SET search_path = siteswitch SET enable_seqscan = off SET enable_bitmapscan = of
 SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
     PERFORM allow_changes(), lock_stripe(stripe(NEW.key));
-    IF NOT admit(NEW, 1) THEN
+    IF NOT (CASE WHEN intact(NEW) THEN admit(NEW, 1) ELSE false END) THEN
         DELETE FROM revisions WHERE ctid = NEW.ctid;
     END IF;
     RETURN NULL;

@@ -73,6 +73,7 @@ BEGIN
     LOOP
         w := writes[i];
         r := w.revision;
+        r.checksum := checksum(r);
         SELECT EXISTS (SELECT FROM revisions WHERE version = r.version) AS repeated,
                EXISTS (SELECT FROM refusals WHERE version = r.version)
                    OR EXISTS (SELECT FROM losses WHERE version = r.version)

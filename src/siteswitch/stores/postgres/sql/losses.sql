@@ -1,20 +1,20 @@
 -- Lost writes: taking them out of the live rows, and letting go of them.
 
--- Needs the locks of the revisions' keys.
+-- This and `set_aside` need the keys' locks.
+CREATE FUNCTION rebuild_heads(keys bytea[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    DELETE FROM heads WHERE key = ANY (keys);
+    INSERT INTO heads SELECT head.* FROM (SELECT DISTINCT unnest(keys) AS k) asked, rightful_head(k) head;
+END $$;
+
 CREATE FUNCTION set_aside(versions bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     keys bytea[];
 BEGIN
     WITH moved AS (DELETE FROM revisions WHERE version = ANY (versions) RETURNING *),
-         kept AS (INSERT INTO stranded SELECT * FROM moved)
-    SELECT array_agg(DISTINCT key) INTO keys FROM moved;
-
-    DELETE FROM heads WHERE key = ANY (keys);
-    INSERT INTO heads
-    SELECT k, top.version, top.deleted, (SELECT coalesce(max(version), 0) FROM history WHERE key = k AND deleted),
-           top.store, top.size, top.digest, top.links
-    FROM unnest(keys) k, LATERAL (SELECT * FROM history WHERE key = k ORDER BY version DESC LIMIT 1) top;
-    PERFORM make_durable();
+         kept AS (INSERT INTO stranded SELECT * FROM moved ON CONFLICT DO NOTHING)
+    SELECT array_agg(key) INTO keys FROM moved;
+    PERFORM rebuild_heads(keys), make_durable();
 END $$;
 
 -- No two of the losses may have one version.

@@ -22,7 +22,8 @@ CREATE TABLE revisions (
     links bytea NOT NULL,
     data bytea COMPRESSION lz4 NOT NULL,
     -- `commit` at either site, `copy` by the harness, or `early`: a tombstone from the journal, ahead of its row.
-    source text NOT NULL
+    source text NOT NULL,
+    checksum bigint NOT NULL
 ) WITH (toast_tuple_target = 8160, autovacuum_vacuum_scale_factor = 0.02);
 CREATE INDEX ON revisions (version);
 
@@ -31,6 +32,13 @@ CREATE INDEX ON revisions (version);
 CREATE INDEX ON revisions (key, (version + 0));
 CREATE VIEW history AS
 SELECT ctid AS place, key, version + 0 AS version, deleted, conditional, store, size, digest, links FROM revisions;
+
+-- Shows a change made with the triggers off, and which site still has the good copy. It stops no forger.
+CREATE FUNCTION checksum(r revisions) RETURNS bigint LANGUAGE sql STABLE
+RETURN crc32c(
+    int8send(r.version) || r.key || boolsend(r.deleted)
+    || coalesce(textsend(r.store) || int8send(r.size) || r.digest, '') || r.links || r.data);
+CREATE FUNCTION intact(r revisions) RETURNS boolean LANGUAGE sql STABLE RETURN r.checksum = checksum(r);
 
 CREATE TABLE heads (
     key bytea PRIMARY KEY,
@@ -42,6 +50,13 @@ CREATE TABLE heads (
     digest bytea,
     links bytea NOT NULL
 ) WITH (fillfactor = 85);
+
+-- What a key's head must be, going by its revisions.
+CREATE FUNCTION rightful_head(k bytea) RETURNS SETOF heads LANGUAGE sql STABLE AS $$
+    SELECT key, version, deleted, (SELECT coalesce(max(version), 0) FROM history WHERE key = k AND deleted),
+           store, size, digest, links
+    FROM history WHERE key = k ORDER BY version DESC LIMIT 1
+$$;
 
 CREATE TABLE requests (
     request bytea,
