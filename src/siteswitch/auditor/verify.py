@@ -14,7 +14,7 @@ from siteswitch.protocol.ledger import Batch
 from siteswitch.protocol.messages import Lose
 from siteswitch.site import NEWER_THAN_ANY, Site, Stores
 from siteswitch.stores.base import Garbage, ObjectId
-from siteswitch.waiting import FAULTS, each
+from siteswitch.waiting import each
 from siteswitch.wholeness import load_body
 
 _PATIENCE_S = {"rows": 0.5, "content": 0.5, "blobs": 0.0}
@@ -136,10 +136,10 @@ async def _fetch_bodies(site: Site, peer: Stores | None, store: BodyStore, inten
     try:
         await each([i for i in intents if i.body and i.body.size <= _SMALL_BYTES], fetch, at_once=256)
         await each([i for i in intents if i.body and i.body.size > _SMALL_BYTES], fetch, at_once=4)
-    except FAULTS:
+    finally:
+        # A delete, or the collection of an old revision, may have overtaken the copy.
         await _undeleted(site.stores, intents)
-        raise
-    await _undeleted(site.stores, intents)  # A delete may have overtaken the copy.
+        await _discard(site.stores, [i for i in intents if i.version <= site.journal.state.verified_everywhere()])
     if lacking := await missing_bodies(site.stores, store, lacking):
         here, there = [await stores.heads(i.key for i in lacking) for stores in (site.stores, peer or site.stores)]
         heads = [heads[i.key] for i in lacking for heads in (here, there) if i.key in heads]

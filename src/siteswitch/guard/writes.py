@@ -13,8 +13,9 @@ from siteswitch.calls import Unreachable
 from siteswitch.guard.admission import Admission
 from siteswitch.guard.errors import ConditionFailed, NotFound, OutcomeUnknown, Overtaken, Refused, Unavailable
 from siteswitch.guard.lease import Lease
+from siteswitch.guard.shedding import StoreQueue
 from siteswitch.payload import Payload
-from siteswitch.protocol.journal import Fate, Intent
+from siteswitch.protocol.journal import STORES, Fate, Intent
 from siteswitch.protocol.keys import Key, Link, Result, Verdict, Write
 from siteswitch.protocol.messages import Distrust
 from siteswitch.protocol.versions import Version
@@ -50,6 +51,7 @@ class Writer:
         self._site, self._stores, self._lease, self._holder = site, site.stores, lease, lease.holder
         self.admission = Admission(site, lease)
         self._in_flight = 0
+        self._queues = {store: StoreQueue(store) for store in STORES}
         self._commits = [Batcher(site.tasks, partial(self._commit, r), at_once=3, size=100) for r in site.stores.rows]
         caches = range(len(site.stores.caches))
         self._evictions = [Batcher(site.tasks, partial(self._evict, index), at_once=64) for index in caches]
@@ -81,6 +83,8 @@ class Writer:
             if verdict.result == Result.DUPLICATE:
                 return await self._acknowledge(write, verdict.version, Receipt(verdict.version))
             intent = replace(intent, expected=max(write.condition.one_of or [0]) if write.condition else 0)
+        for queue in (self._queues[intent.body.store if intent.body else "rows"], self._queues["rows"]):
+            queue.refuse_if_jammed()
         version = await self.admission.intend(intent)
         try:
             write = await self._store_parts(write, version, body, links)
@@ -90,7 +94,8 @@ class Writer:
                 raise Unavailable("A store at this site does not answer.") from error
             raise
         try:
-            verdict = await self._commits[self._stores.shard_index(key)].submit(write)
+            with self._queues["rows"].waiting():
+                verdict = await self._commits[self._stores.shard_index(key)].submit(write)
         except NotSent as error:
             await self._refuse(version, deleted)
             raise _refusal(Result.FENCED) from error
@@ -122,7 +127,8 @@ class Writer:
     async def _store_parts(self, write: Write, version: Version, body: Payload | None, links: Sequence[Key]) -> Write:
         revision = replace(write.revision, version=version, conditional=write.condition is not None)
         if body is not None and revision.body:
-            await self._stores.bodies[revision.body.store].put((revision.key, version), body)
+            with self._queues[revision.body.store].waiting(body.size):
+                await self._stores.bodies[revision.body.store].put((revision.key, version), body)
         if links:
             live = {key: head.version for key, head in (await self._stores.heads(links)).items() if not head.deleted}
             revision = replace(revision, links=tuple(Link(key, live.get(key, 0)) for key in links))

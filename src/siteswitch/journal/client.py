@@ -18,7 +18,7 @@ R = TypeVar("R")
 _FRESH_S = 1.5
 
 
-class Collected(Exception):
+class Collected(Unreachable):
     """The journal no longer reaches back that far."""
 
 
@@ -142,12 +142,13 @@ class Journal:
         """From the nearest keeper that answers. One that fails goes to the back of the line for a while."""
         for keeper in sorted(self.keepers, key=lambda name: clock.now() - self._failed_at.get(name, -99) < 5):
             try:
-                if page := await self.network.call(keeper, call, call.wait_s + 1.5):
-                    if call.after < page.start:
-                        raise Collected(f"the journal starts at {show(page.start)}, after {show(call.after)}")
-                    return page
+                page = await self.network.call(keeper, call, call.wait_s + 1.5)
             except Unreachable:
-                pass
+                page = None
+            if page and call.after < page.start:
+                raise Collected(f"the journal starts at {show(page.start)}, after {show(call.after)}")
+            if page:
+                return page
             self._failed_at[keeper] = clock.now()
         raise Unreachable("no keeper can be read")
 

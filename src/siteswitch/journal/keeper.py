@@ -138,7 +138,7 @@ class Keeper:
     async def _append(self, call: m.Append) -> m.Appended:
         if not self._checked or call.epoch < self._facts.promised:
             return m.Appended(self._facts.promised, 0)
-        self._heard_at, self._attentive = clock.now(), True
+        self._heard_at = clock.now()
         if not self._take(call):
             self._early.append(call)
             self._pull_soon(call.entries[0].previous, call.epoch)
@@ -154,6 +154,7 @@ class Keeper:
         if not self._chain.merge(call.entries):
             return False
         if epoch_of(self._chain.last.version) == call.epoch:
+            self._attentive = True
             self._facts.safe = max(self._facts.safe, min(call.safe, self._chain.last.version))
         self._clear()
         return True

@@ -74,7 +74,7 @@ async def write_report(run: Run, failover: Failover) -> str:
     # From here on the findings, not the watermarks, stand for what is missing.
     for store in ("content", "blobs"):
         await site.stores.advance(store, failover.since, failover.opened)
-        if store in site.stores.bodies and not unchecked:
+        if store in site.stores.bodies and not unchecked and await site.stores.bodies[store].beacon() < failover.opened:
             await site.stores.bodies[store].set_beacon(failover.opened)
     late = f"a store did not answer, so {unchecked:,} keys are listed as maybe lost unchecked" if unchecked else ""
     return "; ".join(filter(None, [failover.doubt, late]))

@@ -48,8 +48,12 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
         needs_all = mandate.widen or mandate.failover or not any(tip.attentive for tip in voting.values())
         return journal.decisive(tips) and (not needs_all or quorum.is_quorum(journal.places, everyone, voting))
 
+    def certain(tips: dict[str, m.Tip]) -> bool:
+        state = newest(tips).state if tips else None
+        return ordinary(tips) and not _doubt(site, state or _first_state(site), tips, forced=False)
+
     # Look first, so that a scribe with no right to the epoch does not disturb the one that has.
-    tips = await journal.ask(m.Peek(), _TIMEOUT_S, ordinary)
+    tips = await journal.ask(m.Peek(), _TIMEOUT_S, certain)
     forced = not ordinary(tips)
     if forced:
         tips = {keeper: tip for keeper, tip in tips.items() if tip.health != "amnesiac"}
@@ -57,6 +61,8 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
             raise Unreachable(f"only {', '.join(quorum.holding(journal.places, tips)) or 'no place'} answered")
     seen = _check(site, mandate, newest(tips).state)
     doubt = _doubt(site, seen, tips, forced)
+    if doubt and not forced and seen.writer == site.name:
+        raise Unreachable(f"{site.name}'s own keepers must answer, since it may have written alone")
     promised = [tip.promised for tip in tips.values()]
     epoch = quorum.blind_epoch(promised, site.config.sites.index(site.name)) if doubt else quorum.next_epoch(promised)
 
@@ -64,7 +70,10 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
         return {keeper: tip for keeper, (yes, tip) in replies.items() if yes}
 
     def enough(replies: dict[str, tuple[bool, m.Tip]]) -> bool:
-        return quorum.is_quorum(journal.places, left, granted(replies)) if forced else ordinary(granted(replies))
+        yes = granted(replies)
+        if forced:
+            return quorum.is_quorum(journal.places, left, yes)
+        return ordinary(yes) and bool(doubt or not _doubt(site, seen, yes, forced))
 
     replies = await journal.ask(m.Promise(epoch, forced), _TIMEOUT_S, enough)
     if not enough(replies):
@@ -81,8 +90,8 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
         opened=opening_version(epoch, tip.last),
         cause="takeover" if before.opened else "first",
     )
-    if before.writer != site.name:
-        state = _seized(state, site.name, mandate.failover, doubt, tip.last)
+    if before.writer != site.name or doubt:
+        state = _seized(site, state, mandate.failover, doubt, tip.last)
     silent_ms = int(1000 * min(tip.silent_s for tip in tips.values()))
     term = Term(site, Entry(tip.last, 0, tip.intents, tip.elapsed_ms + silent_ms), state)
     opening = term.opening()
@@ -93,10 +102,13 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
     return term
 
 
+def _first_state(site: Site) -> State:
+    sites = {name: SiteState() for name in site.config.sites}
+    return State(site.config.first_writer, "", tuple(site.config.places), 0, "first", sites)
+
+
 def _check(site: Site, mandate: Mandate, state: State | None) -> State:
-    if state is None:
-        sites = {name: SiteState() for name in site.config.sites}
-        state = State(site.config.first_writer, "", tuple(site.config.places), 0, "first", sites)
+    state = state or _first_state(site)
     if state.writer != site.name and not mandate.failover:
         raise Refusal(f"{state.writer} writes in epoch {state.epoch}")
     if state.writer != site.name and mandate.expect_epoch not in (None, state.epoch):
@@ -105,27 +117,25 @@ def _check(site: Site, mandate: Mandate, state: State | None) -> State:
 
 
 def _doubt(site: Site, state: State, tips: dict[str, m.Tip], forced: bool) -> str:
-    """Why a failover cannot be sure that the other site did not go on alone, if it cannot."""
-    answered = quorum.holding(site.journal.places, tips)
-    if state.writer == site.name or state.writer in answered:
-        return ""
-    if forced or not any(tip.attentive for tip in tips.values()):
-        why = (
-            "too few places answered"
-            if forced
-            else f"{' and '.join(answered)} had both stopped since they last heard from it"
-        )
-        return f"{why}, so any writes that {state.writer} made alone are not listed; its rejoin will find them"
-    return ""
+    """Why these keepers cannot show that no epoch has opened without them, if they cannot."""
+    answered, attentive = quorum.holding(site.journal.places, tips), any(tip.attentive for tip in tips.values())
+    if forced:
+        # With no witness, the other site could have gone on only if this one had been stopped.
+        sure = state.writer == site.name and attentive and len(site.config.places) == 2
+        why = "too few places answered"
+    else:
+        sure = attentive or state.writer in answered
+        why = f"{' and '.join(answered)} had both stopped since they last heard from {state.writer}"
+    return "" if sure else f"{why}, so any writes that {site.peer_name} made unseen are not listed until it rejoins"
 
 
-def _seized(state: State, writer: str, operation: str, doubt: str, previous: Version) -> State:
+def _seized(site: Site, state: State, operation: str, doubt: str, previous: Version) -> State:
     return replace(
         state,
-        writer=writer,
+        writer=site.name,
         cause="failover",
         operation=operation,
-        sites={**state.sites, state.writer: replace(state.sites[state.writer], standing="fenced")},
+        sites={**state.sites, site.peer_name: replace(state.sites[site.peer_name], standing="fenced")},
         failover=Failover(operation, state.opened, doubt),
         voids=(*state.voids, (previous, state.opened)) if doubt else state.voids,
     )

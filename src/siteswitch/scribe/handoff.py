@@ -86,6 +86,8 @@ async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[T
             raise GaveUp(f"{state.writer} did not fence its database and hand over in time")
         move.step("drain the rest")
         final = handoff.final
+        if not final.state or final.state.sites[site.name].standing != "member":
+            raise GaveUp(f"{site.name} has not rejoined")
         if not await drain.reach(final.version, deadline - clock.now()) or not drain.whole_at(final.version):
             raise GaveUp(f"{_laggards(drain)} did not catch up within the allowed pause")
     finally:

@@ -1,0 +1,36 @@
+"""Refuses writes quickly while a store is jammed, so that those already admitted can finish in time.
+
+Without it, a store that falls behind gets a queue longer than every timeout, and then does only work that is too late.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from siteswitch import clock
+from siteswitch.guard.errors import Unavailable
+
+_JAMMED_S = 0.5
+_ALWAYS_ADMITTED = 16
+"""So that one stuck request jams nothing, and a store that has recovered is noticed."""
+_SLOWEST_BYTES_PER_S = 2_000_000
+
+
+class StoreQueue:
+    def __init__(self, store: str) -> None:
+        self._store = store
+        self._late_at: dict[object, float] = {}
+
+    @contextmanager
+    def waiting(self, size: int = 0) -> Iterator[None]:
+        token = object()
+        self._late_at[token] = clock.now() + _JAMMED_S + size / _SLOWEST_BYTES_PER_S
+        try:
+            yield
+        finally:
+            del self._late_at[token]
+
+    def refuse_if_jammed(self) -> None:
+        if len(self._late_at) > _ALWAYS_ADMITTED:
+            now = clock.now()
+            if sum(late_at < now for late_at in self._late_at.values()) > _ALWAYS_ADMITTED:
+                raise Unavailable(f"This site's {self._store} store is overloaded or does not answer.")
