@@ -1,10 +1,15 @@
 -- Removing old revisions, and the queue of bodies to remove.
 
+-- The queue is served in the order of `due`. Dating new entries back puts deleted bodies before superseded ones, and
+-- both before every repeated sweep.
 CREATE FUNCTION discard(bodies body_name[], again boolean) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM lock_housekeeping();
-    INSERT INTO garbage AS g SELECT DISTINCT b.*, again FROM unnest(bodies) b WHERE b.store IS NOT NULL
-    ON CONFLICT (version, key, store) DO UPDATE SET recurring = g.recurring OR again, added = now(), due = now();
+    INSERT INTO garbage AS g
+    SELECT DISTINCT b.*, again, now(), now() - interval '1 day' * (1 + again::integer)
+    FROM unnest(bodies) b WHERE b.store IS NOT NULL
+    ON CONFLICT (version, key, store) DO UPDATE
+    SET recurring = g.recurring OR again, added = now(), due = least(g.due, excluded.due);
 END $$;
 
 -- A key's newest tombstone stays for good, so that a copy of the key's revisions carries its last delete.
@@ -87,13 +92,14 @@ BEGIN
     END IF;
 END $$;
 
+-- A deleted body is swept again after about 10 seconds, 5 minutes, 3 hours and a day.
 CREATE FUNCTION swept(bodies body_name[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     b body_name;
 BEGIN
     PERFORM lock_housekeeping();
     FOREACH b IN ARRAY bodies LOOP
-        UPDATE garbage SET due = least(now() + greatest('2 seconds', 3 * (now() - added)), added + '1 day')
+        UPDATE garbage SET due = least(now() + greatest('10 seconds', 30 * (now() - added)), added + '1 day')
         WHERE (version, key, store) = (b.version, b.key, b.store) AND recurring AND now() < added + '1 day';
         IF NOT FOUND THEN
             DELETE FROM garbage WHERE (version, key, store) = (b.version, b.key, b.store);

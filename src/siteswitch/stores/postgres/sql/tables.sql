@@ -105,8 +105,8 @@ CREATE TABLE garbage (
     key bytea,
     store text,
     recurring boolean NOT NULL,
-    added timestamptz NOT NULL DEFAULT now(),
-    due timestamptz NOT NULL DEFAULT now(),
+    added timestamptz NOT NULL,
+    due timestamptz NOT NULL,
     PRIMARY KEY (version, key, store)
 );
 CREATE INDEX ON garbage (due);
