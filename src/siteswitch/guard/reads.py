@@ -37,7 +37,7 @@ class Found(Struct, frozen=True, gc=False):
     links: tuple[Key, ...]
 
 
-class _Row(Struct, array_like=True, gc=False, tag=1):
+class CachedRow(Struct, array_like=True, gc=False, tag=1):
     """A cache entry. The tag is its format version. Parts too large to cache are None."""
 
     head: Head
@@ -47,7 +47,7 @@ class _Row(Struct, array_like=True, gc=False, tag=1):
 
 
 _encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(_Row).decode
+_decode = msgspec.msgpack.Decoder(CachedRow).decode
 
 
 class _CacheNode:
@@ -127,7 +127,7 @@ class Reader:
             await each([link for link in head.links if link.version], self._check_link, at_once=64)
         return Found(head.version, data, body, tuple(link.key for link in head.links))
 
-    async def _row(self, key: Key, use_cache: bool = True) -> tuple[_Row, Payload | None]:
+    async def _row(self, key: Key, use_cache: bool = True) -> tuple[CachedRow, Payload | None]:
         """The key's row, as of stores that are up to the holder's floor at the moment of returning."""
         holder, ticket = self._holder, None
         node = self._caches[self._stores.cache_index(key)] if self._caches and use_cache else None
@@ -135,7 +135,7 @@ class Reader:
             try:
                 mark, entry = await node.get.submit(key)
                 if mark >= holder.floor and mark >= holder.required.get(node.name, 0):
-                    if entry and (cached := _intact(key, entry)):
+                    if entry and (cached := intact(key, entry)):
                         return cached
                     ticket = await node.ticket.submit(key)
             except StoreError:
@@ -145,17 +145,17 @@ class Reader:
             if floors.rows < holder.required.get("rows", 0) or floors.tombstones < holder.floor:
                 continue
             judged = holder.judge(key, head.version)
-            row, body = await self._load(head) if judged == "live" else (_Row(head), None)
+            row, body = await self._load(head) if judged == "live" else (CachedRow(head), None)
             if node and ticket and row.whole and judged == "live":
                 node.fill.submit((key, ticket, head.version, _encode(row)))
             # What was live after the read began may be returned, whatever has been forgotten since.
             return row, body
         raise Unavailable("This site's database is still catching up.")
 
-    async def _load(self, head: Head) -> tuple[_Row, Payload | None]:
+    async def _load(self, head: Head) -> tuple[CachedRow, Payload | None]:
         if head.deleted:
-            return _Row(head), None
-        row, body = _Row(head), None
+            return CachedRow(head), None
+        row, body = CachedRow(head), None
         loading = self._data[self._stores.shard_index(head.key)].submit(head.version)
         try:
             if head.body and head.body.size <= _CACHED_BYTES[head.body.store]:
@@ -182,7 +182,7 @@ class Reader:
             raise Unavailable("A file that it lists is missing at this site.")
 
 
-def _intact(key: Key, entry: bytes) -> tuple[_Row, Payload | None] | None:
+def intact(key: Key, entry: bytes) -> tuple[CachedRow, Payload | None] | None:
     try:
         row = _decode(entry)
     except msgspec.DecodeError:

@@ -65,6 +65,8 @@ class Controller:
                 return await self._casebook.changes(cursor, _CHANGES)
             case m.Sync():
                 return await self._pull()
+            case m.Digests(store, objects):
+                return await self._site.stores.bodies[store].digests(objects)
         raise Unreachable(f"a controller does not take {type(call).__name__}")
 
     # Starting and following.

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from siteswitch.protocol.cases import AnyOrder, Finding, Operation, Switch
 from siteswitch.protocol.journal import Entry, Fate, Intent, Lane, Loss, State
+from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version
 
 Reply = TypeVar("Reply")
@@ -243,10 +244,17 @@ class Sync(Call[None]):
     """Returns once the callee's casebook has everything that the other site's had."""
 
 
+class Digests(Call[list[bytes | None]]):
+    """The SHA-256 of each body as the callee's site stores it, or None where it has none."""
+
+    store: Literal["content", "blobs"]
+    objects: list[tuple[Key, Version]]
+
+
 CALLS: tuple[type[Call[Any]], ...] = (
     *(Peek, Gossip, Promise, Append, Read, Renew, AwaitCleared),
     *(Intend, Settle, Marks, Distrust, Lose, Standing, Reported, Inherit, Seize, Inquire, Yield),
-    *(Ping, Start, Watch, Changes, Sync),
+    *(Ping, Start, Watch, Changes, Sync, Digests),
 )
 
 
