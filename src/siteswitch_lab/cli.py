@@ -70,10 +70,10 @@ def _show(info: dict[str, Any]) -> None:
         nodes.add_row(node["name"], node["address"], str(node["pid"] or "not running here"))
     console.print(nodes, "")
     lines = {f"Lorewiki, {site}": info["sites"][site]["urls"][0] for site in SITES}
-    lines |= {"Console": info["console"], "Configuration": info["config"]}
-    lines["Tokens, passwords"] = "see `siteswitch lab info --json`"
+    lines["Console"] = f"{info['console']}/#token={info['tokens']['operator']}"
+    lines |= {"Its authority": info["ca_file"], "Configuration": info["config"]}
     for title, value in lines.items():
-        click.echo(f"{title + ':':19}{value}")
+        click.echo(f"{title + ':':16}{value}")
 
 
 @_command(

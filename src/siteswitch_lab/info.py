@@ -15,7 +15,7 @@ def describe(folder: Folder) -> dict[str, Any]:
     link = msgspec.to_builtins(conditions.read(folder), order="deterministic")
     return {
         "config": str(folder.config),
-        "console": f"https://{plan.select(role='controller')[0].at('http')}/",
+        "console": f"https://{plan.select(role='controller')[0].at('http')}",
         "ca_file": str(folder.ca_file),
         "tokens": {role: folder.secret(role) for role in ("viewer", "operator")},
         "sites": {site: _site(folder, site) for site in SITES},

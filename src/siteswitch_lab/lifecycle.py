@@ -6,24 +6,22 @@ import os
 import random
 import socket
 from collections.abc import Callable
-from functools import partial
 from pathlib import Path
 
-from siteswitch_lab import binaries, configs, credentials, http, processes
+from siteswitch_lab import binaries, configs, credentials, processes, readiness
 from siteswitch_lab.errors import UsageError
 from siteswitch_lab.folder import Folder, write_private
 from siteswitch_lab.link import control
 from siteswitch_lab.link.conditions import Conditions
 from siteswitch_lab.locks import locked
 from siteswitch_lab.nodes import Nodes
-from siteswitch_lab.plan import PRODUCT_ROLES, SITES, Node, Options, Plan, on_one_machine
+from siteswitch_lab.plan import PRODUCT_ROLES, SITES, Options, Plan, on_one_machine
 from siteswitch_lab.progress import step
 from siteswitch_lab.servers.garage import Garage
 from siteswitch_lab.waiting import in_parallel, wait_for
 
 _BULK_FILES = 2000
 """Above this, loading without fsync and then restarting Garage is quicker."""
-_READY_SECONDS = 120
 
 
 def up_on_one_machine(folder: Folder, options: Options, link: Conditions) -> None:
@@ -70,6 +68,7 @@ def down(folder: Folder) -> None:
     nodes = Nodes(folder, folder.plan.local)
     if folder.run.exists():
         processes.forbid_launches(folder)
+        nodes.pause()  # So that none logs the end of the link.
         processes.kill(processes.freeze(lambda: filter(None, [processes.pid_of(folder, control.NAME)])))
         nodes.kill()
 
@@ -105,13 +104,14 @@ def _start_new(folder: Folder, link: Conditions | None) -> None:
             blobs.kill()
             os.sync()
             blobs.start()
-    _set_link(folder, link)
     if not plan.options.stores_only:
         with step("Starting the harness and Lorewiki"):
             Nodes(folder, plan.local).start()
             if plan.block:
-                _wait_for_web(folder, "readable", plan.select(role="web"))
-                _wait_for_web(folder, "writable", plan.select(SITES[0], "web"))
+                readiness.wait_for_harness(folder)
+    _set_link(folder, link)  # Until here the link has had no delay, which saves time.
+    if plan.block and not plan.options.stores_only:
+        readiness.wait_for_web(folder)
     write_private(folder.ready, "")
 
 
@@ -140,15 +140,3 @@ def _set_link(folder: Folder, link: Conditions | None) -> None:
     if link:
         with control.changing(folder) as conditions:
             conditions.rtt_ms, conditions.mbit = link.rtt_ms, link.mbit
-
-
-def _wait_for_web(folder: Folder, state: str, nodes: list[Node]) -> None:
-    names = [node.name for node in folder.plan.local]
-    for node in nodes:
-        url = f"http://{node.address}/{state}"
-        wait_for(folder, url, partial(_answers, url), needs=names, seconds=_READY_SECONDS)
-
-
-def _answers(url: str) -> bool:
-    http.get(url)
-    return True

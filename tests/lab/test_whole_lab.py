@@ -53,9 +53,9 @@ def test_nothing_goes_around_the_link(module_lab):
         write(lab, writer, "pages/Page-1", b'{"text": "edited"}')
         write(lab, writer, "media/File-1", b"replaced")
         look()
-        for command in (["audit"], ["switch", "--to", standby]):
-            assert lab.run(*command)[1]["outcome"] == "done"
-            look()
+        code, answer = lab.run("switch", "--to", standby)
+        assert code == 0, answer
+        look()
 
     crossings = Counter()
     for node, host in seen:

@@ -73,6 +73,8 @@ class Cassandra(ClusterMember):
             program("java"),
             *("-Xmx1g", "-Xss256k", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50", "-XX:+ExitOnOutOfMemoryError"),
             *("-XX:-UsePerfData", f"-XX:ActiveProcessorCount={min(8, cores())}"),
+            # With few cores, the optimising compiler takes more time from everything else than it gives back.
+            f"-XX:TieredStopAtLevel={1 if cores() <= 2 else 4}",
             f"-javaagent:{cassandra_jars() / 'jamm-0.4.0.jar'}",
             *(f"--add-exports={package}=ALL-UNNAMED" for package in _EXPORTS),
             *(f"--add-opens={package}=ALL-UNNAMED" for package in _OPENS),
