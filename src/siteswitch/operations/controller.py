@@ -9,7 +9,7 @@ from typing import Any
 
 from siteswitch import clock
 from siteswitch.calls import NotDelivered, Unreachable
-from siteswitch.operations import conflicts, inspect, moves, reconcile
+from siteswitch.operations import conflicts, hooks, inspect, moves, reconcile
 from siteswitch.operations.audit import audit
 from siteswitch.operations.run import Ended, Run
 from siteswitch.operations.status import Observer
@@ -132,7 +132,7 @@ class Controller:
         self._site.tasks.spawn(self._conduct(self._register(operation)))
 
     async def _conduct(self, run: Run) -> None:
-        work = self._site.tasks.spawn(self._perform(run))
+        work = self._site.tasks.spawn(hooks.around(run, self._perform))
         try:
             while not (await asyncio.wait([work], timeout=0.25))[0]:
                 with contextlib.suppress(*FAULTS):

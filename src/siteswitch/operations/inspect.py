@@ -62,7 +62,8 @@ async def check(site: Site) -> list[Problem]:
     async def store(where: str, problems: Callable[[], Awaitable[list[Problem]]]) -> list[Problem]:
         try:
             async with asyncio.timeout(_TIMEOUT_S):
-                return [Problem(where, found.problem, found.fix) for found in await problems()]
+                # Connecting across the link can outlast a cache's short timeout, so a problem must show twice.
+                return [Problem(where, found.problem, found.fix) for found in await problems() and await problems()]
         except FAULTS as error:
             return [Problem(where, f"It does not answer: {error!r}", "Start it, or correct its address or password.")]
 

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from siteswitch import clock
 from siteswitch.calls import NotDelivered, Unreachable
 from siteswitch.operations.report import write_report
-from siteswitch.operations.run import Ended, Run
+from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status import Observer
 from siteswitch.protocol import cases, quorum
 from siteswitch.protocol import messages as m
@@ -105,7 +105,7 @@ async def finish_failover(run: Run) -> Ended:
     next_step = f"Read `report`, and run `rejoin --site {site.peer_name}` when it is back."
     if not operation.complete:
         return Ended("needs_attention", f"The report is incomplete: {operation.resume.get('doubt')}.", next_step)
-    return Ended("done", f"Writes have moved. The report is complete, and lists {lines:,} keys.", next_step)
+    return Ended("done", f"Writes have moved. The report is complete, and lists {counted(lines, 'key')}.", next_step)
 
 
 async def abort(run: Run) -> Ended:
@@ -191,7 +191,8 @@ async def _predict_pause(run: Run, order: cases.Switch, observer: Observer) -> E
         behind_s if behind_s > 1 else 0
     )
     if behind_s > 1:
-        lag = f"{order.to} is not caught up: {store} is {lags[store].behind_keys:,} keys and {behind_s:.1f} s behind."
+        keys = counted(lags[store].behind_keys or 0, "key")
+        lag = f"{order.to} is not caught up: {store} is {keys} and {behind_s:.1f} s behind."
         if pause_s > order.max_pause_s or observer.stuck(order.to, store):
             return Ended("refused", lag, "A switch would wait for it, and abort if it did not catch up.")
         return Ended("done", f"{lag} A switch would drain first, then pause writes for up to {pause_s:.1f} s.")
@@ -206,7 +207,7 @@ async def _predict_loss(run: Run, observer: Observer) -> Ended:
         return Ended("done", "How many keys a failover would lose is not known yet.")
     lost = status.sites[run.site.name].stores["rows"].behind_keys or 0
     run.operation.counts = {"lost": lost, "dangling": max(0, status.at_risk_keys - lost)}
-    return Ended("done", f"A failover now would leave up to {status.at_risk_keys:,} keys lost or unavailable.")
+    return Ended("done", f"A failover now would leave up to {counted(status.at_risk_keys, 'key')} lost or unavailable.")
 
 
 async def _choose_scribe(run: Run) -> str | None:

@@ -12,7 +12,7 @@ from siteswitch.guard.errors import WrongSite
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.writes import Writer
 from siteswitch.operations.repair import Repairer
-from siteswitch.operations.run import Ended, Run
+from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status import Observer
 from siteswitch.protocol import cases
 from siteswitch.protocol.cases import Finding
@@ -62,7 +62,7 @@ async def reconcile(run: Run, order: cases.Reconcile, observer: Observer) -> End
         run.operation.counts = {"open": left}
         source = "both sites" if peer else f"{site.name} alone"
         ending = " What cannot be restored would be given up for good." if order.give_up_on else ""
-        return Ended("done", f"{left:,} open findings would be repaired from {source}.{ending}")
+        return Ended("done", f"{counted(left, 'open finding')} would be repaired from {source}.{ending}")
     with repair_writer(site) as writer:
         repairer = Repairer(site, writer, peer, give_up=bool(order.give_up_on))
         try:
@@ -75,11 +75,11 @@ async def reconcile(run: Run, order: cases.Reconcile, observer: Observer) -> End
             await run.exchange()
             await _await_peer(run, observer, site.journal.tip.last, no_headway_s=10)
     counts = await run.count(operations, by="state")
-    conflicts = f" {counts['conflict']:,} conflicts wait in `conflicts list`." if counts.get("conflict") else ""
+    conflicts = f" `conflicts list` has {counted(counts['conflict'], 'conflict')}." if counts.get("conflict") else ""
     if left:
         hint = f"Run `rejoin --site {site.peer_name}` when it is back, or" if not peer else "If their data is gone, run"
         next_step = f"{hint} `reconcile --give-up-on {site.peer_name}`."
-        return Ended("needs_attention", f"{left:,} findings are still open.{conflicts}", next_step)
+        return Ended("needs_attention", f"It leaves {counted(left, 'finding')} open.{conflicts}", next_step)
     return Ended("done", f"No finding is open.{conflicts}")
 
 

@@ -17,6 +17,10 @@ from siteswitch.waiting import FAULTS, Signal
 log = logging.getLogger(__name__)
 
 
+def counted(number: int, noun: str) -> str:
+    return f"{number:,} {noun}{'' if number == 1 else 's'}"
+
+
 class Ended(Exception):
     """Ends an operation early. The reason says what happened and the next step; the state now is added to it."""
 
@@ -34,6 +38,7 @@ class Run:
         self.changed = Signal()
         self._started = clock.now() - operation.seconds
         self._step_started = clock.now() - (operation.steps[-1].seconds if operation.steps else 0)
+        self._step_closed = False
         self._saving = asyncio.Lock()
         self._saved = operation.revision
 
@@ -49,6 +54,11 @@ class Run:
         step = self.operation.steps[-1]
         step.done, step.total = done, step.total if total is None else total
 
+    def close_step(self) -> None:
+        """Stop the last step's clock, for an operation whose own work is over."""
+        self.refresh()
+        self._step_closed = True
+
     def touch(self) -> None:
         self.operation.revision += 1
         self.changed.notify()
@@ -57,7 +67,7 @@ class Run:
         operation = self.operation
         if operation.outcome is None:
             operation.seconds = clock.now() - self._started
-            if operation.steps:
+            if operation.steps and not self._step_closed:
                 operation.steps[-1].seconds = clock.now() - self._step_started
         return operation
 

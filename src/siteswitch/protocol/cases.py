@@ -89,6 +89,18 @@ class Step(Struct):
     total: int | None = None
 
 
+Moment = Literal["before", "after", "abort"]
+
+
+class HookResult(Struct):
+    name: str
+    when: Moment
+    succeeded: bool | None = None
+    """None while it runs."""
+    seconds: float = 0
+    detail: str = ""
+
+
 class Operation(Struct):
     id: str
     """Chosen by the caller, so that asking twice starts it once."""
@@ -115,6 +127,7 @@ class Operation(Struct):
     """By finding for a failover or an audit, by state for a repair. In a dry run, the prediction."""
     resume: dict[str, str] = field(default_factory=dict)
     """Where long work had got to, for the controller that takes it over."""
+    hooks: list[HookResult] = field(default_factory=list)
 
 
 class StoreLag(Struct):

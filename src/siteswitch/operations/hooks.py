@@ -1,0 +1,108 @@
+"""Runs the operator's commands and webhooks around an operation, each within its deadline, and records their results.
+
+A hook learns of the operation as JSON. No shell is involved, so a title or a reason can never become a command.
+"""
+
+import asyncio
+import contextlib
+import os
+import signal
+from collections.abc import Awaitable, Callable
+
+import aiohttp
+import msgspec
+
+from siteswitch import clock
+from siteswitch.calls import Unreachable
+from siteswitch.config import ConfigError, Hook
+from siteswitch.operations.run import Ended, Run
+from siteswitch.protocol import cases
+from siteswitch.protocol.cases import HookResult, Moment
+
+_KEPT_BYTES = 300
+
+
+async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
+    order = run.operation.order
+    if order.dry_run:
+        return await perform(run)
+    failures = await _fire(run, ("before",), None)
+    # Nothing that is broken may stand in the way of an emergency.
+    begun = any(step.name != "check" for step in run.operation.steps)
+    if failures and not begun and not isinstance(order, cases.Failover | cases.Abort):
+        ending = Ended("refused", " ".join(failures), "Mend the hook, then run the same command again.")
+        failures = []
+    else:
+        ending = await perform(run)
+    run.close_step()
+    failures += await _fire(run, ("after", "abort") if ending.outcome == "aborted" else ("after",), ending)
+    return Ended(ending.outcome, " ".join([ending.happened, *failures]), ending.next_step)
+
+
+async def _fire(run: Run, moments: tuple[Moment, ...], ending: Ended | None) -> list[str]:
+    """Run the hooks that are due, all at once, and describe those that failed. A takeover repeats only unended ones."""
+    operation = run.operation
+    operation.hooks = [result for result in operation.hooks if result.succeeded is not None]
+    ended = {(result.name, result.when) for result in operation.hooks}
+    type_ = type(operation.order).__struct_config__.tag
+    async with asyncio.TaskGroup() as group:
+        for name, hook in run.site.config.hooks.items():
+            for when in moments:
+                if when in hook.when and type_ in hook.operations and (name, when) not in ended:
+                    operation.hooks.append(result := HookResult(name, when))
+                    group.create_task(_call(hook, _event(run, when, ending), result))
+                    run.touch()
+    failed = [result for result in operation.hooks if result.when in moments and not result.succeeded]
+    return [f"The {result.when} hook {result.name} failed ({result.detail})." for result in failed]
+
+
+def _event(run: Run, when: Moment, ending: Ended | None) -> bytes:
+    operation, writer, epoch = run.operation, None, None
+    with contextlib.suppress(Unreachable):
+        state = run.site.journal.state
+        writer, epoch = state.writer, state.epoch
+    event = {"when": when, "operation": operation.id, "order": operation.order, "who": operation.who}
+    outcome = {"outcome": ending and ending.outcome, "reason": ending and ending.happened, "counts": operation.counts}
+    return msgspec.json.encode({"format": 1, **event, **outcome, "writer": writer, "epoch": epoch})
+
+
+async def _call(hook: Hook, event: bytes, result: HookResult) -> None:
+    started = clock.now()
+    try:
+        async with asyncio.timeout(hook.timeout_s):
+            ending = await (_post(hook.url.reveal(), event) if hook.url else _execute(hook.command, event))
+    except TimeoutError:
+        ending = False, f"it did not end within {hook.timeout_s:g} s"
+    except aiohttp.ClientError as error:
+        ending = False, type(error).__name__  # The message would quote the URL, which is often a secret.
+    except (OSError, ValueError, ConfigError) as error:
+        ending = False, str(error)
+    result.succeeded, result.detail = ending
+    result.seconds = clock.now() - started
+
+
+async def _post(url: str, event: bytes) -> tuple[bool, str]:
+    headers = {"Content-Type": "application/json"}
+    async with aiohttp.request("POST", url, data=event, headers=headers, allow_redirects=False) as response:
+        return 200 <= response.status < 300, f"HTTP {response.status}"
+
+
+async def _execute(command: list[str], event: bytes) -> tuple[bool, str]:
+    pipe = asyncio.subprocess.PIPE
+    process = await asyncio.create_subprocess_exec(
+        *command, stdin=pipe, stdout=pipe, stderr=asyncio.subprocess.STDOUT, start_new_session=True
+    )
+    assert process.stdin and process.stdout
+    try:
+        with contextlib.suppress(ConnectionError, RuntimeError):  # It may end without reading.
+            process.stdin.write(event + b"\n")
+            process.stdin.close()
+        tail = b""
+        while chunk := await process.stdout.read(1 << 16):
+            tail = (tail + chunk)[-_KEPT_BYTES:]
+        code = await process.wait()
+    except asyncio.CancelledError:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        raise
+    return code == 0, ": ".join([f"exit {code}", *tail.decode(errors="replace").strip().splitlines()[-1:]])
