@@ -126,10 +126,26 @@ class Token(Section, frozen=True):
     secret: Secret
 
 
+class Hook(Section, frozen=True):
+    when: list[Literal["before", "after", "abort"]]
+    operations: list[Literal["switch", "failover", "rejoin", "reconcile", "resolve", "audit", "abort"]] = field(
+        default_factory=lambda: ["switch", "failover"]
+    )
+    command: list[str] = field(default_factory=list)
+    """A program and its arguments. It gets the event on standard input."""
+    url: Secret | None = None
+    """Where to POST the event."""
+    timeout_s: Annotated[float, Meta(gt=0, le=60)] = 10
+
+    def __post_init__(self) -> None:
+        if bool(self.command) == bool(self.url):
+            raise ValueError("give either `command` or `url`")
+
+
 class Retention(Section, frozen=True):
     revisions: Annotated[int, Meta(ge=1)] = 3
     """Revisions kept for each key, the current one included."""
-    journal_records: Annotated[int, Meta(ge=0)] = 1_000_000
+    journal_records: Annotated[int, Meta(ge=100_000)] = 1_000_000
     """Records kept after both sites have verified them, so that a restored store can catch up without a full copy."""
 
 
@@ -146,6 +162,7 @@ class Config(Section, frozen=True):
     slices: Annotated[int, Meta(ge=1)] = 2
     """How many parts each shard's keys are split into for the auditors. Fixed once the stores hold data."""
     retention: Retention = Retention()
+    hooks: dict[str, Hook] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         if len(self.sites) != 2 or len(self.places) > 3:

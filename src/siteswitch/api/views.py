@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from siteswitch.protocol import cases
-from siteswitch.protocol.cases import FindingName, FindingState, Outcome, SiteStatus, Step
+from siteswitch.protocol.cases import FindingName, FindingState, HookResult, Outcome, SiteStatus, Step
 from siteswitch.protocol.journal import Store
 from siteswitch.protocol.versions import show
 
@@ -32,6 +32,7 @@ class Operation(Struct):
     started: datetime
     seconds: float
     steps: list[Step]
+    hooks: list[HookResult]
     controller: str
     revision: int
 

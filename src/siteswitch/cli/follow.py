@@ -70,19 +70,29 @@ class _Progress:
         self._quiet = quiet
         self._live = sys.stderr.isatty()
         self._finished = 0
+        self._hook_lines: set[str] = set()
         self._logged = time.monotonic()
 
     def show(self, operation: Json) -> None:
         if self._quiet:
             return
         steps = operation["steps"]
-        running = steps[-1:] if operation["outcome"] is None else []
+        past_steps = operation["outcome"] or any(hook["when"] != "before" for hook in operation["hooks"])
+        running = [] if past_steps else steps[-1:]
+        self._show_hooks(operation, "before")
         for step in steps[self._finished : len(steps) - len(running)]:
             self._write(wording.step(step), final=True)
             self._finished += 1
         for step in running:
             if self._live or time.monotonic() - self._logged > _LOG_EVERY_S:
                 self._write(wording.step(step, running=True), final=not self._live)
+        self._show_hooks(operation, "after", "abort")
+
+    def _show_hooks(self, operation: Json, *moments: str) -> None:
+        for line in (wording.hook(hook) for hook in operation["hooks"] if hook["when"] in moments):
+            if line not in self._hook_lines:
+                self._hook_lines.add(line)
+                self._write(line, final=True)
 
     def _write(self, line: str, final: bool) -> None:
         click.echo(f"{escaping.name(line)}\x1b[K\r" if self._live else escaping.name(line), err=True, nl=final)

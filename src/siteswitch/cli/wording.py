@@ -40,6 +40,11 @@ def step(step: Json, running: bool = False) -> str:
     return f"{line} ..." if running else line
 
 
+def hook(hook: Json) -> str:
+    result = f"{duration(hook['seconds'])}, {hook['detail']}" if hook["succeeded"] is not None else "running"
+    return f"  {hook['when']} hook {hook['name']}: {result}"
+
+
 def order(operation: Json) -> str:
     given = operation["order"]
     words = [operation["type"]]
@@ -87,7 +92,7 @@ def status(status: Json) -> str:
         ("Writer", f"{status['writer'] or 'unknown'}, epoch {count(status['epoch'])}"),
         (
             "A failover would lose",
-            "unknown" if at_risk is None else f"up to {at_risk:,} keys" if at_risk else "nothing",
+            "unknown" if at_risk is None else f"up to {at_risk:,} key{'s' * (at_risk > 1)}" if at_risk else "nothing",
         ),
         ("Open findings", count(status["open_findings"])),
         ("Conflicts", count(status["conflicts"])),
@@ -111,7 +116,7 @@ def history(history: Json) -> str:
         outcome = f"{each['outcome'] or 'running'}, {duration(each['seconds'])}"
         lines.append(f"{when} UTC  {order(each)}  by {each['who']}  {outcome}  [{each['operation']}]")
         lines += [f"  Why: {escaping.name(each['why'])}"] if each["why"] else []
-        lines += [*map(step, each["steps"]), f"  {each['reason']}", ""]
+        lines += [*map(step, each["steps"]), *map(hook, each["hooks"]), f"  {each['reason']}", ""]
     return "\n".join(lines).strip() or "No operation has run."
 
 

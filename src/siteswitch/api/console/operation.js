@@ -38,6 +38,8 @@ export function figures(operation) {
     opened != null && ["Writes open after", duration(opened)],
     (complete != null || Object.keys(counts).length > 0) && [dry_run ? "Expected findings" : "Findings", tally(counts)],
     complete != null && ["Report", complete ? "complete" : "incomplete"],
+    ...operation.hooks.map(({ name, when, succeeded, seconds, detail }) =>
+      [`${capital(when)} hook ${name}`, succeeded === null ? "running" : `${duration(seconds)}, ${detail}`]),
   ].filter(Boolean);
   return rows.length > 0 && h("dl", rows.map(([name, value]) => [h("dt", name), h("dd", value)]));
 }

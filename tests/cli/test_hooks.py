@@ -1,0 +1,78 @@
+import json
+import threading
+import tomllib
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import psutil
+import pytest
+import tomli_w
+
+
+@pytest.fixture
+def webhook():
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            server.events.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+            self.send_response(204)
+            self.end_headers()
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.events = []
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()
+
+
+def install(lab, hooks, wait_for):
+    for path in lab.config_path.parent.glob("**/*.toml"):
+        if "first_writer" in (table := tomllib.loads(path.read_text())):
+            path.write_text(tomli_w.dumps(table | {"hooks": hooks}))
+    controllers = [node.name for node in lab.nodes(role="controller")]
+    lab.kill(*controllers)
+    lab.start(*controllers)
+    wait_for(lambda: all(lab.run("status", "--via", site)[1].get("at_risk_keys") == 0 for site in ("east", "west")))
+
+
+def results(operation):
+    return {(hook["name"], hook["when"]): hook["succeeded"] for hook in operation["hooks"]}
+
+
+def test_hooks_gate_a_switch_hear_of_its_end_and_never_stop_a_failover(lab, wiki, wait_for, webhook, tmp_path):
+    log, jam = tmp_path / "events", tmp_path / "jam"
+    # While `jam` exists, the gate starts a child, notes its pid there, and hangs.
+    gate = 'if [ -e "$0" ]; then sleep 600 & echo $! > "$0"; wait; fi'
+    hooks = {
+        "gate": {"when": ["before"], "command": ["sh", "-c", gate, str(jam)], "timeout_s": 3},
+        "log": {"when": ["before", "after"], "command": ["tee", "-a", str(log)]},
+        "pager": {"when": ["abort"], "url": f"http://127.0.0.1:{webhook.server_port}/"},
+        "missing": {"when": ["after"], "operations": ["failover"], "command": [str(tmp_path / "missing")]},
+    }
+    install(lab, hooks, wait_for)
+
+    assert lab.run("switch", "--to", "west", "--dry-run")[1]["hooks"] == []
+    why = f"$(touch {tmp_path}/ran); `touch {tmp_path}/ran`"
+    assert lab.run("switch", "--to", "west", "--why", why)[0] == 0
+    events = [json.loads(line) for line in log.read_text().splitlines()]
+    assert [(each["when"], each["writer"], each["outcome"], each["order"]["why"]) for each in events] == [
+        ("before", "east", None, why),
+        ("after", "west", "done", why),
+    ]
+    assert not (tmp_path / "ran").exists()
+
+    lab.stall("rows")
+    assert wiki.put("west", "Atlantis", "text") == 201
+    code, aborted = lab.run("switch", "--to", "east", "--drain-timeout-s", "1")
+    assert (code, [each["operation"] for each in webhook.events]) == (4, [aborted["operation"]])
+    lab.unstall("rows")
+
+    jam.touch()
+    code, refused = lab.run("switch", "--to", "east")
+    assert (code, refused["writer"], results(refused)["gate", "before"]) == (3, "west", False)
+    child = int(jam.read_text())
+    wait_for(lambda: not psutil.pid_exists(child) or psutil.Process(child).status() == psutil.STATUS_ZOMBIE)
+
+    code, failover = lab.run("failover", "--to", "east")
+    assert (code, failover["writer"]) == (0, "east")
+    assert "hook gate failed" in failover["reason"]
+    assert "hook missing failed" in failover["reason"]
+    wait_for(lambda: results(lab.run("history")[1]["operations"][-1]) == results(failover))
