@@ -1,0 +1,159 @@
+"""Compares one shard's rows between the sites, and each site's bodies with its rows."""
+
+import contextlib
+import json
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from siteswitch.config import BodyStore
+from siteswitch.guard.errors import WrongSite
+from siteswitch.operations.audit.scope import Scope
+from siteswitch.operations.repair import Repairer
+from siteswitch.protocol import messages
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.journal import Intent, Loss, Store
+from siteswitch.protocol.keys import Head, Key, Revision
+from siteswitch.protocol.versions import Version
+from siteswitch.site import NEWER_THAN_ANY
+from siteswitch.stores.base import ObjectId
+from siteswitch.waiting import FAULTS, each, together
+
+_DIGESTED_BYTES_PER_S = 5e6
+
+
+@dataclass
+class _Page:
+    heads: dict[str, dict[Key, Head]]
+    """By site."""
+    damaged: dict[str, set[Key]]
+
+
+class RowsAudit:
+    def __init__(self, scope: Scope, repairer: Repairer, shard: int) -> None:
+        self._scope, self._repairer, self._shard = scope, repairer, shard
+        self._rows = {site: stores.rows[shard] for site, stores in scope.sites.items()}
+        self._id = scope.run.operation.id
+
+    async def run(self) -> None:
+        await self._scope.walk(f"rows {self._shard}", self._read, self._check)
+
+    async def _read(self, cursor: str) -> tuple[str, int, _Page]:
+        """One range of keys, as far as every site's page reaches."""
+        after, size = tuple(json.loads(cursor)) if cursor else None, self._scope.page_size
+        scans = await together(rows.scan(after, size) for rows in self._rows.values())
+        through = min((scan[-1].key for scan in scans if len(scan) == size), default=None)
+        damaged = await together(rows.damaged(after, through, size) for rows in self._rows.values())
+        through = min((keys[-1] for keys in damaged if len(keys) == size), default=through)
+        page = _Page({}, {})
+        for site, scan, keys in zip(self._rows, scans, damaged, strict=True):
+            page.heads[site] = {head.key: head for head in scan if not through or head.key <= through}
+            page.damaged[site] = {key for key in keys if not through or key <= through}
+        return json.dumps(through) if through else "", max(map(len, page.heads.values())), page
+
+    async def _check(self, page: _Page) -> None:
+        keys = {key for heads in page.heads.values() for key in heads}
+        suspects = {key for key in keys if self._differ([heads.get(key) for heads in page.heads.values()])}
+        suspects = suspects.union(*page.damaged.values())
+        mended: list[Finding] = []
+
+        async def mend(key: Key) -> None:
+            mended.extend(await self._mend(key, {site for site, keys in page.damaged.items() if key in keys}))
+
+        try:
+            await each(sorted(suspects), mend, at_once=16)
+            ours = page.heads[self._scope.site.name]
+            heads = [head for key, head in ours.items() if key not in suspects]
+            await self._check_bodies([*heads, *(await self._scope.site.stores.heads(sorted(suspects))).values()])
+        finally:
+            await self._scope.report(mended)
+
+    def _differ(self, heads: Sequence[Head | None]) -> bool:
+        """The sites are read at different moments, and the lanes are still carrying whatever is newer."""
+        newest = max((head.version for head in heads if head), default=0)
+        return newest <= self._scope.horizon and len(set(heads)) > 1
+
+    async def _mend(self, key: Key, damaged: set[str]) -> list[Finding]:
+        scope = self._scope
+        found = await together(rows.heads([key]) for rows in self._rows.values())
+        heads = {site: stored.get(key) for site, (_, stored) in zip(self._rows, found, strict=True)}
+        if not damaged and not self._differ(list(heads.values())):
+            return []
+        histories = await together(rows.history(key) for rows in self._rows.values())
+        good = {revision.version: revision for history in histories for revision in history}
+
+        # What every site's head says is true, even if no site has the revision any more.
+        def agreed(versions: set[Version]) -> Version:
+            return version if len(versions) == 1 and (version := min(versions)) <= scope.horizon else 0
+
+        if last_delete := agreed({head.last_delete if head else 0 for head in heads.values()}):
+            good.setdefault(last_delete, Revision(key, last_delete, deleted=True))
+        current = agreed({head.version if head else 0 for head in heads.values()})
+        if current > max(good, default=0):
+            await scope.report([Finding(self._id, key, current, "lost", ("rows",), note="no site has a good copy")])
+            if scope.acting:
+                await scope.site.journal.amend(messages.Lose(scope.site.name, [Loss(Intent(key, current), True)]))
+
+        findings = []
+        for site, head in heads.items():
+            due = [
+                r for _, r in sorted(good.items()) if r.version <= scope.horizon or (head and r.version == head.version)
+            ]
+            needed = due[-1:] + [revision for revision in due if revision.deleted][-1:]
+            behind = any(
+                r.version > (0 if not head else head.last_delete if r.deleted else head.version) for r in needed
+            )
+            if site not in damaged and not behind:
+                continue
+            if scope.acting:
+                scope.confirm()
+                await self._rows[site].mend([key], needed)
+                await scope.sites[site].evict([(key, NEWER_THAN_ANY)], failed=set())
+            version = due[-1].version if due else head.version if head else 0
+            note = f"{site}'s row was {'changed behind the guard' if site in damaged else 'behind'}"
+            if due and due[-1].deleted and head and not head.deleted:
+                findings.append(Finding(self._id, key, version, "resurrected", ("rows",), "removed", note))
+            elif current <= max(good, default=0):
+                findings.append(
+                    Finding(self._id, key, version, "stale", ("rows",), "restored" if due else "removed", note)
+                )
+        return findings
+
+    async def _check_bodies(self, heads: list[Head]) -> None:
+        scope = self._scope
+        faults: dict[Head, set[Store]] = {}
+
+        async def at(site: str, store: BodyStore) -> None:
+            bodies = {h: h.body for h in heads if h.body and h.body.store == store and h.version <= scope.horizon}
+            size = sum(body.size for body in bodies.values())
+            digests = await self._digests(site, store, [(head.key, head.version) for head in bodies], size)
+            for (head, body), digest in zip(bodies.items(), digests, strict=True):
+                if digest != body.digest:
+                    faults.setdefault(head, set()).add(store)
+
+        await together(at(site, store) for site, stores in scope.sites.items() for store in stores.bodies)
+        # A body may rightly have gone since its head was read. The other site may know of that delete first.
+        for stores in reversed(scope.sites.values()):
+            now = await stores.heads(head.key for head in faults)
+            faults = {h: at_fault for h, at_fault in faults.items() if now.get(h.key, h).version <= h.version}
+        dangling = [Finding(self._id, h.key, h.version, "dangling", tuple(at_fault)) for h, at_fault in faults.items()]
+        await scope.report(dangling)
+        await repair(scope, self._repairer, dangling)
+
+    async def _digests(self, site: str, store: BodyStore, objects: list[ObjectId], size: int) -> list[bytes | None]:
+        """The other site's controller reads its own bodies, so that only their digests cross the link."""
+        here = self._scope.site
+        if site == here.name or not objects:
+            return await here.stores.bodies[store].digests(objects)
+        *others, last = here.config.places[site].controllers
+        call, timeout_s = messages.Digests(store, objects), 30 + size / _DIGESTED_BYTES_PER_S
+        for controller in others:
+            with contextlib.suppress(*FAULTS):
+                return await here.network.call(controller, call, timeout_s)
+        return await here.network.call(last, call, timeout_s)
+
+
+async def repair(scope: Scope, repairer: Repairer, dangling: list[Finding]) -> None:
+    """What cannot be repaired from here stays open, for `reconcile`."""
+    if dangling and scope.acting:
+        with contextlib.suppress(WrongSite):
+            await scope.site.stores.casebook.record(await repairer.repair(dangling))
