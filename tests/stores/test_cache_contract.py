@@ -61,6 +61,11 @@ async def test_large_and_empty_batches(cache):
         tickets = await cache.tickets(keys)
         await cache.fill([(key, ticket, LOW, key[1].encode()) for key, ticket in zip(keys, tickets, strict=True)])
         assert (await cache.get(keys))[1] == [name.encode() for _, name in keys]
+        cursor, listed = await cache.keys("")
+        while cursor:
+            cursor, page = await cache.keys(cursor)
+            listed += page
+        assert set(listed) == set(keys)
         assert await cache.evict([(key, HIGH) for key in keys]) == keys
 
 

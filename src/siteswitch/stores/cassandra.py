@@ -146,8 +146,11 @@ class CassandraBodies:
         return None if data is None else Payload(data)
 
     async def size(self, object_: ObjectId) -> int | None:
-        [data] = await self._read([name_of(object_)])
-        return None if data is None else len(data)
+        name = name_of(object_)
+        for (parts,) in await self._execute("SELECT parts FROM {keyspace}.bodies_v1 WHERE name = ? AND part = 0", name):
+            last = (parts or 1) - 1
+            return last * _PART_BYTES + len(await self._part(name, last))
+        return None
 
     async def digests(self, objects: Sequence[ObjectId]) -> list[bytes | None]:
         async def digest_batch(batch: Sequence[ObjectId]) -> list[bytes | None]:
@@ -166,11 +169,11 @@ class CassandraBodies:
 
         await each(names, remove_one, _WRITES_AT_ONCE)
 
-    async def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId]]]:
+    async def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
         query = f"SELECT DISTINCT token(name), name FROM {{keyspace}}.bodies_v1 WHERE token(name) > ? LIMIT {_PAGE}"
         while rows := await self._execute(query, int(after or _LOWEST_TOKEN), sent_bytes=_PAGE * 1000):
             after = str(rows[-1][0])
-            yield after, [object_ for _, name in rows if (object_ := object_of(name))]
+            yield after, [object_of(name) or name for _, name in rows]
 
     async def beacon(self) -> Version:
         return (await self._beacon())[0]

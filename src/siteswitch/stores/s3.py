@@ -15,7 +15,7 @@ from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.base import ObjectId, StoreError
 from siteswitch.stores.endpoints import Endpoints, each, failed
-from siteswitch.stores.object_names import PREFIX, name_of, object_of
+from siteswitch.stores.object_names import name_of, object_of
 
 _BEACON = "beacon-v1"
 _PART_BYTES = 8 << 20
@@ -105,10 +105,10 @@ class S3Bodies:
 
         await each(objects, remove_one, _REMOVALS_AT_ONCE)
 
-    async def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId]]]:
+    async def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
         while names := await self._list(after):
             after = names[-1]
-            yield after, [object_ for name in names if (object_ := object_of(name))]
+            yield after, [object_of(name) or name for name in names if name != _BEACON]
 
     async def beacon(self) -> Version:
         found = await self._read(_BEACON)
@@ -165,7 +165,7 @@ class S3Bodies:
 
     async def _list(self, after: str) -> list[str]:
         async def first_page(store: S3Store) -> list[str]:
-            async for page in obstore.list(store, PREFIX, offset=after or None, chunk_size=_PAGE):
+            async for page in obstore.list(store, offset=after or None, chunk_size=_PAGE):
                 return [item["path"] for item in page]
             return []
 

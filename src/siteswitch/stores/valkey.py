@@ -26,6 +26,7 @@ _ENTRY_SECONDS = 86_400
 _TICKET_SECONDS = 30
 _BATCH = 500
 _WIDTH = 19
+_ENTRY = "v1:e:"
 _MARK = b"v1:mark"
 
 glide.Logger.set_logger_config(glide.LogLevel.OFF)  # It writes to the standard output. Failures reach callers anyway.
@@ -76,7 +77,7 @@ redis.call('SET', KEYS[1], ARGV[1])
 
 
 def _entry(key: Key) -> bytes:
-    return f"v1:e:{key[0]}\0{key[1]}".encode()
+    return f"{_ENTRY}{key[0]}\0{key[1]}".encode()
 
 
 def _ticket(key: Key) -> bytes:
@@ -109,6 +110,11 @@ class ValkeyCache:
         names: list[Any] = [_MARK, *map(_entry, keys)]
         mark, *entries = await self._call(lambda client: client.mget(names))
         return int(mark or 0), [entry and entry[_WIDTH:] for entry in entries]
+
+    async def keys(self, cursor: str) -> tuple[str, list[Key]]:
+        page: Any = await self._call(lambda client: client.scan(cursor or "0", match=f"{_ENTRY}*", count=_BATCH))
+        parts = (name.decode(errors="replace").removeprefix(_ENTRY).partition("\0") for name in page[1])
+        return "" if page[0] == b"0" else page[0].decode(), [(kind, name) for kind, _, name in parts if name]
 
     async def tickets(self, keys: Sequence[Key]) -> list[bytes]:
         tickets: list[bytes] = []

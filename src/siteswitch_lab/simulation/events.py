@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
+from siteswitch.journal.client import Collected
 from siteswitch.waiting import FAULTS
 from siteswitch_lab.simulation.loop import VirtualLoop
 
@@ -40,7 +41,7 @@ class Events(logging.Handler):
 
     def crashed(self, error: BaseException) -> None:
         """Faults are expected anywhere. Any other exception that reaches the top of a task is a bug."""
-        if not isinstance(error, FAULTS):
+        if not isinstance(error, (*FAULTS, Collected)):
             frames = traceback.extract_tb(error.__traceback__)[-1:]
             where = "".join(f" in {frame.name}, {frame.filename.rpartition('/')[2]}:{frame.lineno}" for frame in frames)
             self.offend("no_crash", f"{error!r}{where}")

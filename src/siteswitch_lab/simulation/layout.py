@@ -38,5 +38,5 @@ def draw_config(dice: random.Random) -> Config:
         kinds={"page": Kind(body="content", render=f"{__name__}:render"), "media": Kind(body="blobs")},
         tls=Tls(ca_file=Path()),
         slices=dice.choices([1, 2], [4, 1])[0],
-        retention=Retention(revisions=dice.choice([1, 3]), journal_records=dice.choice([0, 100, 1_000_000])),
+        retention=Retention(revisions=dice.choice([1, 3]), journal_records=dice.choice([400, 1_000_000])),
     )

@@ -66,7 +66,12 @@ class VirtualLoop:
 
     def run(self, main: Coroutine[Any, Any, T]) -> T:
         asyncio._set_running_loop(self._loop)
-        task = self.start(self.outside, main)
+        try:
+            return self._run(self.start(self.outside, main))
+        finally:
+            asyncio._set_running_loop(None)
+
+    def _run(self, task: asyncio.Task[T]) -> T:
         ready, timers = self._ready, self._timers
         while not task.done():
             if timers and (not ready or timers[0][0] <= self.now):

@@ -82,7 +82,7 @@ class Operator:
             with contextlib.suppress(Gone, *FAULTS):
                 if desk := world.services.get(name):
                     work = desk.watch(id_, seen.revision, 1) if seen else desk.start(id_, order, "operator")
-                    seen = await world.ask(name, work, 4) or seen
+                    seen = await world.ask(name, work, 4)
             await asyncio.sleep(0.01 if seen else 0.2)
         outcome = seen and seen.outcome
         world.events.reach(f"{type(order).__name__.lower()}: {outcome or 'not awaited'}", seen.reason if seen else "")

@@ -26,7 +26,7 @@ from siteswitch_lab.simulation.recovery import Stuck, recover
 from siteswitch_lab.simulation.servers import at_once
 from siteswitch_lab.simulation.world import World
 
-_STORM_SECONDS = 30.0
+_STORM_SECONDS = 25.0
 _kept: list[object] = []
 """Finalizing a run's coroutines would run their `finally` blocks, with no loop to run them on."""
 

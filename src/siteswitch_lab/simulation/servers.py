@@ -61,7 +61,7 @@ class Remote:
         await peer.marks()
         await self._call("rows.follow", self._server.store.follow, (peer._server.store,), {})
 
-    async def _pages(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId]]]:
+    async def _pages(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
         async def first_page(after: str) -> Any:
             return [page async for page in self._server.store.scan(after)][:1]
 

@@ -1,5 +1,6 @@
 """A whole deployment: the production keepers, scribes, auditors, controllers and guards, on simulated machines."""
 
+import asyncio
 import random
 from collections.abc import Coroutine
 from typing import Any, TypeVar
@@ -48,6 +49,7 @@ class World:
         self.services: dict[str, Any] = {}
         self._stopped_by = dict.fromkeys(self.nodes, 1)
         self._lives = 0
+        self._asked: dict[str, list[asyncio.Future[Any]]] = {}
 
     def dice(self, purpose: str) -> random.Random:
         """Each part draws from its own, so that a change to one disturbs the others less."""
@@ -88,6 +90,8 @@ class World:
         if listener.process.alive:
             self.loop.kill(listener.process)
             self.services.pop(name, None)
+            for answer in self._asked.pop(name, ()):
+                resolve(answer, Gone(f"{name} died"))
             if not silently:
                 self.network.hang_up(listener)
 
@@ -104,6 +108,7 @@ class World:
                 resolve(answer, outcome)
 
         self.loop.start(process, serve())
+        self._asked.setdefault(name, []).append(answer)
         timer = self.loop.call_later(timeout_s, resolve, answer, Gone(name))
         try:
             result: T = await answer

@@ -39,10 +39,10 @@ class MemoryBlobs:
         for object_ in objects:
             self.objects.pop(object_, None)
 
-    async def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId]]]:
+    async def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
         while page := sorted((object_ for object_ in self.objects if name_of(object_) > after), key=name_of)[:_PAGE]:
             after = name_of(page[-1])
-            yield after, page
+            yield after, [*page]
 
     async def beacon(self) -> Version:
         return self._beacon

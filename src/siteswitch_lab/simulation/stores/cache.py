@@ -20,6 +20,9 @@ class MemoryCache:
     async def get(self, keys: Sequence[Key]) -> tuple[Version, list[bytes | None]]:
         return self.mark, [self.entries[key][1] if key in self.entries else None for key in keys]
 
+    async def keys(self, cursor: str) -> tuple[str, list[Key]]:
+        return "", list(self.entries)
+
     async def tickets(self, keys: Sequence[Key]) -> list[bytes]:
         return [self._tickets.setdefault(key, b"%d" % next(self._serials)) for key in keys]
 
