@@ -107,6 +107,9 @@ class Repairer:
             intent = intents.get(revision.version) or Intent(revision.key, revision.version)
             if result := await self._replay_one(revision, intent, later):
                 return result if known or result[0] == "conflict" else ("given_up", result[1])
+            deleted_since = head and head.last_delete > revision.version
+            if known and deleted_since and revision.body and not await self.body_of(revision):
+                return "removed", "its own site deleted it afterwards"
         elif known:
             return "removed", "it was never committed"
         if not self._give_up:
