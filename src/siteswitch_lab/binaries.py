@@ -26,6 +26,7 @@ _PACKAGES = (
 )
 _POM = Path(__file__).with_name("cassandra.pom.xml")
 _COPY_JARS = "org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies"
+_IN_PARALLEL = ("-Daether.dependencyCollector.impl=bf", "-Dmaven.artifact.threads=16")
 
 
 def prefix() -> Path:
@@ -73,7 +74,7 @@ async def _install_packages(folder: Path, downloads: Path) -> None:
                 gateway=rattler.Gateway(cache_dir=downloads / "index"),
                 virtual_packages=rattler.VirtualPackage.detect(),
             )
-        with step(f"Fetching {', '.join(_PACKAGES)}"):
+        with step("Fetching the servers"):
             await rattler.install(records, folder, cache_dir=downloads / "packages", execute_link_scripts=False)
     except Exception as error:  # rattler's errors share no base class
         raise LabError(f"The servers could not be fetched from conda-forge: {error}") from error
@@ -93,7 +94,7 @@ def _install_cassandra(folder: Path, downloads: Path) -> None:
         "-DincludeScope=runtime",
     ]
     maven = subprocess.run(
-        [program("mvn"), "--batch-mode", "--quiet", *options, _COPY_JARS],
+        [program("mvn"), "--batch-mode", "--quiet", *_IN_PARALLEL, *options, _COPY_JARS],
         cwd=downloads,
         env=os.environ | environment,
         capture_output=True,
@@ -108,8 +109,10 @@ def _system_trust_for_java() -> bytes:
     from cryptography import x509
     from cryptography.hazmat.primitives.serialization import BestAvailableEncryption, pkcs12
 
+    system = ssl.create_default_context()
     certificates = [
-        pkcs12.PKCS12Certificate(x509.load_der_x509_certificate(der), str(number).encode())
-        for number, der in enumerate(ssl.create_default_context().get_ca_certs(binary_form=True))
+        pkcs12.PKCS12Certificate(x509.load_der_x509_certificate(der), hashlib.sha256(der).hexdigest().encode())
+        for fields, der in zip(system.get_ca_certs(), system.get_ca_certs(binary_form=True), strict=True)
+        if fields["serialNumber"] != "00"  # A few old roots have this, which the library no longer takes.
     ]
     return pkcs12.serialize_java_truststore(certificates, BestAvailableEncryption(b"public"))

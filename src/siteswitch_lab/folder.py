@@ -59,6 +59,11 @@ def write_private(path: Path, content: str | bytes) -> Path:
         file.flush()
         os.fsync(file.fileno())
     Path(file.name).replace(path)
+    directory = os.open(path.parent, os.O_DIRECTORY)
+    try:
+        os.fsync(directory)
+    finally:
+        os.close(directory)
     return path
 
 
@@ -67,9 +72,14 @@ def remove(folder: Path) -> None:
         shutil.rmtree(folder)
 
 
+def draft_of(folder: Path) -> Path:
+    """Where a folder is built before it is moved into place."""
+    return folder.with_name(f"{folder.name}.draft")
+
+
 def copy_disk(source: Path, target: Path) -> None:
     """Replace a folder with a copy of another. It is never seen half made, and owners and holes are kept."""
-    draft = target.with_name(f"{target.name}.draft")
+    draft = draft_of(target)
     remove(draft)
     run(["cp", "--archive", "--reflink=auto", str(source), str(draft)])
     remove(target)
@@ -77,7 +87,7 @@ def copy_disk(source: Path, target: Path) -> None:
 
 
 def sync_disk(folder: Path) -> None:
-    run(["sync", str(folder.parent), *(str(path) for path in folder.rglob("*") if path.is_file())])
+    run(["sync", str(folder.parent), str(folder), *map(str, folder.rglob("*"))])
 
 
 def run(command: list[str], *, feed: str = "", environment: dict[str, str] | None = None) -> str:

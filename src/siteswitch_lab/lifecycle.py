@@ -16,7 +16,7 @@ from siteswitch_lab.link.conditions import Conditions
 from siteswitch_lab.locks import locked
 from siteswitch_lab.nodes import Nodes
 from siteswitch_lab.plan import PRODUCT_ROLES, SITES, Options, Plan, on_one_machine
-from siteswitch_lab.progress import step
+from siteswitch_lab.progress import console, step
 from siteswitch_lab.servers.garage import Garage
 from siteswitch_lab.waiting import in_parallel, wait_for
 
@@ -65,8 +65,10 @@ def up(
 
 
 def down(folder: Folder) -> None:
-    nodes = Nodes(folder, folder.plan.local)
-    if folder.run.exists():
+    if not folder.plan_file.exists():
+        console.print(f"{folder.path} holds no lab, so nothing was stopped.")
+    elif folder.run.exists():
+        nodes = Nodes(folder, folder.plan.local)
         processes.forbid_launches(folder)
         nodes.pause()  # So that none logs the end of the link.
         processes.kill(processes.freeze(lambda: filter(None, [processes.pid_of(folder, control.NAME)])))
@@ -104,6 +106,10 @@ def _start_new(folder: Folder, link: Conditions | None) -> None:
             blobs.kill()
             os.sync()
             blobs.start()
+    if plan.here:
+        # Other hosts may use these disks from now on, so a power cut must not lead to a fresh start.
+        os.sync()
+        write_private(folder.ready, "")
     if not plan.options.stores_only:
         with step("Starting the harness and Lorewiki"):
             Nodes(folder, plan.local).start()

@@ -4,7 +4,6 @@ The watermarks are set last, so a load that fails leaves both sites saying that 
 """
 
 import asyncio
-import os
 import sys
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -24,6 +23,7 @@ from siteswitch_lab import seed
 from siteswitch_lab.errors import LabError
 from siteswitch_lab.folder import Folder, run
 from siteswitch_lab.plan import SITES, cores
+from siteswitch_lab.processes import python_environment
 from siteswitch_lab.waiting import in_parallel, wait_for
 
 _BATCH = 500
@@ -37,7 +37,7 @@ def load(folder: Folder) -> None:
     wait_for(folder, "the stores to take the schema", lambda: asyncio.run(_install(folder)), retry=(StoreError,))
     workers = min(_MOST_WORKERS, cores(), -(-max(options.pages, options.media) // _BATCH))
     worker = [sys.executable, "-m", __name__, str(folder.path), str(workers)]
-    in_parallel(lambda number: run([*worker, str(number)], environment=dict(os.environ)), list(range(workers)))
+    in_parallel(lambda number: run([*worker, str(number)], environment=python_environment()), list(range(workers)))
     wait_for(folder, "the stores to take the watermarks", lambda: asyncio.run(_finish(folder)), retry=(StoreError,))
 
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from siteswitch_lab import processes
+from siteswitch_lab import binaries, processes
 from siteswitch_lab.errors import UsageError
 from siteswitch_lab.folder import Folder, copy_disk
 from siteswitch_lab.link import control
@@ -25,6 +25,7 @@ class Nodes:
 
     def start(self) -> None:
         """Start those that are not running. A replica that a new primary has left behind is copied again."""
+        binaries.fetch()
         self._folder.stopped.unlink(missing_ok=True)
         if self._folder.plan.block:
             control.start(self._folder)
@@ -32,7 +33,8 @@ class Nodes:
         replicas = Nodes(self._folder, [node for server in stopped if server.is_empty() for node in server.followers()])
         running = [server for server in replicas.servers if server.roots()]
         replicas.wipe()
-        in_parallel(Server.start, stopped + running)
+        in_parallel(Server.launch, stopped + running)
+        in_parallel(lambda server: server.finish(), stopped + running)
 
     def pause(self) -> None:
         processes.freeze(self._roots)

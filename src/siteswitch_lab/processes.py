@@ -4,6 +4,7 @@ A process is known by its id, its start time and the machine's boot together, so
 """
 
 import os
+import resource
 import signal
 import subprocess
 import threading
@@ -50,12 +51,28 @@ def _all_pids() -> list[int]:
     return [int(entry.name) for entry in os.scandir("/proc") if entry.name.isdigit()]
 
 
-def launch(folder: Folder, name: str, command: list[str], environment: dict[str, str], cwd: Path) -> None:
+def python_environment(*first_on_path: Path) -> dict[str, str]:
+    """This process's environment, for a Python process that starts in another folder."""
+    path = [*first_on_path, *(Path(entry) for entry in os.environ.get("PYTHONPATH", "").split(os.pathsep) if entry)]
+    # A proxy meant for the internet would take traffic around the link.
+    inherited = {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")}
+    return inherited | {"PYTHONUNBUFFERED": "1", "PYTHONPATH": os.pathsep.join(str(entry.absolute()) for entry in path)}
+
+
+def launch(folder: Folder, name: str, command: list[str], environment: dict[str, str]) -> None:
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # The usual 1,024 is too few for a server.
     with locked(folder.run / "launch.lock"), folder.log(name).open("ab") as log:
         if folder.stopped.exists():
             raise LabError("The lab was taken down meanwhile.")
         process = subprocess.Popen(
-            command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment, cwd=cwd, start_new_session=True
+            command,
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+            env=environment,
+            cwd=folder.run,
+            start_new_session=True,
         )
         (folder.run / f"{name}.pid").write_text(_identity(process.pid) or "")
     threading.Thread(target=process.wait, daemon=True).start()
@@ -76,13 +93,14 @@ def pid_of(folder: Folder, name: str) -> int | None:
     return pid if _identity(pid) == recorded else None
 
 
-def started_as(command: list[str]) -> list[int]:
-    """The processes whose arguments begin with exactly these."""
-    wanted = b"".join(os.fsencode(word) + b"\0" for word in command)
+def started_as(*command: str) -> list[int]:
+    """The processes of this program, in whatever folder, whose arguments begin with exactly these."""
+    wanted = [os.fsencode(word) for word in command]
     found = []
     for pid in _all_pids():
         with suppress(OSError):
-            if Path(f"/proc/{pid}/cmdline").read_bytes().startswith(wanted):
+            path, *arguments = Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")
+            if [path.rpartition(b"/")[2], *arguments][: len(wanted)] == wanted:
                 found.append(pid)
     return found
 

@@ -85,6 +85,14 @@ async def test_a_replica_follows_its_primary_back_in_time_and_through_a_wipe(loa
     assert await eventually(lambda: sql(loaded, "east", tables, "replica")) == "new"
 
 
+async def test_a_wiped_replica_may_start_before_its_primary(loaded, eventually):
+    loaded.kill("east-rows-0")
+    loaded.wipe("east-rows-1")
+    loaded.start("east-rows-1")
+    loaded.start("east-rows-0")
+    assert await eventually(lambda: sql(loaded, "east", "SELECT pg_is_in_recovery()", "replica"))
+
+
 def test_pause_freezes_every_process_of_a_node(stores_lab):
     server = psutil.Process(stores_lab.pid("west-rows-0"))
     stores_lab.pause("west-rows-0")

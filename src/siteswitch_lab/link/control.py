@@ -24,7 +24,7 @@ def start(folder: Folder) -> None:
     with locked(folder.run / "link.lock"):
         if processes.pid_of(folder, NAME) is None:
             command = [sys.executable, "-m", "siteswitch_lab.link", str(folder.path)]
-            processes.launch(folder, NAME, command, dict(os.environ), folder.run)
+            processes.launch(folder, NAME, command, processes.python_environment())
         wait_for(folder, "the link", lambda: _exchange(folder), needs=[NAME])
 
 

@@ -47,11 +47,9 @@ class Network:
         while True:
             await asyncio.sleep(0.2)
             self._callers = {caller for caller in self._callers if not caller.finished}
-            if "cache" in self._conditions.stalls or self._conditions.lags.get("cache"):
-                self._writers = await asyncio.to_thread(self._find_writers)
+            if (writers := await self._find_writers()) != self._writers:
+                self._writers = writers
                 self._apply()
-            else:
-                self._writers = set()
 
     async def _listen(self, host: str, node: Node, service: str, route: Callable[[bytes], Path | None]) -> None:
         def accept() -> Caller:
@@ -89,7 +87,9 @@ class Network:
                 caller.die()
             if caller.callee and caller.target in dead:
                 caller.callee.die()
-        self._conditions = conditions.read(self._folder)
+        if (wanted := conditions.read(self._folder)) != self._conditions:
+            self._conditions = wanted
+            self._writers = await self._find_writers()
         self._apply()
         traffic = {f"{a}>{b}": pipe.carried for (a, b), pipe in self._pipes.items() if a != b}
         writer.write(msgspec.json.encode(traffic))
@@ -123,15 +123,11 @@ class Network:
             if caller.callee and caller.gate is self._gates[gate] and not caller.finished
         )
 
-    def _find_writers(self) -> set[str]:
-        """Asked as a load balancer would ask."""
-        writers = set()
-        for site in SITES:
-            for node in self._plan.select(site, "web"):
-                try:
-                    http.get(f"http://{node.address}/writable", seconds=0.5)
-                except OSError:
-                    continue
-                writers.add(site)
-                break
-        return writers
+    async def _find_writers(self) -> set[str]:
+        """Asked as a load balancer would ask, and only while it matters: the cache is held at the standby alone."""
+        if "cache" not in self._conditions.stalls and not self._conditions.lags.get("cache"):
+            return set()
+        nodes = self._plan.select(role="web")
+        questions = (asyncio.to_thread(http.get, f"http://{node.address}/writable", seconds=0.5) for node in nodes)
+        answers = await asyncio.gather(*questions, return_exceptions=True)
+        return {node.place for node, answer in zip(nodes, answers, strict=True) if isinstance(answer, bytes)}

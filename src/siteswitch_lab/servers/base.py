@@ -54,13 +54,12 @@ class Server(ABC):
     def release(self) -> None:  # noqa: B027 - most servers hold nothing
         """Free what the killed server held outside its processes and its disk."""
 
-    def start(self) -> None:
+    def launch(self) -> None:
         with self.lock():
             if processes.pid_of(self.folder, self.node.name) is None:
                 self.disk.mkdir(mode=0o700, exist_ok=True)
                 command = self.prepare()
-                processes.launch(self.folder, self.node.name, command, self.environment(), self.folder.run)
-        self.finish()
+                processes.launch(self.folder, self.node.name, command, self.environment())
 
     def lock(self) -> AbstractContextManager[None]:
         """Held while the node is launched or its disk is copied or replaced."""

@@ -7,6 +7,7 @@ import sys
 from contextlib import suppress
 from typing import Any
 
+from siteswitch_lab import processes
 from siteswitch_lab.binaries import prefix, program
 from siteswitch_lab.configs import DATABASE, USER
 from siteswitch_lab.http import call
@@ -30,6 +31,10 @@ class Patroni(Database):
         self.prepare_disk()
         path = self.write_settings("yaml", json.dumps(self._settings(), indent=2))
         return unprivileged(sys.executable, "-m", "patroni", str(path))
+
+    def roots(self) -> list[int]:
+        """Patroni detaches the server that it starts."""
+        return super().roots() + processes.started_as("postgres", "-D", str(self.disk))
 
     def finish(self) -> None:
         """When PostgreSQL starts is up to Patroni, which may first have to wait for etcd or for a primary."""

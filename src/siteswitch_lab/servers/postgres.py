@@ -2,20 +2,19 @@
 
 import os
 import re
-from pathlib import Path
+import shlex
+import subprocess
 
 from siteswitch_lab import processes
 from siteswitch_lab.binaries import program
 from siteswitch_lab.configs import DATABASE, USER
 from siteswitch_lab.errors import LabError
-from siteswitch_lab.folder import remove, run
+from siteswitch_lab.folder import draft_of, remove, run
 from siteswitch_lab.plan import PRODUCT_ROLES, Node
 from siteswitch_lab.servers.base import Server
-from siteswitch_lab.waiting import wait_for
 
 ACCESS_RULES = ["host all all all scram-sha-256", "host replication all all scram-sha-256"]
 _NOBODY = 65534
-_CLONE_SECONDS = 60
 
 
 def unprivileged(*command: str) -> list[str]:
@@ -65,16 +64,14 @@ class Database(Server):
             "log_min_error_statement": "panic",  # A failed CREATE SUBSCRIPTION holds a password.
         }
 
-    def roots(self) -> list[int]:
-        """Patroni detaches the server that it starts."""
-        return super().roots() + processes.started_as([program("postgres"), "-D", str(self.disk)])
-
     def release(self) -> None:
         """A killed server leaves a System V segment, of which a machine has only a few thousand."""
         lock_file = self.disk / "postmaster.pid"
         segment = re.search(r"^ *\d+ +(\d+)$", lock_file.read_text(), re.MULTILINE) if lock_file.exists() else None
-        if segment and re.search(rf"^ *-?\d+ +{segment[1]} ", Path("/proc/sysvipc/shm").read_text(), re.MULTILINE):
-            run(["ipcrm", "--shmem-id", segment[1]])
+        if segment:
+            subprocess.run(
+                ["ipcrm", "--shmem-id", segment[1]], capture_output=True
+            )  # Another kill may have been first.
 
     def prepare_disk(self) -> None:
         """The last server's process id may be a zombie's or a stranger's by now, and would stop the next."""
@@ -93,17 +90,13 @@ class Postgres(Database):
         if self.node != primary:
             settings["primary_conninfo"] = f"host={primary.host} port={primary.port()} user={USER}"
             settings["primary_slot_name"] = slot_of(self.node)
-        if self.is_empty():
-            draft = self.disk.with_name(f"{self.disk.name}.draft")
-            remove(draft)
-            if self.node == primary:
-                self._create(draft)
-            else:
-                self._clone(primary, draft)
-            draft.replace(self.disk)
+        server = [program("postgres"), "-D", str(self.disk), *(f"--{name}={value}" for name, value in settings.items())]
         self.prepare_disk()
-        options = [f"--{name}={value}" for name, value in settings.items()]
-        return unprivileged(program("postgres"), "-D", str(self.disk), *options)
+        if self.is_empty() and self.node != primary:
+            return unprivileged("sh", "-c", f"{self._clone_script(primary)} && exec {shlex.join(server)}")
+        if self.is_empty():
+            self._create()
+        return unprivileged(*server)
 
     def environment(self) -> dict[str, str]:
         return super().environment() | {"PGPASSWORD": self.folder.secret("rows"), "PGCONNECT_TIMEOUT": "5"}
@@ -112,25 +105,32 @@ class Postgres(Database):
         return [node for node in self.members[1:] if node in self.plan.local] if self.node == self.members[0] else []
 
     def finish(self) -> None:
+        """An empty replica whose primary is away is left waiting for it."""
+        primary = processes.pid_of(self.folder, self.members[0].name)
+        if self.is_empty() and self.members[0] in self.plan.local and (not primary or processes.is_paused(primary)):
+            return
         probe = [program("pg_isready"), *login(self.node), f"--dbname={DATABASE}"]
         self.wait("to accept connections", lambda: run(probe), (LabError,))
 
-    def _tool(self, name: str, *arguments: str, feed: str = "") -> str:
-        return run(unprivileged(program(name), *arguments), feed=feed, environment=self.environment())
+    def _create(self) -> None:
+        def tool(name: str, *arguments: str, feed: str = "") -> None:
+            run(unprivileged(program(name), *arguments), feed=feed, environment=self.environment())
 
-    def _create(self, draft: Path) -> None:
+        draft = draft_of(self.disk)
+        remove(draft)
         account = [f"--username={USER}", f"--pwfile={self.folder.secrets / 'rows'}", "--auth=scram-sha-256"]
-        self._tool("initdb", "--encoding=UTF8", "--locale=C", "--set=timezone=GMT", *account, str(draft))
-        slots = [f"SELECT pg_create_physical_replication_slot('{slot_of(node)}')\n" for node in self.members[1:]]
-        script = "".join([f"CREATE DATABASE {DATABASE}\n", *slots])
-        self._tool("postgres", "--single", "-D", str(draft), "--exit_on_error=on", "postgres", feed=script)
+        tool("initdb", "--encoding=UTF8", "--locale=C", "--set=timezone=GMT", *account, str(draft))
+        create = f"CREATE DATABASE {DATABASE}\n"
+        tool("postgres", "--single", "-D", str(draft), "--exit_on_error=on", "postgres", feed=create)
+        draft.replace(self.disk)
 
-    def _clone(self, primary: Node, draft: Path) -> None:
-        def copy() -> bool:
-            self._tool(
-                "pg_basebackup", *login(primary), f"--slot={slot_of(self.node)}", "--checkpoint=fast", "-D", str(draft)
-            )
-            return True
-
-        wait_for(self.folder, f"{primary.name}, to copy it", copy, retry=(LabError,), seconds=_CLONE_SECONDS)
-        (draft / "standby.signal").touch()
+    def _clone_script(self, primary: Node) -> str:
+        """It takes a new slot, since the old one may have been given up for holding too much log."""
+        slot, draft, disk = slot_of(self.node), shlex.quote(str(draft_of(self.disk))), shlex.quote(str(self.disk))
+        query = f"SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '{slot}'"
+        drop = shlex.join([program("psql"), "-X", *login(primary), "-c", query, DATABASE])
+        copy = shlex.join([program("pg_basebackup"), *login(primary), "-C", f"--slot={slot}", "--checkpoint=fast"])
+        return (
+            f"until rm -rf {draft} && {drop} && {copy} -D {draft}; do sleep 0.5; done;"
+            f" touch {draft}/standby.signal && sync {draft} && mv -T {draft} {disk}"
+        )

@@ -1,11 +1,11 @@
 """Harness nodes and Lorewiki, started as an operator would start them."""
 
-import os
 import struct
 import sys
 from pathlib import Path
 
 from siteswitch_lab import configs
+from siteswitch_lab.processes import python_environment
 from siteswitch_lab.servers.base import Server
 
 _SKEW = Path(__file__).parent.with_name("skew")
@@ -16,11 +16,8 @@ class Product(Server):
         return [sys.executable, "-m", package, "-c", str(configs.path_of(self.folder, self.node.name)), *arguments]
 
     def environment(self) -> dict[str, str]:
-        # A proxy meant for the internet would take traffic around the link.
-        inherited = {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")}
         self.skew_clock(None)
-        path = os.pathsep.join(filter(None, [str(_SKEW), os.environ.get("PYTHONPATH")]))
-        return inherited | {"PYTHONUNBUFFERED": "1", "PYTHONPATH": path, "SITESWITCH_LAB_CLOCK": str(self._clock)}
+        return python_environment(_SKEW) | {"SITESWITCH_LAB_CLOCK": str(self._clock)}
 
     def skew_clock(self, offset_s: float | None) -> None:
         """With None, it only makes sure that there is an offset. The offset outlives restarts."""
