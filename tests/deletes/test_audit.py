@@ -1,0 +1,227 @@
+"""`audit` finds and repairs damage done behind the guard's back, and raises no alarm over anything else."""
+
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from siteswitch.payload import Payload
+from siteswitch.protocol.versions import pack
+from siteswitch.site import NEWER_THAN_ANY
+
+pytestmark = pytest.mark.timeout(400)
+
+
+def key_of(path):
+    kind, name = path.split("/")
+    return "page" if kind == "pages" else kind, name
+
+
+def column(path):
+    return "\0".join(key_of(path)).encode()
+
+
+@pytest.fixture
+def written(east, west, audit):
+    """Writes each path, and returns once an audit has found it whole at both sites."""
+
+    def written(*paths):
+        writes = {path: east.put(path) for path in paths}
+        assert audit() == {}
+        return writes
+
+    return written
+
+
+def spoil(site, path, payload=None):
+    head = site.head(key_of(path))
+    object_ = head.key, head.version
+
+    def work(stores):
+        store = stores.bodies[head.body.store]
+        return store.put(object_, payload, replace=True) if payload else store.remove([object_])
+
+    site.behind(work)
+
+
+def test_a_busy_site_raises_no_alarm(east, west, audit):
+    stop = threading.Event()
+
+    def browse():
+        while not stop.is_set():
+            path = f"{random.choice(['pages', 'media'])}/busy-{random.randrange(8)}"
+            east.ask("DELETE", path) if random.random() < 0.15 else east.ask("PUT", path, b'{"text": "edit"}')
+            for site in (east, west):
+                site.ask("GET", path)
+
+    with ThreadPoolExecutor() as pool:
+        users = [pool.submit(browse) for _ in range(12)]
+        try:
+            found = [audit("--keys-per-s", rate) for rate in ("20000", "300", "20000", "20000")]
+        finally:
+            stop.set()
+    assert [user.result() for user in users] == [None] * 12
+    assert found == [{}] * 4
+
+
+def test_missing_and_corrupt_bodies_are_restored(east, west, written, audit):
+    writes = written("pages/absent-page", "pages/corrupt-page", "media/absent-file", "media/corrupt-file")
+    spoil(east, "pages/absent-page")
+    spoil(west, "pages/corrupt-page", Payload(b"noise"))
+    spoil(west, "media/absent-file")
+    spoil(east, "media/corrupt-file", Payload(b"noise"))
+    assert (west.get("media/absent-file"), east.get("media/corrupt-file")) == (503, 503)
+    assert audit() == {
+        key_of(path)[1]: ("dangling", "restored", "content" if "page" in path else "blobs") for path in writes
+    }
+    assert all(site.get(path) == write for site in (east, west) for path, write in writes.items())
+    assert audit() == {}
+
+
+def test_a_file_that_no_site_has_stays_open_until_it_is_given_up(module_lab, east, west, written, audit):
+    older = east.put("media/doomed")
+    written("media/doomed")
+    for site in (east, west):
+        spoil(site, "media/doomed")
+    assert audit(outcome="needs_attention") == {"doomed": ("dangling", "open", "blobs")}
+    assert east.get("media/doomed") == 503
+    assert module_lab.run("reconcile", "--give-up-on", "west")[0] == 0
+    assert east.get("media/doomed") == older
+    assert audit() == {}
+
+
+def test_rows_changed_with_the_triggers_off_are_put_right(east, west, written, audit):
+    east.put("pages/rewound")
+    writes = written(*(f"pages/{name}" for name in ("edited", "dropped", "headless", "rewound", "doubled")))
+    east.tamper("UPDATE revisions SET data = 'defaced' WHERE key = %s", column("pages/edited"))
+    for table in ("revisions", "heads"):
+        west.tamper(f"DELETE FROM {table} WHERE key = %s", column("pages/dropped"))
+    for site in (east, west):
+        site.tamper("DELETE FROM heads WHERE key = %s", column("pages/headless"))
+    rewind = "UPDATE heads h SET version = (SELECT min(version) FROM revisions WHERE key = h.key) WHERE key = %s"
+    east.tamper(rewind, column("pages/rewound"))
+    west.tamper("INSERT INTO revisions SELECT * FROM revisions WHERE key = %s", column("pages/doubled"))
+    assert east.get("pages/edited") == 503
+    assert audit() == {key_of(path)[1]: ("stale", "restored", "rows") for path in writes}
+    assert all(site.get(path) == write for site in (east, west) for path, write in writes.items())
+    assert audit() == {}
+
+
+def test_a_forged_row_is_removed_and_never_reaches_the_other_site(east, west, written, audit):
+    writes = written("pages/model")
+    forge = """INSERT INTO revisions SELECT %s, key, deleted, conditional, store, size, digest, links, 'forged', source,
+               checksum FROM revisions WHERE key = %s"""
+    east.tamper(forge, pack(900, 1), column("pages/model"))
+    east.tamper("UPDATE heads SET version = %s WHERE key = %s", pack(900, 1), column("pages/model"))
+    assert audit() == {"model": ("stale", "restored", "rows")}
+    assert east.get("pages/model") == west.get("pages/model") == writes["pages/model"]
+
+
+def test_a_row_put_back_over_its_delete_is_deleted_again(east, west, written, audit, wait_for):
+    writes = written("pages/undead")
+    [revision] = west.behind(lambda stores: stores.rows[0].history(key_of("pages/undead")))
+    east.delete("pages/undead")
+    assert audit() == {}
+    for table in ("revisions", "heads"):
+        east.tamper(f"DELETE FROM {table} WHERE key = %s", column("pages/undead"))
+    east.behind(lambda stores: stores.copy_in([revision]))
+    assert audit() == {"undead": ("resurrected", "removed", "rows")}
+    assert east.get("pages/undead") == west.get("pages/undead") == 404
+    wait_for(lambda: not east.where(*writes.values()) and not west.where(*writes.values()))
+
+
+def test_a_row_spoiled_at_both_sites_is_reported_lost(module_lab, east, west, written, audit, wait_for):
+    older = east.put("pages/ruined")
+    written("pages/ruined")
+    for site in (east, west):
+        site.tamper("UPDATE revisions SET data = '' WHERE version = %s", site.head(key_of("pages/ruined")).version)
+    assert audit(outcome="needs_attention") == {"ruined": ("lost", "open", "rows")}
+    wait_for(lambda: east.get("pages/ruined") == west.get("pages/ruined") == older)
+    assert module_lab.run("reconcile", "--give-up-on", "west")[0] == 0
+    assert audit() == {}
+
+
+def test_planted_cache_entries_are_evicted(east, west, written, audit, wait_for):
+    paths = ["pages/outdated", "pages/erased"]
+    keys = [key_of(path) for path in paths]
+    written(*paths)
+
+    def entries():
+        for path in paths:
+            west.get(path)
+        return west.behind(lambda stores: stores.caches[0].get(keys))[1]
+
+    wait_for(lambda: all(entries()))
+    planted = dict(zip(keys, entries(), strict=True)) | {("page", "nonsense"): b"not an entry"}
+    newer = written("pages/outdated")["pages/outdated"]
+    east.delete("pages/erased")
+    assert audit() == {}
+
+    async def plant(stores):
+        [cache] = stores.caches
+        await cache.evict([(key, NEWER_THAN_ANY) for key in planted])
+        tickets = await cache.tickets(list(planted))
+        await cache.fill([(key, ticket, 1, planted[key]) for key, ticket in zip(planted, tickets, strict=True)])
+
+    west.behind(plant)
+    assert audit() == {
+        "outdated": ("stale", "restored", "cache"),
+        "erased": ("resurrected", "removed", "cache"),
+        "nonsense": ("stale", "restored", "cache"),
+    }
+    assert [west.get(path) for path in paths] == [newer, 404]
+
+
+def test_orphans_are_removed_but_not_what_the_harness_never_wrote(east, west, audit):
+    orphans = {"content": (("page", "stray-page"), pack(0, 10**6)), "blobs": (("media", "stray-file"), pack(0, 10**6))}
+    unborn = ("media", "unborn"), pack(900, 1)
+    for store, object_ in [*orphans.items(), ("blobs", unborn)]:
+        west.behind(lambda stores, s=store, o=object_: stores.bodies[s].put(o, Payload(b"stray")))
+    west.door.bucket().put("backups/notes.txt", b"someone else's")
+    try:
+        assert audit() == {
+            "stray-page": ("orphan", "removed", "content"),
+            "stray-file": ("orphan", "removed", "blobs"),
+            "unborn": ("orphan", "given_up", "blobs"),
+            "backups/notes.txt": ("orphan", "given_up", "blobs"),
+        }
+        for store, object_ in orphans.items():
+            assert west.behind(lambda stores, s=store, o=object_: stores.bodies[s].get(o)) is None
+        assert west.behind(lambda stores: stores.bodies["blobs"].get(unborn))
+        assert "backups/notes.txt" in west.door.blobs()
+    finally:
+        west.behind(lambda stores: stores.bodies["blobs"].remove([unborn]))
+        west.door.bucket().delete("backups/notes.txt")
+
+
+def test_an_audit_outlives_its_controller_and_carries_on_where_it_was(module_lab, east, west, written, wait_for):
+    written("pages/zzz-last")
+    spoil(west, "pages/zzz-last")
+
+    def latest():
+        return east.behind(lambda stores: stores.casebook.operations(1))[0]
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(module_lab.run, "audit", "--keys-per-s", "40")
+        wait_for(lambda: "page" in latest().resume.get("audit rows 0", ""))
+        spoil(west, "media/File-0")  # The audit has passed it.
+        controllers = [node.name for node in module_lab.nodes("east", "controller")]
+        module_lab.kill(*controllers)
+        module_lab.start(*controllers)
+        wait_for(lambda: latest().outcome)
+    operation = latest()
+    found = east.behind(lambda stores: stores.casebook.findings(operation.id))
+    assert (operation.outcome, [finding.key[1] for finding in found]) == ("done", ["zzz-last"])
+    assert module_lab.run("audit")[1]["counts"] == {"dangling": 1}
+
+
+def test_with_one_site_fenced_an_audit_is_incomplete_and_removes_nothing(module_lab, east, west, audit):
+    orphan = ("media", "kept-for-now"), pack(0, 10**6)
+    west.behind(lambda stores: stores.bodies["blobs"].put(orphan, Payload(b"stray")))
+    assert module_lab.run("failover", "--to", "west")[0] == 0
+    result = module_lab.run("audit")[1]
+    assert (result["outcome"], result["complete"], result["counts"]) == ("needs_attention", False, {})
+    assert module_lab.run("rejoin", "--site", "east")[0] == 0
+    assert audit() == {"kept-for-now": ("orphan", "removed", "blobs")}
+    assert module_lab.run("switch", "--to", "east")[0] == 0

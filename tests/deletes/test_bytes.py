@@ -1,0 +1,95 @@
+"""Deleted bytes leave all four stores at both sites, however late they arrive.
+
+The drill `expired-tombstones` covers a site that is away for longer than Cassandra keeps its tombstones.
+"""
+
+import pytest
+
+pytestmark = pytest.mark.timeout(400)
+
+
+def test_a_delete_takes_every_revision_out_of_every_store(east, west, wait_for):
+    paths = ["pages/Gone", "media/gone"]
+    older, writes = ([east.put(path) for path in paths] for _ in range(2))
+    for site in (east, west):
+        wait_for(lambda site=site: [site.get(path) for path in paths] == writes)
+        wait_for(lambda site=site: site.where(*writes) == {"rows", "content", "blobs", "cache"})
+    for path in paths:
+        east.delete(path)
+    assert {site.get(path) for site in (east, west) for path in paths} == {404}
+    wait_for(lambda: not east.where(*older, *writes) and not west.where(*older, *writes))
+
+
+@pytest.mark.parametrize("store", ["rows", "content", "blobs"])
+def test_what_was_on_its_way_goes_too_and_a_new_body_stays(module_lab, east, west, wait_for, store):
+    gone, reborn = ([f"{kind}/{name}-{store}" for kind in ("pages", "media")] for name in ("late", "reborn"))
+    module_lab.stall(store)
+    try:
+        deleted = [east.put(path) for path in gone + reborn]
+        for path in gone + reborn:
+            east.delete(path)
+        kept = [east.put(path) for path in reborn]
+        assert {west.get(path) for path in gone} == {404}
+    finally:
+        module_lab.unstall(store)
+    for site in (east, west):
+        wait_for(lambda site=site: [site.get(path) for path in reborn] == kept)
+        wait_for(lambda site=site: not site.where(*deleted))
+        assert [site.get(path) for path in gone + reborn] == [404, 404, *kept]
+        assert site.where(*kept) >= {"rows", "content", "blobs"}
+
+
+def test_hints_delivered_after_the_delete_bring_nothing_back(module_lab, east, west, wait_for):
+    module_lab.kill("west-content-0")
+    try:
+        deleted, witness = east.put("pages/Hinted"), east.put("pages/Hinted-too")
+        east.delete("pages/Hinted")
+        wait_for(lambda: not east.where(deleted))
+        hints = module_lab.data_dir("east-content-0") / "hints"
+        wait_for(lambda: any(hints.glob("*.hints")))
+    finally:
+        module_lab.start("west-content-0")
+    wait_for(lambda: not any(hints.glob("*.hints")) and witness in west.door.writes_in_content())
+    wait_for(lambda: not west.where(deleted))
+    assert (east.where(deleted), east.get("pages/Hinted"), west.get("pages/Hinted")) == (set(), 404, 404)
+
+
+def test_a_blob_that_lands_after_its_sweep_is_swept_again(east, west, wait_for):
+    write = east.put("media/straggler")
+    copies = {path: blob for path, blob in east.door.blobs().items() if "straggler" in path}
+    wait_for(lambda: write in west.door.writes_in_blobs())
+    east.delete("media/straggler")
+    wait_for(lambda: not any("straggler" in entry["path"] for entry in west.door.bucket().list().collect()))
+    for path, blob in copies.items():
+        west.door.bucket().put(path, blob)
+    assert copies and west.get("media/straggler") == 404
+    wait_for(lambda: write not in west.door.writes_in_blobs())
+
+
+def test_audit_undoes_a_careless_reverse_sync(module_lab, east, west, wait_for, audit):
+    names = [f"secret-{number}" for number in range(10)]
+    writes = {east.put(f"media/{name}") for name in names}
+    assert module_lab.run("switch", "--to", "west")[0] == 0
+    try:
+        auditors = [node.name for node in module_lab.nodes("east", "auditor")]
+        module_lab.kill(*auditors)  # So that the old site's bucket keeps the files.
+        for name in names:
+            west.delete(f"media/{name}")
+
+        def next_sweep_is_minutes_away():
+            with west.database() as database:
+                soon = "SELECT FROM garbage WHERE position('secret' IN key) > 0 AND due > now() + '2 minutes'"
+                return database.execute(soon).rowcount == len(names)
+
+        wait_for(next_sweep_is_minutes_away)
+        east.copy_bucket_to(west)
+        assert writes <= west.door.writes_in_blobs()
+        assert {site.get(f"media/{name}") for site in (east, west) for name in names} <= {404, 503}
+        assert {west.get(f"media/{name}") for name in names} == {404}
+        module_lab.start(*auditors)
+        assert audit() == dict.fromkeys(names, ("resurrected", "removed", "blobs"))
+        assert not west.where(*writes)
+        wait_for(lambda: not east.where(*writes))
+    finally:
+        module_lab.start("east")
+        module_lab.run("switch", "--to", "east")
