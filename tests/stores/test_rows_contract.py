@@ -295,3 +295,21 @@ async def test_empty_batches(writer):
     for method in (writer.copy_in, writer.apply, writer.strand, writer.release, writer.discard, writer.swept):
         await method([])
     assert await writer.commit([], NO_FLOORS) == await writer.scan(None, 1) == []
+
+
+async def test_claims_tell_what_is_needed_from_what_is_leaving_or_unknown(rows):
+    await rows.copy_in([revision(A, 1), revision(A, 2), revision(B, 3), tombstone(B, 4)])
+    await rows.strand([loss(A, 2), loss(C, 5), loss(C, 6)])
+    await rows.release([v(6)])
+    asked = [body_of(A, 1), body_of(A, 2), body_of(C, 5), body_of(B, 3), body_of(C, 6), body_of(B, 1), body_of(A, 9)]
+    assert await rows.claims(asked) == ["named"] * 3 + ["leaving"] * 2 + [None] * 2
+    await rows.swept([body_of(C, 6)])
+    assert await rows.claims([body_of(C, 6), Garbage("blobs", (A, v(1)))]) == [None, None]
+
+
+async def test_mending_a_sound_key_only_adds(rows):
+    await rows.copy_in([revision(A, 1), tombstone(A, 2)])
+    await rows.mend([A], [revision(A, 3)])
+    assert await versions(rows, A) == [v(3), v(2), v(1)]
+    assert await head(rows, A) == Head(A, v(3), False, v(2), BODY, ())
+    assert await rows.damaged(None, None, 10) == []
