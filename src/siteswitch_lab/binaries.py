@@ -10,6 +10,7 @@ import tempfile
 from pathlib import Path
 
 from siteswitch_lab.errors import LabError
+from siteswitch_lab.folder import write_private
 from siteswitch_lab.locks import locked
 from siteswitch_lab.progress import step
 
@@ -49,6 +50,8 @@ def fetch() -> Path:
     folder = prefix()
     complete = folder / "complete"
     if complete.exists():
+        if not (original := Path(complete.read_text())).exists():
+            raise LabError(f"The servers in {folder} run only at {original}. Move them back, or remove the folder.")
         return folder
     folder.parent.mkdir(parents=True, exist_ok=True)
     with locked(folder.with_suffix(".lock")):
@@ -59,7 +62,7 @@ def fetch() -> Path:
                 with step("Fetching Cassandra"):
                     _install_cassandra(folder, Path(downloads))
             os.sync()
-            complete.touch()
+            write_private(complete, str(folder)).chmod(0o644)
     return folder
 
 

@@ -59,8 +59,7 @@ class Database(Server):
             "max_slot_wal_keep_size": "4GB",
             "wal_retrieve_retry_interval": "500ms",
             "hot_standby_feedback": "on",
-            "timezone": "GMT",  # The one zone that needs no files, whose path is fixed when the servers are fetched.
-            "log_timezone": "GMT",
+            "log_timezone": "UTC",
             "log_min_error_statement": "panic",  # A failed CREATE SUBSCRIPTION holds a password.
         }
 
@@ -119,7 +118,7 @@ class Postgres(Database):
         draft = draft_of(self.disk)
         remove(draft)
         account = [f"--username={USER}", f"--pwfile={self.folder.secrets / 'rows'}", "--auth=scram-sha-256"]
-        tool("initdb", "--encoding=UTF8", "--locale=C", "--set=timezone=GMT", *account, str(draft))
+        tool("initdb", "--encoding=UTF8", "--locale=C", *account, str(draft))
         create = f"CREATE DATABASE {DATABASE}\n"
         tool("postgres", "--single", "-D", str(draft), "--exit_on_error=on", "postgres", feed=create)
         draft.replace(self.disk)
