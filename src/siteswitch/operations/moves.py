@@ -71,12 +71,15 @@ async def failover(run: Run, order: cases.Failover, observer: Observer) -> Ended
         await run.save()
     call = lambda step: m.Seize(operation.id, order.confirm_down, order.expect_epoch, step)  # noqa: E731
     progress = await _follow(run, call, _OPEN_S)
-    if progress and progress.outcome == "refused":
+    if progress and progress.outcome == "refused" and site.journal.state.operation != operation.id:
         return Ended("refused", f"The failover was refused: {progress.reason}.", "See `status`.")
     if progress and progress.outcome == "done":
         operation.writes_open_seconds = run.refresh().seconds
-    elif (state := await _await_scribe(run, _OPEN_S if progress else 5)) is None or state.writer != site.name:
-        return Ended("refused" if state else "unknown", "The failover did not take effect.", "See `status`.")
+    elif (state := await _await_scribe(run, _OPEN_S if progress and not progress.outcome else 10)) is None:
+        next_step = "Ask `status`. If it has, its report is written once two places answer."
+        return Ended("unknown", "Contact was lost, and the failover may or may not have taken effect.", next_step)
+    elif state.writer != site.name:
+        return Ended("refused", "The failover did not take effect.", "See `status`.")
     return await finish_failover(run)
 
 

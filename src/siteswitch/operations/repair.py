@@ -107,11 +107,13 @@ class Repairer:
             intent = intents.get(revision.version) or Intent(revision.key, revision.version)
             if result := await self._replay_one(revision, intent, later):
                 return result if known or result[0] == "conflict" else ("given_up", result[1])
-            deleted_since = head and head.last_delete > revision.version
-            if known and deleted_since and revision.body and not await self.body_of(revision):
-                return "removed", "its own site deleted it afterwards"
         elif known:
             return "removed", "it was never committed"
+        # Its own site sweeps the row and the body of a write that it deleted afterwards.
+        wanted = revision.version if revision and known else finding.version
+        deleted_since = self._peer and head and head.last_delete > wanted
+        if deleted_since and not (revision and known and (not revision.body or await self.body_of(revision))):
+            return "removed", "it was deleted afterwards"
         if not self._give_up:
             return None
         return "given_up", f"left at {show(head.version)}" if head and not head.deleted else "removed"

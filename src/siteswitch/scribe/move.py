@@ -9,7 +9,7 @@ from siteswitch.waiting import Signal
 class Move:
     def __init__(self, operation: str) -> None:
         self.progress = Progress(operation, ["check"])
-        self.cancelled = False
+        self.cancelled = self.opening_sent = False
         self.fenced_at: float | None = None
         self._changed = Signal()
 

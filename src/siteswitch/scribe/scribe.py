@@ -195,15 +195,17 @@ class Scribe:
             if not office or office.term.ended or not office.term.safe or call.confirm_down:
                 move.step("seal")
                 try:
-                    office = self._enter(await persist(lambda: self._seal(mandate), 5.0))
+                    office = self._enter(await persist(lambda: self._seal(mandate, move), 5.0))
                 except (Refusal, Unreachable) as error:
-                    return move.end("refused", str(error))
+                    # An opening that any keeper holds may yet be built on, so nobody can say that nothing changed.
+                    return move.end("aborted" if move.opening_sent else "refused", str(error))
         move.step("apply tombstones")
         await self._changed.until(lambda: not office.preparing, 3600)
         return move.end("aborted" if office.term.ended else "done", "a later epoch was opened meanwhile")
 
-    async def _seal(self, mandate: Mandate) -> Term:
+    async def _seal(self, mandate: Mandate, move: Move) -> Term:
         term = await elect(self._site, self._name, mandate)
+        move.opening_sent = True
         try:
             await term.make_safe(term.state.opened, 3.0)
         except BaseException:
