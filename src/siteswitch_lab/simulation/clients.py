@@ -99,6 +99,7 @@ class Clients:
                 raise Refused("not connected")
             receipt = await world.ask(name, self._send(world.services[name], change), _PATIENCE_SECONDS)
             attempt.outcome, attempt.version, told = "acknowledged", receipt.version, show(receipt.version)
+            world.note_write(receipt.version)
             self._writer, self._seen[change.key] = site, receipt.version
         except Refused as refusal:
             attempt.outcome, told = "refused", type(refusal).__name__

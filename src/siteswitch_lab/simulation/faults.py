@@ -9,6 +9,7 @@ from typing import Any
 from siteswitch.payload import Payload
 from siteswitch_lab.simulation.layout import SITES
 from siteswitch_lab.simulation.servers import Server
+from siteswitch_lab.simulation.stores.rows import Tables
 from siteswitch_lab.simulation.world import World
 
 Fault = Callable[[], Coroutine[Any, Any, None]]
@@ -26,6 +27,7 @@ class Faults:
         self._world, self._dice = world, world.dice("faults")
         self._running: list[asyncio.Task[None]] = []
         self._mending_keeper = False
+        self._wiped_rows_at: str | None = None
         self.blocking_until = 0.0
         """When the last fault that can stop writes ended, or infinity while there is one."""
         self._blocking = 0
@@ -233,6 +235,10 @@ class Faults:
     async def _rows_restored(self) -> None:
         server = self._dice.choice(self._servers(self._dice.choice(SITES), "rows"))
         backup = copy.deepcopy(server.store.tables)
+        # An empty disk, but only where the other site can make up for it.
+        if self._dice.random() < 0.3 and self._wiped_rows_at in (None, server.process.place):
+            backup = Tables(marks={lane: [0] * len(marks) for lane, marks in backup.marks.items()})
+            self._wiped_rows_at = server.process.place
         await self._a_while()
         with self._in_force("rows restored from a backup", server.process.name), self._down([server]):
             server.store.restore(backup)

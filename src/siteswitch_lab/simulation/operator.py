@@ -16,7 +16,7 @@ from siteswitch_lab.simulation.faults import Faults
 from siteswitch_lab.simulation.layout import SITES
 from siteswitch_lab.simulation.world import Gone, World
 
-_PATIENCE_SECONDS = 90.0
+_PATIENCE_SECONDS = 45.0
 
 
 @dataclass

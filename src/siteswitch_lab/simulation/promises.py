@@ -110,6 +110,8 @@ class Promises:
 
     def _move(self, command: Command) -> Offences:
         order, operation, held = command.order, command.operation, command.inventory
+        if operation and operation.outcome in ("refused", "aborted") and operation.id in self._world.moved_by:
+            yield "outcomes_are_true", f"{operation.id} ended as {operation.outcome}, yet moved the writer"
         if isinstance(order, cases.Switch) and operation and not command.disturbed:
             if operation.outcome not in ("done", "refused", "aborted"):
                 yield "planned_switch", f"with nothing broken, {operation.id} ended as {operation.outcome}"

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Iterator
+from functools import partial
 
 from siteswitch.protocol import cases
 from siteswitch.protocol.versions import show
@@ -11,7 +12,7 @@ from siteswitch_lab.simulation.operator import Operator
 from siteswitch_lab.simulation.world import World
 
 _SETTLE_SECONDS = 5
-_TIDY_SECONDS = 150
+_TIDY_SECONDS = 90
 _TRIES = 3
 
 
@@ -25,6 +26,9 @@ async def recover(world: World, operator: Operator, clients: Clients, stores_los
     if stores_lost_data:
         await _insist(operator, cases.Audit, ("done", "needs_attention"))
         await _insist(operator, lambda: cases.Reconcile(give_up_on=operator.standby))
+    findings = world.storage.sites[operator.writer].findings()
+    for key in dict.fromkeys(finding.key for finding in findings if finding.state == "conflict"):
+        await _insist(operator, partial(cases.Resolve, key, "current"))
     for _ in range(2):
         for key in (PAGES[0], FILES[0]):
             if (await clients.write(clients.new_put(key), operator.writer)).outcome != "acknowledged":
@@ -64,8 +68,7 @@ def _untidy(world: World) -> Iterator[str]:
         for store, bodies in site.bodies.items():
             for key, version in bodies.objects:
                 head = site.shard(key).head(key)
-                kept = any(version in other.shard(key).tables.stranded for other in sites.values())
-                if head and version < head.last_delete and not kept:
+                if head and version < head.last_delete:
                     yield f"deleted bytes remain in {name}'s {store}: {key[1]} {show(version)}"
 
 

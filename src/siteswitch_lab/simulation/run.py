@@ -9,7 +9,7 @@ import sys
 import time
 import warnings
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
 
@@ -27,6 +27,9 @@ from siteswitch_lab.simulation.servers import at_once
 from siteswitch_lab.simulation.world import World
 
 _STORM_SECONDS = 25.0
+Script = Callable[[World, Clients, Faults, Operator], Awaitable[None]]
+"""What happens between a clean start and the recovery."""
+_scripts: list[Script] = []
 _kept: list[object] = []
 """Finalizing a run's coroutines would run their `finally` blocks, with no loop to run them on."""
 
@@ -42,11 +45,16 @@ class Outcome:
     """Of every answer and its time. Two runs of one seed have the same."""
 
 
-def run_seeds(
-    seeds: Iterable[int], jobs: int = 1, verbosity: int = 0, prepare: Callable[[], object] = dict
-) -> Iterator[Outcome]:
-    """Outcomes in the order of the seeds. `prepare` runs first in each process, and may patch what it likes."""
-    with multiprocessing.get_context("fork").Pool(jobs, prepare, maxtasksperchild=1) as pool:
+async def storm(world: World, clients: Clients, faults: Faults, operator: Operator) -> None:
+    background = [asyncio.create_task(clients.run()), asyncio.create_task(faults.run())]
+    await operator.work_until(world.loop.now + _STORM_SECONDS)
+    for task in background:
+        task.cancel()
+
+
+def run_seeds(seeds: Iterable[int], jobs: int = 1, verbosity: int = 0, script: Script = storm) -> Iterator[Outcome]:
+    """Outcomes in the order of the seeds. The processes are forked, so they inherit whatever a test has patched."""
+    with multiprocessing.get_context("fork").Pool(jobs, _scripts.append, (script,), maxtasksperchild=1) as pool:
         yield from pool.imap(partial(_run, verbosity=verbosity), seeds)
 
 
@@ -78,10 +86,7 @@ async def _story(loop: VirtualLoop, events: Events, seed: int) -> str:
     for name in world.nodes:
         world.start(name)
     await asyncio.sleep(1.5)
-    storm = [asyncio.create_task(clients.run()), asyncio.create_task(faults.run())]
-    await operator.work_until(_STORM_SECONDS)
-    for task in storm:
-        task.cancel()
+    await _scripts[-1](world, clients, faults, operator)
     await faults.finish()
     await clients.finish()
     events.say("the faults are over")

@@ -10,6 +10,7 @@ from siteswitch.guard import Guard
 from siteswitch.journal.keeper import Keeper
 from siteswitch.operations.controller import Controller
 from siteswitch.protocol.journal import State
+from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.scribe.scribe import Scribe
 from siteswitch.site import Site
 from siteswitch_lab.simulation.disks import Disk
@@ -48,6 +49,8 @@ class World:
         self.disks = {name: self.new_disk() for name in self.named(role="keeper")}
         self.services: dict[str, Any] = {}
         self._stopped_by = dict.fromkeys(self.nodes, 1)
+        self.moved_by: set[str] = set()
+        """The operations that truly moved the writer."""
         self._lives = 0
         self._asked: dict[str, list[asyncio.Future[Any]]] = {}
 
@@ -65,6 +68,10 @@ class World:
         """The newest on any keeper's disk."""
         entries = [entry for disk in self.disks.values() if (entry := disk.last(with_state=True))]
         return max(entries, key=lambda entry: entry.version).state if entries else None
+
+    def note_write(self, version: Version) -> None:
+        if (state := self.state()) and state.epoch == epoch_of(version):
+            self.moved_by.add(state.operation)
 
     def new_disk(self) -> Disk:
         def has_power() -> bool:
