@@ -45,7 +45,8 @@ def _duties(site: Site) -> list[_Duty]:
             for slice_ in range(site.config.slices)
         ),
         *(_Duty(f"cache node {index}", partial(run_cache_node, site, index), 0.1) for index in caches),
-        *(_Duty(f"collecting shard {shard}", partial(upkeep.collect, site, shard), 0.5) for shard in shards),
+        *(_Duty(f"retiring in shard {shard}", partial(upkeep.retire, site, shard), 0.5) for shard in shards),
+        *(_Duty(f"sweeping for shard {shard}", partial(upkeep.sweep, site, shard), 0.5) for shard in shards),
         *(_Duty(f"replication of shard {shard}", partial(upkeep.replicate, site, shard), 2) for shard in shards),
         *(_Duty(f"{store} beacon", partial(upkeep.tend_beacon, site, store), 0.5) for store in site.stores.bodies),
         _Duty("publishing watermarks", publish, 0.1),

@@ -68,8 +68,8 @@ async def tend_beacon(site: Site, store: BodyStore) -> None:
         await asyncio.sleep(1)
 
 
-async def collect(site: Site, shard: int) -> None:
-    """Remove deleted and superseded revisions, then the bodies that nothing names any more."""
+async def retire(site: Site, shard: int) -> None:
+    """Remove deleted and superseded revisions."""
     rows, state = site.stores.rows[shard], site.journal.state
     deleted_through = min((await rows.marks())["tombstones"])
     # A repair may have to fall back on an older revision.
@@ -77,6 +77,11 @@ async def collect(site: Site, shard: int) -> None:
     superseded_through = 0 if repairing else state.verified_everywhere()
     while await rows.retire(deleted_through, superseded_through, site.config.retention.revisions, _BATCH) >= _BATCH:
         pass
+
+
+async def sweep(site: Site, shard: int) -> None:
+    """Remove the bodies that nothing names any more."""
+    rows = site.stores.rows[shard]
     while garbage := await rows.garbage(_BATCH):
         await together(
             bodies.remove([item.object for item in garbage if item.store == name])

@@ -55,6 +55,11 @@ def next_epoch(promised: Iterable[int]) -> int:
     return highest + 2 if highest else 1
 
 
+def stride_of(epoch: int) -> int:
+    """It rises with each blind epoch."""
+    return epoch // (_BLIND_STRIDE // 2)
+
+
 def blind_epoch(promised: Iterable[int], site_index: int) -> int:
     """For a failover that cannot know what the other site did alone: far above its epochs, and never one of them."""
     return (max(promised) // _BLIND_STRIDE + 1) * _BLIND_STRIDE + site_index * _BLIND_STRIDE // 2 + 2

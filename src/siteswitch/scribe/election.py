@@ -61,8 +61,8 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
             raise Unreachable(f"only {', '.join(quorum.holding(journal.places, tips)) or 'no place'} answered")
     seen = _check(site, mandate, newest(tips).state)
     doubt = _doubt(site, seen, tips, forced)
-    if doubt and not forced and seen.writer == site.name:
-        raise Unreachable(f"{site.name}'s own keepers must answer, since it may have written alone")
+    if doubt and not forced and seen.writer == site.name and not mandate.failover:
+        raise Unreachable("the keepers of both sites must answer, since one may have written alone")
     promised = [tip.promised for tip in tips.values()]
     epoch = quorum.blind_epoch(promised, site.config.sites.index(site.name)) if doubt else quorum.next_epoch(promised)
 
@@ -71,6 +71,8 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
 
     def enough(replies: dict[str, tuple[bool, m.Tip]]) -> bool:
         yes = granted(replies)
+        if doubt and site.name not in quorum.holding(journal.places, yes):
+            return False  # Or this site could pick the same number again.
         if forced:
             return quorum.is_quorum(journal.places, left, yes)
         return ordinary(yes) and bool(doubt or not _doubt(site, seen, yes, forced))
@@ -123,6 +125,9 @@ def _doubt(site: Site, state: State, tips: dict[str, m.Tip], forced: bool) -> st
         # With no witness, the other site could have gone on only if this one had been stopped.
         sure = state.writer == site.name and attentive and len(site.config.places) == 2
         why = "too few places answered"
+    elif quorum.stride_of(max(tip.promised for tip in tips.values())) > quorum.stride_of(state.epoch):
+        sure = set(site.config.sites) <= set(answered)
+        why = "an epoch may have been opened on the operator's word"
     else:
         sure = attentive or state.writer in answered
         why = f"{' and '.join(answered)} had both stopped since they last heard from {state.writer}"

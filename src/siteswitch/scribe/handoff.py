@@ -27,7 +27,7 @@ from siteswitch.waiting import FAULTS, Tasks
 _STRAGGLER_S = 0.1
 _HEIR_SILENT_S = 2.0
 _QUICK_ROUND_S = 0.3
-_AUDITORS_BACKLOG = 20_000
+_AUDITORS_BACKLOG = 8_000
 
 
 class GaveUp(Exception):
@@ -122,7 +122,7 @@ async def _drain_while_writing(site: Site, order: Switch, move: Move, tasks: Tas
             if mark > best:
                 best, moved_at = mark, clock.now()
             move.progress.behind = sequence_of(site.journal.tip.last) - sequence_of(mark)
-            few = move.progress.behind < _AUDITORS_BACKLOG or clock.now() - moved_at > 2
+            few = move.progress.behind < _AUDITORS_BACKLOG or clock.now() - moved_at > 4
             if few and mark >= site.journal.tip.start:
                 drain = Drain(site, marks, tasks)
                 break

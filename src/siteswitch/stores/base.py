@@ -192,8 +192,11 @@ class Bodies(Protocol):
 
     async def remove(self, objects: Sequence[ObjectId]) -> None: ...
 
-    def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId]]]:
-        """Every object, in pages, in no order. Each page comes with the `after` that resumes behind it."""
+    def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
+        """Every object, in pages, in no order. Each page comes with the `after` that resumes behind it.
+
+        A string is the name of something in the store that the harness did not put there.
+        """
 
     async def beacon(self) -> Version:
         """The version last given to `set_beacon` at this site, or 0. It goes back when the store does."""
@@ -215,6 +218,9 @@ class Cache(Protocol):
 
     async def get(self, keys: Sequence[Key]) -> tuple[Version, list[bytes | None]]:
         """The node's mark, or 0 if it has none, and the entries, as of one instant."""
+
+    async def keys(self, cursor: str) -> tuple[str, list[Key]]:
+        """One page of the keys that have entries, and the next cursor. It starts and ends as an empty string."""
 
     async def tickets(self, keys: Sequence[Key]) -> list[bytes]:
         """A ticket for each key. Readers share one that is still valid. It leaves a cached entry in place."""
