@@ -22,7 +22,7 @@ _PART_BYTES = 8 << 20
 _PARTS_AT_ONCE = 4
 _READS_AT_ONCE = 256
 _LARGE_READS_AT_ONCE = 8
-_REMOVALS_AT_ONCE = 32
+_REMOVALS_AT_ONCE = 2  # They share one write lock with the uploads, which somebody is waiting for.
 _PAGE = 1000
 _ERRORS = (BaseError, OSError)
 
