@@ -1,0 +1,61 @@
+"""Checks the models in model/ exhaustively, and that the check fails when a safeguard is taken out."""
+
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+MODELS = Path(__file__).parents[2] / "model"
+SOUND = [("epochs",), ("epochs", "WIPE"), ("epochs", "ALONE"), ("leases",)]
+BROKEN = [
+    ("epochs", "NO_SEAL"),
+    ("epochs", "PROMISED_TWICE"),
+    ("epochs", "ONE_PROMISE_IS_ENOUGH"),
+    ("epochs", "COMMIT_BEFORE_SAFE"),
+    ("epochs", "TAKEOVER_FROM_THE_OTHER_SITE"),
+    ("epochs", "HANDOFF_NUMBER_NOT_RESERVED"),
+    ("epochs", "NO_DATABASE_FENCE"),
+    ("epochs", "NO_DRAIN"),
+    ("epochs", "WIPE", "EMPTY_KEEPER_VOTES"),
+    ("epochs", "ALONE", "ALONE_IN_THE_NEXT_EPOCH"),
+    ("epochs", "ALONE", "FAILOVER_IN_DOUBT"),
+    ("epochs", "ALONE", "LEAPS_OVER_A_BLIND_EPOCH"),
+    ("epochs", "ALONE", "BLIND_WITHOUT_OWN_KEEPER"),
+    ("leases", "NO_WAIT_FOR_READERS"),
+    ("leases", "ONE_PLACE_LEASES"),
+    ("leases", "LEASE_COUNTED_FROM_REPLY"),
+    ("leases", "GRANTS_FORGOTTEN_AT_RESTART"),
+    ("leases", "STORE_TRUSTED_BLINDLY"),
+    ("leases", "UNSAFE_REFUSAL"),
+]
+
+pytestmark = pytest.mark.skipif(
+    not (shutil.which("spin") and shutil.which("gcc")), reason="needs Spin and a C compiler: apt-get install spin gcc"
+)
+
+
+def verify(folder, model, *macros):
+    """The verifier's report."""
+    shutil.copy(MODELS / f"{model}.pml", folder)
+    for command in (
+        ["spin", *(f"-D{macro}" for macro in macros), "-a", f"{model}.pml"],
+        ["gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"],
+        ["./pan", "-n"],
+    ):
+        run = subprocess.run(command, cwd=folder, capture_output=True, text=True, check=False)
+        assert run.returncode == 0, run.stdout + run.stderr
+    return run.stdout
+
+
+@pytest.mark.parametrize("variant", SOUND, ids=" ".join)
+def test_no_reachable_state_breaks_a_promise(tmp_path, variant):
+    report = verify(tmp_path, *variant)
+    assert "errors: 0" in report, report
+    assert not re.search("Search not completed|depth too small|out of memory", report), report
+
+
+@pytest.mark.parametrize("variant", BROKEN, ids=" ".join)
+def test_without_a_safeguard_there_is_a_counterexample(tmp_path, variant):
+    assert "pan:1: assertion violated" in verify(tmp_path, *variant)
