@@ -13,7 +13,7 @@ from siteswitch import clock
 from siteswitch.auditor import upkeep
 from siteswitch.auditor.lanes import run_cache_node, run_lane
 from siteswitch.protocol.journal import LANES
-from siteswitch.protocol.messages import Call, Ping
+from siteswitch.protocol.messages import Call, Ping, StandAside
 from siteswitch.site import Site
 from siteswitch.waiting import repeat
 
@@ -27,6 +27,8 @@ class _Duty:
     pause_s: float
     while_fenced: bool = False
     """A fenced site keeps its data as it is until the operator lets it rejoin."""
+    stands_aside: bool = False
+    """A switch copies the last blobs itself. Copying them twice, or sweeping meanwhile, would only slow it."""
 
 
 def _duties(site: Site) -> list[_Duty]:
@@ -39,14 +41,22 @@ def _duties(site: Site) -> list[_Duty]:
 
     return [
         *(
-            _Duty(f"{lane} lane {shard}.{slice_}", partial(run_lane, site, lane, shard, slice_), 0.1)
+            _Duty(
+                f"{lane} lane {shard}.{slice_}",
+                partial(run_lane, site, lane, shard, slice_),
+                0.1,
+                stands_aside=lane == "blobs",
+            )
             for lane in LANES
             for shard in shards
             for slice_ in range(site.config.slices)
         ),
         *(_Duty(f"cache node {index}", partial(run_cache_node, site, index), 0.1) for index in caches),
         *(_Duty(f"retiring in shard {shard}", partial(upkeep.retire, site, shard), 0.5) for shard in shards),
-        *(_Duty(f"sweeping for shard {shard}", partial(upkeep.sweep, site, shard), 0.5) for shard in shards),
+        *(
+            _Duty(f"sweeping for shard {shard}", partial(upkeep.sweep, site, shard), 0.5, stands_aside=True)
+            for shard in shards
+        ),
         *(_Duty(f"replication of shard {shard}", partial(upkeep.replicate, site, shard), 2) for shard in shards),
         *(_Duty(f"{store} beacon", partial(upkeep.tend_beacon, site, store), 0.5) for store in site.stores.bodies),
         _Duty("publishing watermarks", publish, 0.1),
@@ -60,6 +70,7 @@ class Auditor:
         self._site, self._name = site, name
         self._heard_at = dict.fromkeys(site.config.places[site.name].auditors, clock.now())
         self._duties = _duties(site)
+        self._aside_until = 0.0
         self._running: dict[_Duty, asyncio.Task[None]] = {}
 
     async def run(self) -> None:
@@ -71,7 +82,11 @@ class Auditor:
         finally:
             self._site.tasks.cancel()
 
-    async def handle(self, call: Call[Any]) -> list[str]:
+    async def handle(self, call: Call[Any]) -> list[str] | None:
+        if isinstance(call, StandAside):
+            self._aside_until = clock.now() + call.seconds
+            await self._share()
+            return None
         return [duty.name for duty in self._running]
 
     async def _ping(self, name: str) -> None:
@@ -87,6 +102,7 @@ class Auditor:
             if owner not in alive:
                 owner = alive[index // len(everyone) % len(alive)]
             mine = owner == self._name and (duty.while_fenced or not fenced)
+            mine &= not duty.stands_aside or clock.now() >= self._aside_until
             if mine and duty not in self._running:
                 self._running[duty] = self._site.tasks.spawn(repeat(duty.name, duty.work, duty.pause_s))
             elif not mine and duty in self._running:

@@ -224,6 +224,12 @@ class Ping(Call[list[str]]):
     """The reply names the operations that the process is running."""
 
 
+class StandAside(Call[None]):
+    """Asks an auditor to leave the blob store to a switch for a moment."""
+
+    seconds: float
+
+
 class Start(Call[Operation]):
     id: str
     order: AnyOrder
@@ -254,7 +260,7 @@ class Digests(Call[list[bytes | None]]):
 CALLS: tuple[type[Call[Any]], ...] = (
     *(Peek, Gossip, Promise, Append, Read, Renew, AwaitCleared),
     *(Intend, Settle, Marks, Distrust, Lose, Standing, Reported, Inherit, Seize, Inquire, Yield),
-    *(Ping, Start, Watch, Changes, Sync, Digests),
+    *(Ping, StandAside, Start, Watch, Changes, Sync, Digests),
 )
 
 

@@ -4,13 +4,16 @@ It does the auditors' work again from their watermarks, since it must not wait f
 being alive. It reads entries before they are safe: a fate is a fact about the old site's database either way.
 """
 
+import asyncio
 import math
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+from siteswitch import clock
 from siteswitch.auditor.verify import apply_tombstones, ensure, evictions_of, objects_of
 from siteswitch.protocol.journal import Intent, Lane
 from siteswitch.protocol.ledger import Batch, Ledger
+from siteswitch.protocol.messages import StandAside
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site, cache_name
 from siteswitch.waiting import Signal, Tasks, persist, repeat, together
@@ -18,6 +21,8 @@ from siteswitch.waiting import Signal, Tasks, persist, repeat, together
 _POLL_S = 0.004
 _MAX_BEHIND = 10_000
 _MAX_BATCHES = 64
+_ASIDE_S = 0.3
+_ASIDE_TIMES = 60
 
 
 class Drain:
@@ -26,11 +31,13 @@ class Drain:
         self._changed = Signal()
         self._pending: dict[int, Batch] = {}
         self._ledger = Ledger(0)
+        self._slowest_s: dict[str, float] = {}
         self.failed_caches: set[str] = set()
         self.waiting_for: dict[str, int] = {}
         """How many batches each store is holding up."""
         if marks["cache"] < site.journal.tip.start:
             self.failed_caches = {cache_name(index) for index in range(len(site.stores.caches))}
+        tasks.spawn(self._clear_the_way())
         tasks.spawn(repeat("draining", self._follow, 0))
 
     @property
@@ -45,8 +52,19 @@ class Drain:
 
         return await self._changed.until(reached, timeout_s)
 
+    def take_slowest(self) -> dict[str, float]:
+        slowest, self._slowest_s = self._slowest_s, {}
+        return slowest
+
     def whole_at(self, final: Version) -> bool:
         return self._ledger.read == final and not self._ledger.open and not self._pending
+
+    async def _clear_the_way(self) -> None:
+        site = self._site
+        for _ in range(_ASIDE_TIMES):
+            for auditor in (name for place in site.config.places.values() for name in place.auditors):
+                self._tasks.spawn(site.network.call(auditor, StandAside(2 * _ASIDE_S), 1.0))
+            await asyncio.sleep(_ASIDE_S)
 
     async def _follow(self) -> None:
         self._ledger = Ledger(max(self._site.journal.tip.start, min(self._marks.values())))
@@ -72,7 +90,9 @@ class Drain:
 
     async def _wait_for(self, store: str, work: Callable[[], Awaitable[None]]) -> None:
         self.waiting_for[store] = self.waiting_for.get(store, 0) + 1
+        started = clock.now()
         await persist(work, math.inf)
+        self._slowest_s[store] = max(self._slowest_s.get(store, 0), round(clock.now() - started, 3))
         self.waiting_for[store] -= 1
 
     def _above(self, lane: Lane, batch: Batch) -> list[Intent]:

@@ -7,6 +7,7 @@ silent or late, the old site opens a later epoch, which it may do only if the he
 
 import asyncio
 import contextlib
+import logging
 
 from msgspec.structs import replace
 
@@ -24,6 +25,7 @@ from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 from siteswitch.waiting import FAULTS, Tasks
 
+log = logging.getLogger(__name__)
 _STRAGGLER_S = 0.1
 _HEIR_SILENT_S = 2.0
 _QUICK_ROUND_S = 0.3
@@ -93,6 +95,7 @@ async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[T
     finally:
         tasks.cancel()
     move.step("open the new epoch")
+    log.info("%s fenced in %.3f s; slowest batch by store: %s", state.writer, handoff.fenced_s, drain.take_slowest())
     assert final.state
     opened = opening_version(state.epoch + 1, final.version)
     changes = {"writer": site.name, "scribe": scribe, "cause": "switch", "operation": move.progress.operation}
@@ -135,6 +138,7 @@ async def _drain_while_writing(site: Site, order: Switch, move: Move, tasks: Tas
             move.progress.behind = drain.behind
             check()
         round_s = clock.now() - started
+        log.info("drained a round in %.3f s; slowest batch by store: %s", round_s, drain.take_slowest())
         quick = round_s < _QUICK_ROUND_S + site.journal.round_trip_s
         fits = 1.5 * round_s < drain_budget_s(order.max_pause_s)
         if fits and not move.cancelled and (quick or (last_round_s is not None and round_s > 0.8 * last_round_s)):
