@@ -90,6 +90,23 @@ def test_with_no_controller_the_outcome_is_unknown(pair):
     assert "never sent" in result["reason"]
 
 
+def test_losing_every_controller_part_way_names_the_operation(pair):
+    process = started(pair)
+    pair.stop("east", "west")
+    result = json.loads(process.communicate()[0])
+    assert (process.returncode, [result["operation"]]) == (6, list(pair.east.operations))
+    assert "may still be running" in result["reason"]
+
+
+def test_watching_goes_on_when_contact_is_lost(pair):
+    process = pair.start("status", "--watch")
+    assert any(b"epoch 3" in line for line in process.stdout)
+    pair.stop("east", "west")
+    assert any(b"No controller" in line for line in process.stdout)
+    process.send_signal(signal.SIGINT)
+    assert process.wait() == 0
+
+
 def test_status_trusts_the_site_that_is_not_cut_off(pair):
     pair.east.now.places_answering = ["east"]
     pair.west.now = msgspec.structs.replace(pair.west.now, epoch=4, writer="west", places_answering=["west", "witness"])

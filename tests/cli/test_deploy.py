@@ -104,3 +104,12 @@ def test_curl_through_haproxy_sees_no_error_across_planned_switches(module_lab, 
             stop.touch()
             haproxy.terminate()
     assert {tuple(answer.split()[:2]) for answer in answers} == {("PUT", "200"), ("GET", "200")}
+
+
+def test_every_node_serves_metrics_and_only_controllers_the_api(module_lab):
+    config = module_lab.config()
+    curl = "curl", "-sS", "--cacert", config.tls.ca_file, "--connect-to"
+    for _, role, node in map(config.find, config.node_names()):
+        assert "process_cpu_seconds_total" in output(*curl, f"::{node.http}", "https://siteswitch/metrics")
+        problem = json.loads(output(*curl, f"::{node.http}", "https://siteswitch/api/status"))
+        assert problem["status"] == (401 if role == "controller" else 404)

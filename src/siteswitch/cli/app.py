@@ -2,12 +2,12 @@
 
 import io
 import sys
+import traceback
 from itertools import takewhile
 from typing import NoReturn
 
 import click
 
-from siteswitch import escaping
 from siteswitch.cli import findings, install, look, orders
 from siteswitch.cli.outcome import USAGE_EXIT, Failure, note, print_json
 from siteswitch.cli.session import common_options, examples
@@ -94,15 +94,20 @@ def main() -> NoReturn:
         error.show(shown)
         note(shown.getvalue().rstrip())
         failure = Failure("refused", error.format_message(), error.exit_code)
-    except (ConfigError, click.Abort, Failure) as error:
+    except Exception as error:
         failure = _failure(error)
         note(f"{failure.outcome.capitalize() if failure.exit_code != USAGE_EXIT else 'Error'}: {failure}")
     if as_json:
-        print_json({**failure.fields, "outcome": failure.outcome, "reason": escaping.prose(str(failure))})
+        print_json({**failure.fields, "outcome": failure.outcome, "reason": str(failure)})
     sys.exit(failure.exit_code)
 
 
-def _failure(error: ConfigError | click.Abort | Failure) -> Failure:
+def _failure(error: Exception) -> Failure:
     if isinstance(error, ConfigError):
         return Failure("refused", str(error), USAGE_EXIT)
-    return error if isinstance(error, Failure) else Failure("unknown", "The command was interrupted.")
+    if isinstance(error, Failure):
+        return error
+    if isinstance(error, click.Abort):
+        return Failure("unknown", "The command was interrupted.")
+    traceback.print_exception(error)
+    return Failure("unknown", f"The command itself failed: {error!r}. Ask `status` for the state now.")

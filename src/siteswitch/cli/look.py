@@ -16,7 +16,7 @@ from siteswitch.config import ConfigError
 @click.option("--watch", is_flag=True, help="Redraw every second, until Ctrl-C.")
 @with_session
 def status(session: Session, watch: bool) -> None:
-    """Show who writes, how far each store trails, and what is at risk."""
+    """Show the writer, each store's lag and what is at risk."""
     if not watch:
         session.finish(session.controllers.status(), wording.status)
     if session.json:
@@ -45,7 +45,7 @@ def explain(session: Session, kind: str, key: str) -> None:
 @click.option("--last", type=click.IntRange(1, 100_000), default=100_000, metavar="N", help="Only the latest N.")
 @with_session
 def history(session: Session, last: int) -> None:
-    """List every operation: who, why, when, its steps and its outcome."""
+    """List every operation, with its steps and outcome."""
     session.finish(session.at_writer().get("/api/operations", limit=last), wording.history)
 
 
@@ -53,7 +53,7 @@ def history(session: Session, last: int) -> None:
 @click.option("--offline", is_flag=True, help="Check the file alone, and contact nothing.")
 @with_session
 def check(session: Session, offline: bool) -> None:
-    """Check the configuration and the live stores, and print each fix."""
+    """Check the configuration and the stores, and print fixes."""
     try:
         _ = session.config
     except ConfigError as error:
