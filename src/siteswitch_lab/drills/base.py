@@ -2,15 +2,17 @@
 
 import time
 from collections import Counter
-from collections.abc import Callable, Collection
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass, field
+from typing import Any
 
-from siteswitch_lab.judge.record import Step
-from siteswitch_lab.judge.trial import Trial
+from siteswitch_lab.judge.record import Key, Step
+from siteswitch_lab.judge.trial import STORES, Trial
 from siteswitch_lab.judge.verdicts import PRECISE, REPORT, Promise
-from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.judge.workload import Workload, key_at
 
 COPIED_STORES = ("rows", "content", "blobs")
+ROLES = ("keeper", "scribe", "auditor", "controller", "web", *STORES)
 NO_FAILOVER = (REPORT, PRECISE)
 
 
@@ -19,7 +21,7 @@ class Drill:
     name: str
     script: Callable[[Trial], None]
     untested: Collection[Promise] = ()
-    preload_files: bool = True
+    lab: Mapping[str, Any] = field(default_factory=dict)  # Options of `Lab.up` that it depends on.
 
     @property
     def story(self) -> str:
@@ -59,6 +61,19 @@ def lose_writer(trial: Trial, seconds_behind: float, *stores: str, **load: float
     trial.survey(failover)
     unstall(trial, *stores)
     return failover
+
+
+def expect_writes(trial: Trial, when: str) -> None:
+    """That writes go on at all. How long they stopped is measured, and is in the run's `write_gaps`."""
+    keys = [key_at("page", n) for n in trial.workload.pages[-4:]] + [key_at("media", trial.workload.files[-1])]
+    taken: set[Key] = set()
+
+    def all_taken() -> bool:
+        waiting = [key for key in keys if key not in taken]
+        taken.update((call.kind, call.key) for call in trial.send("PUT", waiting) if call.acknowledged)
+        return len(taken) == len(keys)
+
+    trial.expect(trial.wait_until(all_taken), f"pages and files are written {when}")
 
 
 def findings(trial: Trial, failover: Step) -> Counter[str]:

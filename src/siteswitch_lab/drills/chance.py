@@ -6,10 +6,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from siteswitch_lab.drills.base import COPIED_STORES, Drill
+from siteswitch_lab.drills.base import COPIED_STORES, ROLES, Drill
 from siteswitch_lab.judge.trial import STORES, Trial
-
-ROLES = ("keeper", "scribe", "auditor", "controller", "web", *STORES)
 
 Undo = Callable[[], None]
 

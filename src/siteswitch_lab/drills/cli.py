@@ -46,7 +46,7 @@ def _run(
     waiting = list(drills.items())
     with options.inconclusive_on_error(as_json=as_json):
         while waiting and not (existing and results):
-            with runs.lab_for(workload(rate), existing, size, files=waiting[0][1].preload_files) as lab:
+            with runs.lab_for(workload(rate), existing, **{"size": size, **waiting[0][1].lab}) as lab:
                 while waiting:
                     seed, one = waiting.pop(0)
                     judged = runs.run(

@@ -108,7 +108,7 @@ def interrupted_rejoin(trial: Trial) -> None:
         trial.wait_for_stores(trial.standby)
         time.sleep(5)
         first = background.submit(trial.command, "rejoin", "--site", trial.standby)
-        trial.wait_until(lambda: bool(trial.status().get("operation")) or first.done(), 10, every=0.02)
+        trial.wait_for_operation(first.done)
         time.sleep(0.2)
         trial.premise(not first.done(), "a rejoin still running when its controller is killed")
         for name in ("kill", "start"):

@@ -24,7 +24,7 @@ def hung_database(trial: Trial) -> None:
         trial.fault("lag", "rows", 2)  # Keeps the switch busy for long enough to be hit.
         time.sleep(4)
         running = background.submit(trial.command, "switch", "--to", trial.standby)
-        trial.wait_until(lambda: bool(trial.status().get("operation")) or running.done(), 10, every=0.02)
+        trial.wait_for_operation(running.done)
         trial.fault("pause", *databases)
         trial.premise(not running.done(), "a switch still running when the database hangs")
         waking = trial.now() + LIMIT_SECONDS + 2

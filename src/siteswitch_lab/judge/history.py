@@ -145,7 +145,15 @@ class History:
         return next(iter(self.claims.get(epoch, ())), None)
 
     def _failovers(self) -> list[Failover]:
-        moves = [s for name in ("switch", "failover") for s in self.record.commands(name)]
+        recalled = [step for step in self.record.steps if step.role == "recalled"]
+        moves = recalled + self.record.commands("switch")
+        # A failover that finds its work done has no report of its own.
+        moves += [
+            step
+            for step in self.record.commands("failover")
+            if step.result.get("complete") is not None
+            and all(step.result.get("operation") != other.result["operation"] for other in recalled)
+        ]
         moved = sorted(
             (s for s in moves if s.result.get("outcome") in ("done", "needs_attention")), key=lambda s: s.end
         )

@@ -7,7 +7,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable
 
-from siteswitch_lab.judge.record import Call, Step
+from siteswitch_lab.judge.record import Call, Record, Step
 
 KEY_GROUPS = 16
 
@@ -53,6 +53,22 @@ def _longest(moments: list[float], span: Span) -> float:
     return round(max(end - start for start, end in gaps(moments, span)), 4)
 
 
+def around_faults(record: Record) -> list[dict[str, object]]:
+    """The longest gap for each kind of write from each outage's start until just after its end."""
+    spans = outages(record.steps)
+    if not spans:
+        return []
+    measured = Pauses(record.calls)
+    offered = sorted(call.start for call in record.calls if call.method != "GET")
+    faults = {step.start: str(step) for step in record.steps if step.role == "fault"}
+    found: list[dict[str, object]] = []
+    for start, end in spans:
+        # The load may have been off for part of the outage, and then the gap says nothing.
+        if max(b - a for a, b in gaps(offered, (start, min(end + 1, record.steps[-1].end)))) < 1:
+            found.append({"fault": faults[start], "seconds": measured.by_kind((start, end + 1))})
+    return found
+
+
 def outages(steps: Iterable[Step]) -> list[Span]:
     """When something was dead, frozen or cut off. Lag and stalls are not outages."""
     spans, broken, since = [], set[str](), 0.0
@@ -62,7 +78,7 @@ def outages(steps: Iterable[Step]) -> list[Span]:
         was_broken = bool(broken)
         if step.name in ("kill", "pause", "wipe", "cut"):
             broken.update(["link"] if step.name == "cut" else step.args)
-        elif step.name in ("start", "resume", "heal"):
+        elif step.name in ("start", "resume", "restore", "heal"):
             mended = ["link"] if step.name == "heal" else step.args
             broken = {name for name in broken if name not in mended and name.partition("-")[0] not in mended}
         if broken and not was_broken:

@@ -13,7 +13,7 @@ from typing import Any
 
 import msgspec
 
-from siteswitch_lab.judge import plot, record, words
+from siteswitch_lab.judge import pauses, plot, record, words
 from siteswitch_lab.judge.checker import judge
 from siteswitch_lab.judge.record import Record, Step
 from siteswitch_lab.judge.trial import StuckError, Trial
@@ -46,23 +46,22 @@ class Judged:
             "requests": len(self.record.calls),
             "switches": len(self.record.commands("switch")),
             "failovers": len(self.record.commands("failover")),
+            "write_gaps": pauses.around_faults(self.record),
             "record": str(self.folder),
             "page": str(self.folder / "index.html"),
         }
 
 
 @contextlib.contextmanager
-def lab_for(workload: Workload, existing: Path | None, size: str = "small", *, files: bool = True) -> Iterator[Lab]:
+def lab_for(workload: Workload, existing: Path | None, size: str = "small", **options: Any) -> Iterator[Lab]:
     """The lab in that folder, or else a new one that holds the workload's keys and is removed afterwards."""
     if existing:
         yield Lab(existing)
         return
     previous = signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     try:
-        with (
-            tempfile.TemporaryDirectory(prefix="siteswitch-") as scratch,
-            Lab.up(scratch, size=size, pages=workload.pages.stop, media=workload.files.stop if files else 0) as lab,
-        ):
+        options = {"size": size, "pages": workload.pages.stop, "media": workload.files.stop, **options}
+        with tempfile.TemporaryDirectory(prefix="siteswitch-") as scratch, Lab.up(scratch, **options) as lab:
             yield lab
     finally:
         signal.signal(signal.SIGTERM, previous)

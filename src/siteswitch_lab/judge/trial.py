@@ -150,10 +150,17 @@ class Trial:
         """A planned switch that must succeed."""
         return self.require(self.command("switch", "--to", self.standby, *args), "done")
 
-    def failover(self, *, kill_first_after: float | None = None) -> Step:
-        site = self.standby
-        step = self.command("failover", "--to", site, "--via", site, kill_first_after=kill_first_after)
-        self.failovers.append(self.require(step, "done"))
+    def failover(self, *args: str, site: str | None = None, after: Step | None = None) -> Step:
+        """A failover that must succeed. `after` is an earlier try at it, which may have done the work unheard."""
+        site = site or self.standby
+        words = ("failover", "--to", site, "--via", site, *args)
+        step = self._until_done(*words) if after else self.require(self.command(*words), "done")
+        if after:
+            past = self.command("history").result["operations"]
+            real = [one for one in past if one["type"] == "failover" and one["complete"] is not None][-1]
+            step = Step("recalled", "failover", step.args, after.start, step.end, result=real)
+            self.note(step)
+        self.failovers.append(step)
         self.report(step)
         return step
 
@@ -163,10 +170,13 @@ class Trial:
         return step
 
     def rejoin(self, *, kill_first_after: float | None = None) -> Step:
+        return self._until_done("rejoin", "--site", self.standby, kill_first_after=kill_first_after)
+
+    def _until_done(self, *words: str, kill_first_after: float | None = None) -> Step:
         """A site that has just been started may be turned away at first, so ask until it is taken."""
         deadline = self.now() + RECOVERY_SECONDS
         while True:
-            step = self.command("rejoin", "--site", self.standby, kill_first_after=kill_first_after)
+            step = self.command(*words, kill_first_after=kill_first_after)
             if step.result.get("outcome") not in ("refused", "unknown") or self.now() > deadline:
                 return self.require(step, "done")
             time.sleep(2)
@@ -176,6 +186,14 @@ class Trial:
         while not (held := condition()) and self.now() < deadline:
             time.sleep(every)
         return held
+
+    def wait_for_operation(self, ended: Callable[[], bool]) -> dict[str, Any] | None:
+        """The running operation, as soon as `status` shows it. None if it ended unseen."""
+        while not ended():
+            if operation := self.status().get("operation"):
+                return dict(operation)
+            time.sleep(0.02)
+        return None
 
     def wait_for_stores(self, site: str) -> None:
         """Until each accepts connections."""

@@ -26,7 +26,9 @@ def check(history: History, ledger: Ledger) -> None:
             writes[pauses.kind_of(call)].append(call)
     offered = {kind: sorted(call.start for call in calls) for kind, calls in writes.items()}
     taken = {kind: sorted(call.end for call in calls if call.acknowledged) for kind, calls in writes.items()}
-    outages, longest = pauses.outages(record.steps), 0.0
+    # A switch must end in time even if its controller does not live to see it.
+    excuses = (step for step in record.steps if not any("-controller-" in name for name in step.args))
+    outages, longest = pauses.outages(excuses), 0.0
     for step in record.commands("switch"):
         _check_outcome(history, step, ledger)
         if not any(_within(moments, step.start - UNDER_LOAD_SECONDS, step.start) for moments in offered.values()):

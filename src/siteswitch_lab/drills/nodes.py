@@ -1,0 +1,71 @@
+"""One node of each role fails, in each place, on a lab that replicates everything."""
+
+import time
+from collections.abc import Callable
+
+from siteswitch_lab.drills.base import ROLES, expect_writes, switch_under_load
+from siteswitch_lab.judge.trial import Trial
+
+DOWN_SECONDS = 3
+
+
+def _each_node(trial: Trial, episode: Callable[[str], None]) -> None:
+    names = [f"{site}-{role}-0" for site in (trial.writer, trial.standby) for role in ROLES] + ["witness-keeper-0"]
+    with trial.load():
+        for name in names:
+            time.sleep(2)
+            episode(name)
+            for site in trial.target.urls:
+                trial.wait_for_stores(site)
+            trial.settle()
+    switch_under_load(trial)
+
+
+def _go_without(trial: Trial, name: str, fault: str, cure: str) -> None:
+    trial.fault(fault, name)
+    time.sleep(DOWN_SECONDS)
+    expect_writes(trial, f"without {name}")
+    trial.fault(cure, name)
+
+
+def killed_nodes(trial: Trial) -> None:
+    """One node of each role is killed in turn, and writes go on without it."""
+    _each_node(trial, lambda name: _go_without(trial, name, "kill", "start"))
+
+
+def frozen_nodes(trial: Trial) -> None:
+    """One node of each role is frozen in turn, and wakes after the others have moved on."""
+    _each_node(trial, lambda name: _go_without(trial, name, "pause", "resume"))
+
+
+def wiped_nodes(trial: Trial) -> None:
+    """One node of each role in turn comes back with an empty disk."""
+    _each_node(trial, lambda name: _go_without(trial, name, "wipe", "start"))
+
+
+def restored_nodes(trial: Trial) -> None:
+    """One node of each role in turn comes back with an old copy of its disk."""
+
+    def episode(name: str) -> None:
+        trial.fault("snapshot", name)
+        time.sleep(DOWN_SECONDS)
+        _go_without(trial, name, "kill", "restore")
+
+    _each_node(trial, episode)
+
+
+def stores_go_back(trial: Trial) -> None:
+    """A site's only copy of a store is restored from an old disk, and is repaired from the other site."""
+    # The writer's rows are left out: losing those loses acknowledged writes, which takes a failover.
+    names = [f"{trial.standby}-{role}-0" for role in ("rows", "content", "blobs")]
+    names += [f"{trial.writer}-{role}-0" for role in ("content", "blobs", "cache")]
+    for name in names:
+        trial.fault("snapshot", name)
+        with trial.load(file_share=0.2, delete_share=0.15):
+            time.sleep(4)
+        trial.settle(drained=True)
+        with trial.load():
+            trial.fault("restore", name)
+            time.sleep(5)
+            trial.settle()
+    switch_under_load(trial)

@@ -1,0 +1,101 @@
+"""Operations whose controller dies, and operations that race."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from siteswitch_lab.drills.base import COPIED_STORES, cut_off, expect_writes, stall, switch_under_load, unstall
+from siteswitch_lab.judge.record import Step
+from siteswitch_lab.judge.trial import Trial
+
+# From when `status` first shows the operation. Together they fall in each of its steps.
+SWITCH_DELAYS = (0, 0.1, 0.2, 0.3, 0.45, 0.6)
+EMERGENCY_DELAYS = (0, 0.2, 0.5, 1.0)
+FAULTS = (("kill", "start"), ("pause", "resume"))
+
+
+def _strike(trial: Trial, delay: float, fault: str, cure: str, *words: str) -> Step:
+    """Run a command, and stop the controller that carries it out until the command has returned."""
+    with ThreadPoolExecutor(1) as background:
+        command = background.submit(trial.command, *words)
+        operation = trial.wait_for_operation(command.done)
+        time.sleep(delay)
+        if operation is None:
+            return command.result()
+        trial.fault(fault, operation["controller"])
+        step = command.result()
+    if words[0] == "switch":
+        expect_writes(trial, f"without {operation['controller']}")
+    trial.fault(cure, operation["controller"])
+    return step
+
+
+def orphaned_switches(trial: Trial) -> None:
+    """The controller is killed, or frozen, at each step of a switch."""
+    with trial.load():
+        for fault, cure in FAULTS:
+            for delay in SWITCH_DELAYS:
+                time.sleep(2)
+                step = _strike(trial, delay, fault, cure, "switch", "--to", trial.standby)
+                time.sleep(1)
+                trial.settle()
+                told = step.result.get("outcome") == "unknown" or step.result.get("writer") == trial.writer
+                trial.expect(told, "the site that the switch named is the one that writes", step.result.get("reason"))
+
+
+def _strand_writes(trial: Trial) -> None:
+    time.sleep(2)
+    stall(trial, *COPIED_STORES)
+    time.sleep(3)
+    cut_off(trial, trial.writer)
+
+
+def _let_back(trial: Trial) -> None:
+    unstall(trial, *COPIED_STORES)
+    trial.fault("heal")
+
+
+def orphaned_repairs(trial: Trial) -> None:
+    """The controller is killed, or frozen, at each step of a failover and of the rejoin after it."""
+    with trial.load():
+        for number, delay in enumerate(EMERGENCY_DELAYS * 2):
+            fault, cure = FAULTS[number // len(EMERGENCY_DELAYS)]
+            old, new = trial.writer, trial.standby
+            _strand_writes(trial)
+            first = _strike(trial, delay, fault, cure, "failover", "--to", new, "--via", new)
+            trial.survey(trial.failover(site=new, after=first))
+            _let_back(trial)
+            _strike(trial, delay * 6, fault, cure, "rejoin", "--site", old)
+            trial.rejoin()
+            trial.settle()
+    switch_under_load(trial)
+
+
+def _at_once(trial: Trial, *commands: tuple[str, ...]) -> list[Step]:
+    with ThreadPoolExecutor(len(commands)) as background:
+        steps = list(background.map(lambda words: trial.command(*words), commands))
+    outcomes = [step.result.get("outcome") for step in steps]
+    trial.expect("done" in outcomes and {*outcomes} <= {"done", "refused", "aborted"}, "one of them is done", outcomes)
+    return steps
+
+
+def racing_operators(trial: Trial) -> None:
+    """Two operators act at once, from both sites, with the same order and with opposed ones."""
+    sites = list(trial.target.urls)
+    with trial.load():
+        for targets in [sites, sites[::-1]] * 2 + [[site, site] for site in sites * 2]:
+            time.sleep(2)
+            steps = _at_once(
+                trial, *(("switch", "--to", to, "--via", via) for to, via in zip(targets, sites, strict=True))
+            )
+            trial.settle()
+            last = max((step for step in steps if step.result.get("epoch")), key=lambda step: step.result["epoch"])
+            trial.expect(last.result["writer"] == trial.writer, "the latest epoch that they named is the writer's")
+        old, new = trial.writer, trial.standby
+        _strand_writes(trial)
+        steps = _at_once(trial, *[("failover", "--to", new, "--via", new)] * 2)
+        trial.survey(trial.failover(site=new, after=min(steps, key=lambda step: step.start)))
+        _let_back(trial)
+        _at_once(trial, *(("rejoin", "--site", old, "--via", via) for via in sites))
+        trial.rejoin()
+        _at_once(trial, *(("reconcile", "--via", via) for via in sites))
+        trial.settle()

@@ -1,0 +1,115 @@
+"""Whole places freeze, vanish, lose their disks, or stop all at once."""
+
+import itertools
+import time
+
+from siteswitch_lab.drills.base import (
+    COPIED_STORES,
+    expect_writes,
+    findings,
+    lose_writer,
+    repair,
+    stall,
+    switch_under_load,
+    unstall,
+)
+from siteswitch_lab.judge.trial import Trial
+from siteswitch_lab.judge.workload import key_at
+
+
+def frozen_site(trial: Trial) -> None:
+    """The writer freezes with requests in hand, and wakes after a failover."""
+    old = trial.writer
+    with trial.load(stray_share=0.4, delete_share=0.15):
+        trial.fault("lag", "rows", 2)
+        time.sleep(5)
+        trial.fault("pause", old)
+        trial.survey(trial.failover())
+        time.sleep(4)
+        trial.fault("lag", "rows", 0)
+        trial.fault("resume", old)
+        time.sleep(5)
+        trial.rejoin()
+    switch_under_load(trial)
+
+
+def second_failover(trial: Trial) -> None:
+    """The new writer is lost too, before the old one has rejoined."""
+    first = trial.writer
+    lose_writer(trial, 4, "rows", "blobs")
+    stall(trial, *COPIED_STORES)
+    with trial.load():
+        trial.fault("start", first)
+        trial.wait_for_stores(first)
+        time.sleep(3)
+        trial.fault("kill", trial.writer)
+        failover = trial.failover()
+        time.sleep(2)
+    trial.survey(failover)
+    unstall(trial, *COPIED_STORES)
+    repair(trial)
+    switch_under_load(trial)
+
+
+def standby_away(trial: Trial) -> None:
+    """The standby is dead for a minute; the writer carries on, and the standby catches up by itself."""
+    with trial.load():
+        time.sleep(3)
+        trial.fault("kill", trial.standby)
+        time.sleep(5)
+        expect_writes(trial, "without the standby")
+        time.sleep(55)
+        trial.fault("start", trial.standby)
+        trial.settle()
+    switch_under_load(trial)
+
+
+def burnt_site(trial: Trial) -> None:
+    """The lost site returns with empty disks; the operator gives up on its data, and it is rebuilt."""
+    old = trial.writer
+    failover = lose_writer(trial, 4, "content", "blobs")
+    trial.premise(findings(trial, failover)["dangling"] > 10, "rows whose bodies are gone for good")
+    trial.fault("wipe", old)
+    with trial.load():
+        trial.require(trial.command("reconcile", "--give-up-on", old), "done")
+        trial.fault("start", old)
+        trial.require(trial.command("switch", "--to", old), "refused")
+        trial.rejoin()
+    switch_under_load(trial)
+
+
+def blackouts(trial: Trial) -> None:
+    """Everything is killed at once and started again, with each place going first in turn."""
+    places = [*trial.target.urls, "witness"]
+    with trial.load():
+        for order in list(itertools.permutations(places))[::2]:
+            time.sleep(4)
+            trial.fault("kill", *places)
+            for place in order:
+                trial.fault("start", place)
+                time.sleep(2)
+            trial.settle()
+            expect_writes(trial, "after everything has started again")
+    switch_under_load(trial)
+
+
+def no_witness(trial: Trial) -> None:
+    """With no witness, a cut stops writes, and going on alone takes the operator's word."""
+    old, new, probe = trial.writer, trial.standby, [key_at("page", trial.workload.pages[-1])]
+    with trial.load(stray_share=0.3):
+        trial.fault("lag", "rows", 2)
+        time.sleep(5)
+        trial.fault("cut", old, new)
+        trial.expect(not trial.send("PUT", probe)[0].acknowledged, "a write during the cut is not acknowledged")
+        trial.require(trial.command("failover", "--to", new, "--via", new), "refused")
+        trial.fault("kill", old)
+        trial.survey(trial.failover("--confirm-down", old))
+        expect_writes(trial, "at a site that goes on alone")
+        trial.expect(trial.send("DELETE", probe)[0].status == 503, "a site that writes alone refuses deletes")
+        trial.fault("lag", "rows", 0)
+        trial.fault("heal")
+        trial.fault("start", old)
+        trial.rejoin()
+        trial.settle()
+        trial.expect(trial.send("DELETE", probe)[0].status in (204, 404), "deletes are taken again after the rejoin")
+    switch_under_load(trial)
