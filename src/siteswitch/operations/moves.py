@@ -48,7 +48,7 @@ async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
     if fenced or not progress:
         # The old site either sees our opening or opens a later epoch itself. Say which.
         run.step("wait for writes to reopen")
-        fenced_at = clock.now() - sum(step.seconds for step in operation.steps if step.name != "drain")
+        fenced_at = clock.now() - sum(step.seconds for step in operation.steps if step.name not in ("check", "drain"))
         after = await _await_scribe(run, MAX_PAUSE_S - (clock.now() - fenced_at) - 2)
         operation.write_pause_seconds = clock.now() - fenced_at if fenced else 0
         if after and after.writer == site.name:
