@@ -5,6 +5,7 @@ import contextlib
 import gc
 import logging
 import signal
+import sqlite3
 from pathlib import Path
 
 import msgspec
@@ -12,7 +13,7 @@ import uvloop
 
 from siteswitch import api, network
 from siteswitch.auditor.auditor import Auditor
-from siteswitch.config import Config
+from siteswitch.config import Config, Node
 from siteswitch.journal.keeper import Keeper
 from siteswitch.journal.log import Log
 from siteswitch.operations.controller import Controller
@@ -46,15 +47,23 @@ async def _serve(config: Config, name: str, data_dir: Path) -> None:
     main = asyncio.current_task()
     assert main
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, main.cancel)
-    async with contextlib.AsyncExitStack() as stack:
-        service: Keeper | Scribe | Auditor | Controller
-        if role == "keeper":
-            data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
-            disk = stack.enter_context(contextlib.closing(Log(data_dir / "journal.sqlite")))
-            service = Keeper(config, name, network.TlsNetwork(config), disk)
-        else:
-            site = await stack.enter_async_context(open_site(config, place))
-            service = (Scribe if role == "scribe" else Auditor if role == "auditor" else Controller)(site, name)
-        await stack.enter_async_context(network.serve(config, node, service.handle))
-        await stack.enter_async_context(api.serve(config, node, service if isinstance(service, Controller) else None))
+    if role != "keeper":
+        async with open_site(config, place) as site:
+            kind = Scribe if role == "scribe" else Auditor if role == "auditor" else Controller
+            await _host(config, node, kind(site, name))
+        return
+    data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+    links = network.TlsNetwork(config)
+    while True:
+        try:
+            with contextlib.closing(Log(data_dir / "journal.sqlite")) as disk:
+                await _host(config, node, Keeper(config, name, links, disk))
+        except sqlite3.OperationalError as error:
+            logging.error("the disk failed (%s), so this keeper starts again from what it holds", error)
+            await asyncio.sleep(1)
+
+
+async def _host(config: Config, node: Node, service: Keeper | Scribe | Auditor | Controller) -> None:
+    desk = service if isinstance(service, Controller) else None
+    async with network.serve(config, node, service.handle), api.serve(config, node, desk):
         await service.run()

@@ -32,6 +32,7 @@ class Facts(Struct):
 class Log:
     def __init__(self, path: Path | str) -> None:
         self._db = sqlite3.connect(path)
+        self._failure: sqlite3.Error | None = None
         self._db.executescript("PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL")
         (stored_format,) = self._db.execute("PRAGMA user_version").fetchone()
         if stored_format == 0:
@@ -44,23 +45,33 @@ class Log:
         return msgspec.msgpack.decode(row[0], type=Facts) if row else Facts()
 
     def sync(self, facts: Facts) -> None:
-        self._db.execute("REPLACE INTO facts VALUES (1, ?)", (_encode(facts),))
+        """Fails for good after any failed change, which SQLite may have rolled back together with earlier ones."""
+        if self._failure:
+            raise self._failure
+        self._change("REPLACE INTO facts VALUES (1, ?)", [(_encode(facts),)])
         self._db.commit()
+
+    def _change(self, statement: str, rows: Sequence[tuple[object, ...]]) -> None:
+        try:
+            self._db.executemany(statement, rows)
+        except sqlite3.Error as error:
+            self._failure = error
+            raise
 
     def rollback(self) -> None:
         self._db.rollback()
 
     def append(self, entries: Sequence[Entry]) -> None:
         rows = [(entry.version, entry.state is not None, _encode(entry)) for entry in entries]
-        self._db.executemany("INSERT INTO entries VALUES (?, ?, ?)", rows)
+        self._change("INSERT INTO entries VALUES (?, ?, ?)", rows)
 
     def truncate(self, after: Version) -> None:
-        self._db.execute("DELETE FROM entries WHERE version > ?", (after,))
+        self._change("DELETE FROM entries WHERE version > ?", [(after,)])
 
     def collect(self, through: Version) -> None:
         """Drop entries up to about this version. The first one left has a state."""
         if first := self.last(at_most=through, with_state=True):
-            self._db.execute("DELETE FROM entries WHERE version < ?", (first.version,))
+            self._change("DELETE FROM entries WHERE version < ?", [(first.version,)])
 
     def has(self, version: Version) -> bool:
         return self._db.execute("SELECT 1 FROM entries WHERE version = ?", (version,)).fetchone() is not None

@@ -189,8 +189,10 @@ async def _predict_pause(run: Run, order: cases.Switch, observer: Observer) -> E
     lags = {store: lag for store, lag in status.sites[order.to].stores.items() if store != "cache"}
     store = max(lags, key=lambda name: lags[name].behind_seconds or 0)
     behind_s = lags[store].behind_seconds or 0
+    # The handoff crosses the link once. Under load, the last writes must also commit, and their files be fetched.
+    round_trips = 2.5 if any(lag.behind_keys for lag in lags.values()) else 0.6
     # Under a second is the auditors' own delay, which a switch does not wait for.
-    run.operation.write_pause_seconds = pause_s = 2.5 * run.site.journal.round_trip_s + (
+    run.operation.write_pause_seconds = pause_s = round_trips * run.site.journal.round_trip_s + (
         behind_s if behind_s > 1 else 0
     )
     if behind_s > 1:
