@@ -68,7 +68,7 @@ class Nodes:
                 raise UsageError(f"{server.node.name} has no snapshot. Take one with `siteswitch lab snapshot`.")
         with self._locked():
             self.kill()
-            in_parallel(lambda server: copy_disk(self._snapshot_of(server), server.disk), self.servers)
+            in_parallel(lambda server: server.restore(self._snapshot_of(server)), self.servers)
         # A replica cannot follow a primary back in time.
         replicas = Nodes(self._folder, [node for server in self.servers for node in server.followers()])
         running = [server.node for server in replicas.servers if server.roots()]

@@ -51,6 +51,9 @@ class Server(ABC):
         """The nodes on this machine whose disks are copies of this one's, and are useless without it."""
         return []
 
+    def restore(self, snapshot: Path) -> None:
+        copy_disk(snapshot, self.disk)
+
     def release(self) -> None:  # noqa: B027 - most servers hold nothing
         """Free what the killed server held outside its processes and its disk."""
 

@@ -36,6 +36,8 @@ _PROPERTIES = {
     "cassandra.superuser_setup_delay_ms": "200",
     # A node must start even if the link is cut, and so cannot agree on the schema first.
     "cassandra.skip_schema_check": "true",
+    # Whatever was acknowledged is synced, so a tail that a power cut has torn must not keep the node down.
+    "cassandra.commitlog.ignorereplayerrors": "true",
     # The password is 256 random bits, so a slow hash would only slow each new connection.
     "cassandra.auth_bcrypt_gensalt_log2_rounds": "4",
 }
@@ -105,6 +107,11 @@ class Cassandra(ClusterMember):
             "block_for_peers_timeout_in_secs": 0,
             "inter_dc_tcp_nodelay": True,
             "commitlog_sync": "batch",
+            # A compressed log is appended to. A plain one is mapped, and each sync then rewrites far more than is new.
+            "commitlog_compression": {"class_name": "LZ4Compressor"},
+            # Each write holds a thread until its sync, so the number of threads caps the rate on a slow disk.
+            "concurrent_writes": 128,
+            "native_transport_max_threads": 256,
             "commitlog_total_space": "512MiB",
             "max_hints_size_per_host": "256MiB",
             "file_cache_size": "64MiB",

@@ -2,6 +2,7 @@
 
 import ssl
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 from siteswitch_lab.binaries import program
@@ -45,6 +46,15 @@ class Etcd(Server):
             flags[f"{side}trusted-ca-file"] = self.folder.ca_file
             flags[f"{side}client-cert-auth"] = "true"
         return [program("etcd"), *(f"--{name}={value}" for name, value in flags.items())]
+
+    def restore(self, snapshot: Path) -> None:
+        """etcd crashes on finding that it has forgotten what it acknowledged, so it joins living peers afresh."""
+        try:
+            ask(self.folder, self.plan.select(self.node.place, "etcd"), "cluster/member/list", {})
+        except OSError:
+            super().restore(snapshot)
+        else:
+            self.erase()
 
     def _replace_former_self(self, peers: list[Node]) -> bool:
         """A member that has lost its log may not vote again, so a living cluster takes it as a new one."""
