@@ -58,7 +58,7 @@ bool alone[TERMS];   /* its site is the only voter */
 bool promoting[TERMS]; /* it follows a failover, and owes the report */
 bool doubtful[TERMS]; /* it has declared the epochs between `base` and its own unknown */
 byte lineage[TERMS]; /* itself and the terms that it builds on */
-byte inherited;      /* the terms whose heir has opened its epoch */
+byte inherited;      /* the terms whose heir has opened its epoch, or has ended */
 
 /* Keepers: east, west and the witness. */
 byte promised[3] = 1;
@@ -209,7 +209,7 @@ inline term_steps() {
 /* The operator's word is true: the other places stop, and every earlier term ends. They may start again at once. */
 inline go_alone(at) {
   for (u : 0 .. TERMS - 1) { phase[u] = (u < terms -> over : phase[u]) }
-  attentive = attentive & BIT(at);
+  inherited = BIT(terms) - 1; attentive = attentive & BIT(at);
 #ifdef ALONE_IN_THE_NEXT_EPOCH
   begin(at, NEXT_EPOCH(promised[at]));
 #else
