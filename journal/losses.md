@@ -1,0 +1,37 @@
+# A failover writes its losses into the journal
+
+## Problem
+
+After a failover, the old site has rows that the new one lacks, and they may still be on the wire. They must not appear
+at the new site later, must be saved before they are undone at the old one, and must stop a resend from taking effect
+twice. The old site must be promotable at every step of all that.
+
+## Options
+
+1. **Stop the subscription, snapshot what was applied, and have `rejoin` diff the sites.** Disabling a subscription is
+   asynchronous, so the snapshot needs a second fence. `rejoin` becomes a procedure with steps that can be interrupted,
+   and a failover back in the middle needs its own case for each.
+2. **Keep tombstones that outran their rows in a second table**, which every read also checks, and merge it at a failover.
+3. **Make rows append-only, and make "lost" a journal record.** A loss moves its revision aside in one transaction,
+   whenever and wherever it turns up. A tombstone that is early is just a revision with a higher version.
+
+We took the third. `rejoin` is then only permission to follow the journal again, and a promotion runs the same function
+as the auditors, so "promotable at every step" needed no code. The price is one more round trip in a failover, since a
+loss must be safe before any row is undone, and about 100 bytes of journal for each lost write. With four keys at risk,
+writes opened 0.58 s after the order.
+
+## What went wrong
+
+- Applying tombstones early hid the very thing that the report must show: that a delete had not arrived and would have
+  come back. An early tombstone now carries a flag until its row arrives.
+- We first kept idempotency keys by a trigger on replicated rows. A write that is deleted and purged before it is copied
+  would have left no key at the standby, and a resend would have brought the page back. Keys now come from the journal.
+- A resend that is in flight at the failover is a loss with the *same* key as its committed first try. Forgetting keys
+  by hash would have forgotten the first try's. They are forgotten by version.
+- A database that has gone backwards cannot prove that an intent never committed. Settling against it would have refused
+  an acknowledged write. Such intents are taken as committed, and the auditors fetch them or report them lost.
+
+## Findings own the debt
+
+A dangling row would hold its store's watermark until repaired, and with it the journal, perhaps for good. Once the
+report is written, the watermarks jump past the failover and the findings stand for what is missing.

@@ -1,0 +1,37 @@
+# Who copies the last files in a switch
+
+## Problem
+
+The pause ends when the new site holds everything. Rows and content are pushed by their stores and arrive with the old
+site's last entry. Files are fetched, so they set the pause.
+
+All figures are from `bench pause`, six switches at 2,000 writes a second, on nine virtual machines with 80 ms between
+the sites. Such machines differ by up to a factor of two, and their network runs through tunnels.
+
+## What we tried
+
+| Arrangement | Pause, median and worst | Command | Client errors |
+| --- | --- | --- | --- |
+| The blob store on the same disk as PostgreSQL; 32 removals at once; the heir and the auditors both copy | 9.8 s, 12.5 s | 1 to 49 s | 32,937 |
+| The blob store on a disk of its own; 2 removals at once | 1.05 s, 1.13 s | 11 to 14 s | 1,490 |
+| And the auditors stand aside while the heir drains | 0.41 s, 0.43 s | 3 to 8 s | 0 |
+
+The first row was no fault of the protocol. Garage syncs each of a dozen small transactions for one upload, under one
+lock: 205 uploads a second of 16 KB on an idle disk, or 343 removals. The standard load needs 100 of the first and about
+as many of the second, so it runs near its limit, and any extra work tips it over.
+
+We had thought it harmless for the heir to repeat the auditors' work for a second, and had chosen that so that a switch
+does not depend on auditors being alive. It doubled the uploads at the worst moment, so that each round of draining was
+slower than the last. The heir still does its own work, but now asks the auditors to leave the blob store alone.
+
+## Overload
+
+In the first run a jammed store got a queue longer than every timeout, and then did only work that was too late: in one
+run on a busy machine, no page write succeeded for 67 s. The guard now refuses a write before its intent when more than
+16 requests to its store are over half a second old. A jammed blob store refuses files and not pages.
+
+## When to fence
+
+"Fence when the backlog is small" cannot tell a stalled store from an idle one. The heir instead times *rounds*: how long
+it takes to hold everything that was committed when the round began. It fences after a quick round, or when rounds have
+stopped shrinking and fit the pause. A stalled store never finishes a round, so the switch aborts unfenced.
