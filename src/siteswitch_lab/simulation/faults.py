@@ -31,14 +31,18 @@ class Faults:
         self.blocking_until = 0.0
         """When the last fault that can stop writes ended, or infinity while there is one."""
         self._blocking = 0
-        # Each seed uses only some kinds, since a run that has them all is down too much to reach anything subtle.
+        self._menu: list[Fault] = []
+        self.loses_data = False
+        """Whether stores lose what they had made durable. Less is promised then."""
+
+    def draw_menu(self) -> None:
+        """Each seed uses only some kinds, since a run that has them all is down too much to reach anything subtle."""
         ordinary: list[Fault] = [
             *(self._kill, self._pause, self._cut, self._rough_links, self._ambush, self._ambush, self._blackout),
             *(self._keeper_disk, self._store_down, self._store_hangs, self._slow_stores, self._cache_restart),
         ]
         self._menu = [fault for fault in ordinary if self._dice.random() < 0.35] + [self._lag]
         self.loses_data = self._dice.random() < 0.2
-        """Whether stores lose what they had made durable. Less is promised then."""
         if self.loses_data:
             self._menu += self._dice.sample([self._rows_restored, self._bodies_wiped, self._body_damaged], 2)
 
@@ -83,7 +87,7 @@ class Faults:
     @contextmanager
     def isolated(self, place: str) -> Iterator[None]:
         others = [other for other in self._world.config.places if other != place]
-        with self._cuts([cut for other in others for cut in ((place, other), (other, place))]):
+        with self.cut([cut for other in others for cut in ((place, other), (other, place))]):
             yield
 
     @contextmanager
@@ -95,7 +99,7 @@ class Faults:
             lags.pop(role, None)
 
     @contextmanager
-    def _cuts(self, cuts: list[tuple[str, str]]) -> Iterator[None]:
+    def cut(self, cuts: list[tuple[str, str]]) -> Iterator[None]:
         with self._in_force("cut" if len(cuts) > 1 else "one-way cut", cuts):
             self._world.links.cuts += cuts
             yield
@@ -145,7 +149,7 @@ class Faults:
         place = place or self._dice.choice(places)
         other = self._dice.choice([other for other in places if other != place])
         cuts = self._dice.choice([[(place, other)], [(other, place)], [(place, other), (other, place)], None])
-        with self._cuts(cuts) if cuts else self.isolated(place):
+        with self.cut(cuts) if cuts else self.isolated(place):
             await self._a_while()
 
     async def _ambush(self) -> None:
@@ -182,7 +186,9 @@ class Faults:
         world, name = self._world, self._dice.choice(self._world.named(role="keeper"))
         backup = world.disks[name].backup() if self._dice.random() < 0.5 else None
         await self._a_while()
-        if self._mending_keeper:
+        states = [entry.state for disk in world.disks.values() if (entry := disk.last(with_state=True))]
+        # What a site has written alone is on no other place's disk, so nothing could make up for it.
+        if self._mending_keeper or any(state and len(state.voters) < 2 for state in states):
             return
         self._mending_keeper = True
         with self._in_force("an old disk" if backup else "an empty disk", name):

@@ -1,7 +1,9 @@
-"""The deployment that a seed draws: how many of each part, and how much history it keeps."""
+"""A deployment's shape: how many of each part, how far apart, and how much history it keeps."""
 
 import random
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Self
 
 from siteswitch.config import Config, Kind, Node, Place, Retention, RowsConfig, Secret, Tls
 
@@ -12,31 +14,62 @@ def render(data: bytes) -> bytes:
     return b"<p>%b</p>" % data
 
 
-def draw_config(dice: random.Random) -> Config:
-    keepers = dice.choices([1, 3], [12, 1])[0]
-    scribes, auditors, controllers, shards = (dice.choices([1, 2], [2, 1])[0] for _ in range(4))
+@dataclass(frozen=True)
+class Layout:
+    """The counts are for each site."""
 
-    def nodes(place: str, role: str, count: int) -> dict[str, Node]:
-        return {f"{place}-{role}-{index}": Node(address="simulated:1") for index in range(count)}
+    witness: bool = True
+    keepers: int = 1
+    scribes: int = 1
+    auditors: int = 1
+    controllers: int = 1
+    web_processes: int = 1
+    shards: int = 1
+    slices: int = 1
+    caches: int = 1
+    round_trip_seconds: float = 0.08
+    revisions: int = 3
+    journal_records: int = 1_000_000
 
-    places = {
-        site: Place(
-            keepers=nodes(site, "keeper", keepers),
-            scribes=nodes(site, "scribe", scribes),
-            auditors=nodes(site, "auditor", auditors),
-            controllers=nodes(site, "controller", controllers),
-            rows=[RowsConfig(primary="simulated", password=Secret(""))] * shards,
+    @classmethod
+    def draw(cls, dice: random.Random) -> Self:
+        return cls(
+            witness=dice.random() < 0.8,
+            keepers=dice.choices([1, 3], [10, 1])[0],
+            scribes=dice.choice([1, 2]),
+            auditors=dice.choice([1, 1, 2]),
+            controllers=dice.choice([1, 1, 2]),
+            web_processes=dice.choice([1, 2]),
+            shards=dice.choice([1, 1, 2]),
+            slices=dice.choice([1, 1, 1, 2]),
+            caches=dice.choices([0, 1, 2], [1, 6, 3])[0],
+            round_trip_seconds=dice.choice([0.01, 0.08, 0.08, 0.08, 0.25]),
+            revisions=dice.choice([1, 3]),
+            journal_records=dice.choice([400, 1_000_000]),  # Far fewer than a file may say, so that it gets collected.
         )
-        for site in SITES
-    }
-    if dice.random() < 0.8:
-        places["witness"] = Place(keepers=nodes("witness", "keeper", 1))
-    return Config(
-        format=1,
-        first_writer=SITES[0],
-        places=places,
-        kinds={"page": Kind(body="content", render=f"{__name__}:render"), "media": Kind(body="blobs")},
-        tls=Tls(ca_file=Path()),
-        slices=dice.choices([1, 2], [4, 1])[0],
-        retention=Retention(revisions=dice.choice([1, 3]), journal_records=dice.choice([400, 1_000_000])),
-    )
+
+    def config(self) -> Config:
+        def nodes(place: str, role: str, count: int) -> dict[str, Node]:
+            return {f"{place}-{role}-{index}": Node(address="simulated:1") for index in range(count)}
+
+        places = {
+            site: Place(
+                keepers=nodes(site, "keeper", self.keepers),
+                scribes=nodes(site, "scribe", self.scribes),
+                auditors=nodes(site, "auditor", self.auditors),
+                controllers=nodes(site, "controller", self.controllers),
+                rows=[RowsConfig(primary="simulated", password=Secret(""))] * self.shards,
+            )
+            for site in SITES
+        }
+        if self.witness:
+            places["witness"] = Place(keepers=nodes("witness", "keeper", 1))
+        return Config(
+            format=1,
+            first_writer=SITES[0],
+            places=places,
+            kinds={"page": Kind(body="content", render=f"{__name__}:render"), "media": Kind(body="blobs")},
+            tls=Tls(ca_file=Path()),
+            slices=self.slices,
+            retention=Retention(revisions=self.revisions, journal_records=self.journal_records),
+        )

@@ -105,7 +105,7 @@ class Promises:
             yield "no_wrong_data", f"{_seen(read)}, with another write's body or links"
         born = self._born(change, found.version)
         for delete in self._by_key[read.key]:
-            if delete.change.deleted and delete.end < read.start and born < delete.version:
+            if delete.change.deleted and delete.end <= read.start and born < delete.version:
                 yield "deletes_last", f"{_seen(read)}, after the delete {_told(delete)} was acknowledged"
 
     def _move(self, command: Command) -> Offences:
@@ -151,18 +151,18 @@ class Promises:
         """A site shows what it has acknowledged, and everything from before the last epoch that it wrote in."""
         if read.outcome == "unavailable":
             return
-        epochs = (epoch_of(a.version) for a in self._first_answers if a.site == read.site and a.end < read.start)
+        epochs = (epoch_of(a.version) for a in self._first_answers if a.site == read.site and a.end <= read.start)
         epoch = max(epochs, default=0)
         owed = [
             attempt.version
             for attempt in self._by_key[read.key]
-            if attempt.end < read.start and (attempt.site == read.site or epoch_of(attempt.version) < epoch)
+            if attempt.end <= read.start and (attempt.site == read.site or epoch_of(attempt.version) < epoch)
         ]
         floor = max((version for version in owed if version not in self._lost), default=0)
         if (page := read.listed_by) and page.found and self._wrote_throughout(read.site, page.start, read.end):
-            [link] = self._committed[page.found.version].revision.links
-            if link.version > floor and not self._is_at_least(read, link.version):
-                yield "no_wrong_data", f"{_seen(page)}, listing {show(link.version)}, but then {_seen(read)}"
+            for link in self._committed[page.found.version].revision.links:
+                if link.version > floor and not self._is_at_least(read, link.version):
+                    yield "no_wrong_data", f"{_seen(page)}, listing {show(link.version)}, but then {_seen(read)}"
         if floor and not self._is_at_least(read, floor):
             yield "fresh_reads", f"{_seen(read)}, though {show(floor)} had been acknowledged"
 

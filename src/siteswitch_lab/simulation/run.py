@@ -10,6 +10,7 @@ import time
 import warnings
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Iterator
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 
@@ -19,6 +20,7 @@ from siteswitch.protocol.versions import ORIGIN
 from siteswitch_lab.simulation.clients import Clients
 from siteswitch_lab.simulation.events import Events
 from siteswitch_lab.simulation.faults import Faults
+from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.loop import Livelock, VirtualLoop
 from siteswitch_lab.simulation.operator import Operator
 from siteswitch_lab.simulation.promises import Promises
@@ -29,7 +31,6 @@ from siteswitch_lab.simulation.world import World
 _STORM_SECONDS = 25.0
 Script = Callable[[World, Clients, Faults, Operator], Awaitable[None]]
 """What happens between a clean start and the recovery."""
-_scripts: list[Script] = []
 _kept: list[object] = []
 """Finalizing a run's coroutines would run their `finally` blocks, with no loop to run them on."""
 
@@ -46,19 +47,27 @@ class Outcome:
 
 
 async def storm(world: World, clients: Clients, faults: Faults, operator: Operator) -> None:
+    faults.draw_menu()
+    world.events.say(f"stores lose data: {faults.loses_data}")
     background = [asyncio.create_task(clients.run()), asyncio.create_task(faults.run())]
     await operator.work_until(world.loop.now + _STORM_SECONDS)
     for task in background:
         task.cancel()
 
 
-def run_seeds(seeds: Iterable[int], jobs: int = 1, verbosity: int = 0, script: Script = storm) -> Iterator[Outcome]:
-    """Outcomes in the order of the seeds. The processes are forked, so they inherit whatever a test has patched."""
-    with multiprocessing.get_context("fork").Pool(jobs, _scripts.append, (script,), maxtasksperchild=1) as pool:
-        yield from pool.imap(partial(_run, verbosity=verbosity), seeds)
+def run_seeds(seeds: Iterable[int], jobs: int = 1, verbosity: int = 0) -> Iterator[Outcome]:
+    """Each seed draws its layout and its storm. The outcomes come in the order of the seeds."""
+    with multiprocessing.get_context("fork").Pool(jobs, maxtasksperchild=1) as pool:
+        yield from pool.imap(partial(_run, None, storm, verbosity), seeds)
 
 
-def _run(seed: int, verbosity: int) -> Outcome:
+def run_script(script: Script, layout: Layout, verbosity: int = 1) -> Outcome:
+    """The process is forked, so it inherits whatever a test has patched."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+        return pool.submit(_run, layout, script, verbosity, 0).result()
+
+
+def _run(layout: Layout | None, script: Script, verbosity: int, seed: int) -> Outcome:
     loop = VirtualLoop()
     events = Events(loop, verbosity)
     gc.disable()
@@ -66,7 +75,7 @@ def _run(seed: int, verbosity: int) -> Outcome:
     logging.basicConfig(level=logging.INFO, handlers=[events], force=True)
     sys.set_asyncgen_hooks(finalizer=lambda generator: _kept.append(loop.create_task(generator.aclose())))
     clock.now, time.time = loop.time, lambda: loop.now
-    story = _story(loop, events, seed)
+    story = _story(loop, events, seed, layout, script)
     _kept.append(loop)
     try:
         fingerprint = loop.run(story)
@@ -77,16 +86,16 @@ def _run(seed: int, verbosity: int) -> Outcome:
     return Outcome(seed, events.offences, events.reached, loop.now, fingerprint)
 
 
-async def _story(loop: VirtualLoop, events: Events, seed: int) -> str:
-    world = World(loop, events, seed)
+async def _story(loop: VirtualLoop, events: Events, seed: int, layout: Layout | None, script: Script) -> str:
+    world = World(loop, events, seed, layout)
     clients, faults = Clients(world), Faults(world)
     operator = Operator(world, faults)
-    events.say(f"{', '.join(world.nodes)}; {world.config.retention}; stores lose data: {faults.loses_data}")
+    events.say(str(world.layout))
     _install(world)
     for name in world.nodes:
         world.start(name)
     await asyncio.sleep(1.5)
-    await _scripts[-1](world, clients, faults, operator)
+    await script(world, clients, faults, operator)
     await faults.finish()
     await clients.finish()
     events.say("the faults are over")

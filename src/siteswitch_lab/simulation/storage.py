@@ -6,15 +6,16 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
-from siteswitch.config import BodyStore, Config
+from siteswitch.config import BodyStore
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Head, Key, Verdict, Write, key_hash
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.versions import Version, show
 from siteswitch.stores.base import Floors, ObjectId
 from siteswitch.stores.connect import SiteStores
 from siteswitch_lab.simulation.events import Events
+from siteswitch_lab.simulation.layout import SITES, Layout
 from siteswitch_lab.simulation.links import Links
 from siteswitch_lab.simulation.loop import Process, VirtualLoop
 from siteswitch_lab.simulation.servers import Remote, Server, Weather, at_once
@@ -72,22 +73,21 @@ class SiteStorage:
         if head.body is None:
             return True
         payload = self.bodies[head.body.store].objects.get((head.key, head.version))
-        return payload is not None and payload.matches(head.body)
+        return payload is not None and payload.digest == head.body.digest
 
     def findings(self) -> list[Finding]:
         return list(at_once(self.casebook.findings()))
 
 
 class Storage:
-    def __init__(self, config: Config, loop: VirtualLoop, links: Links, events: Events, dice: random.Random) -> None:
-        self._config, self._loop, self._links, self._events, self._dice = config, loop, links, events, dice
+    def __init__(self, layout: Layout, loop: VirtualLoop, links: Links, events: Events, dice: random.Random) -> None:
+        self._config, self._loop, self._links, self._events, self._dice = layout.config(), loop, links, events, dice
         self.weather = Weather()
         self.committed: dict[Version, Write] = {}
         self.committed_at: dict[Version, str] = {}
         self.tombstones: set[tuple[Key, Version]] = set()
         self.applied_requests: set[bytes | None] = set()
-        caches, shards = dice.choices([0, 1, 2], [1, 6, 3])[0], len(config.places[config.first_writer].rows)
-        self.sites = {site: SiteStorage(site, shards, caches, self) for site in config.sites}
+        self.sites = {site: SiteStorage(site, layout.shards, layout.caches, self) for site in SITES}
         self._hints: list[tuple[str, ObjectId, int, Payload | None]] = []
         for name, site in self.sites.items():
             site.content.on_write = partial(self._pass_on, name)
@@ -108,6 +108,8 @@ class Storage:
     def note_verdict(self, site: str, write: Write, verdict: Verdict) -> None:
         self._events.reached[f"verdict: {verdict.result.name}"] += 1
         if verdict.committed:
+            if self.committed.get(write.revision.version, write) != write:
+                self._events.offend("one_writer", f"two writes committed as {show(write.revision.version)}")
             self.committed[write.revision.version], self.committed_at[write.revision.version] = write, site
             if write.revision.deleted:
                 self.note_delete(write.revision.key, write.revision.version, write.request)

@@ -15,7 +15,7 @@ from siteswitch.scribe.scribe import Scribe
 from siteswitch.site import Site
 from siteswitch_lab.simulation.disks import Disk
 from siteswitch_lab.simulation.events import Events
-from siteswitch_lab.simulation.layout import SITES, draw_config
+from siteswitch_lab.simulation.layout import SITES, Layout
 from siteswitch_lab.simulation.links import Links, Listener, SimulatedNetwork, resolve
 from siteswitch_lab.simulation.loop import Process, VirtualLoop
 from siteswitch_lab.simulation.storage import Storage
@@ -31,13 +31,14 @@ class Gone(Exception):
 
 
 class World:
-    def __init__(self, loop: VirtualLoop, events: Events, seed: int) -> None:
+    def __init__(self, loop: VirtualLoop, events: Events, seed: int, layout: Layout | None) -> None:
         self.loop, self.events, self._seed = loop, events, seed
-        self._dice = dice = self.dice("world")
-        self.config = draw_config(dice)
-        self.links = Links(loop, self.dice("links"), dice.choice([0.01, 0.08, 0.08, 0.08, 0.25]))
+        self._dice = self.dice("clocks")
+        self.layout = layout = layout or Layout.draw(self.dice("layout"))
+        self.config = layout.config()
+        self.links = Links(loop, self.dice("links"), layout.round_trip_seconds)
         self.network = SimulatedNetwork(loop, self.links, events)
-        self.storage = Storage(self.config, loop, self.links, events, self.dice("storage"))
+        self.storage = Storage(layout, loop, self.links, events, self.dice("storage"))
         self.nodes: dict[str, tuple[str, str]] = {
             name: (place_name, role)
             for place_name, place in self.config.places.items()
@@ -45,7 +46,7 @@ class World:
             for name in names
         }
         """The place and role of each."""
-        self.nodes |= {f"{site}-web-{index}": (site, "web") for site in SITES for index in range(dice.choice([1, 2]))}
+        self.nodes |= {f"{site}-web-{index}": (site, "web") for site in SITES for index in range(layout.web_processes)}
         self.disks = {name: self.new_disk() for name in self.named(role="keeper")}
         self.services: dict[str, Any] = {}
         self._stopped_by = dict.fromkeys(self.nodes, 1)

@@ -202,7 +202,7 @@ class MemoryRows:
         for item in garbage:
             self.tables.garbage[item] = Sweep(_now(), _FIRST_SWEEP_AGAIN_SECONDS)
 
-    async def garbage(self, limit: int) -> list[Garbage]:
+    async def garbage(self, store: BodyStore, limit: int) -> list[Garbage]:
         tables, now = self.tables, _now()
         for item in list(tables.garbage):
             if item.object[1] in tables.revisions or item.object[1] in tables.stranded:

@@ -1,0 +1,228 @@
+"""Each safeguard is taken out in turn, and the simulator must then catch a broken promise."""
+
+import asyncio
+from contextlib import asynccontextmanager
+from dataclasses import replace
+
+import pytest
+
+from siteswitch.guard.lease import Lease
+from siteswitch.guard.writes import Writer
+from siteswitch.journal.keeper import Keeper
+from siteswitch.journal.log import Log
+from siteswitch.operations import report
+from siteswitch.payload import Payload
+from siteswitch.protocol.cases import Failover, Switch
+from siteswitch.scribe import drain
+from siteswitch.scribe.promotion import Promotion
+from siteswitch_lab.simulation.clients import FILES, PAGES
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.stores.rows import MemoryRows
+
+PAGE = PAGES[0]
+
+
+async def nothing(*_):
+    pass
+
+
+def no_seal(patch):
+    append = Keeper._append
+
+    def accept_any_epoch(self, call):
+        self._facts.promised = min(self._facts.promised, call.epoch)
+        return append(self, call)
+
+    patch(Keeper, "_append", accept_any_epoch)
+
+
+def no_database_fence(patch):
+    patch(MemoryRows, "_is_fenced", lambda *_: False)
+
+
+def no_lease_wait(patch):
+    patch(Writer, "_await_readers", nothing)
+
+
+def no_lease_expiry(patch):
+    patch(Lease, "valid", property(lambda lease: lease.holder.state is not None))
+
+
+def no_tombstones_on_failover(patch):
+    take = Promotion._take
+
+    def skip_deletes(self, batch):
+        batch.committed = [intent for intent in batch.committed if not intent.deleted]
+        return take(self, batch)
+
+    patch(Promotion, "_take", skip_deletes)
+
+
+def no_digest_check(patch):
+    patch(Payload, "matches", lambda *_: True)
+
+
+def no_cache_eviction(patch):
+    async def evict(self, index, objects):
+        return [None] * len(objects)
+
+    patch(Writer, "_evict", evict)
+
+
+def no_keeper_catch_up(patch):
+    async def vote_at_once(self):
+        self._facts.amnesiac, self._checked = False, True
+
+    patch(Keeper, "_check_against_peers", vote_at_once)
+
+
+def no_fsync(patch):
+    patch(Log, "sync", lambda *_: None)
+
+
+def no_drain(patch):
+    patch(drain, "ensure", nothing)
+
+
+def no_losses_in_the_report(patch):
+    findings = report._findings
+
+    async def only_dangling(*args):
+        return [finding for finding in await findings(*args) if finding.finding == "dangling"]
+
+    patch(report, "_findings", only_dangling)
+
+
+@asynccontextmanager
+async def load(clients):
+    task = asyncio.create_task(clients.run())
+    await asyncio.sleep(2)
+    yield
+    await asyncio.sleep(3)
+    task.cancel()
+
+
+async def put(clients, key=PAGE):
+    attempt = await clients.write(clients.new_put(key), "east")
+    assert attempt.outcome == "acknowledged"
+    await asyncio.sleep(1)
+    return attempt.version
+
+
+async def delete(clients):
+    attempt = await clients.write(replace(clients.new_put(PAGE), deleted=True), "east")
+    assert attempt.outcome == "acknowledged"
+
+
+async def fail_over_from_a_healthy_site(world, clients, faults, operator):
+    async with load(clients):
+        with faults.cut([("west", "east")]), faults.lagging("rows", 30):
+            order = asyncio.create_task(operator.order(Failover("west")))
+            for _ in range(100):
+                asyncio.create_task(clients.write(clients.new_put(PAGE), "east"))  # noqa: RUF006
+                await asyncio.sleep(0.02)
+            await order
+
+
+async def fail_over_with_rows_behind(world, clients, faults, operator):
+    await put(clients)
+    with faults.lagging("rows", 30):
+        await put(clients, PAGES[1])
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+
+
+async def fail_over_with_a_delete_unapplied(world, clients, faults, operator):
+    await put(clients)
+    world.kill("west-auditor-0")
+    with faults.lagging("rows", 30):
+        await delete(clients)
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+            world.start("west-auditor-0")
+            await asyncio.sleep(3)
+            await clients.read(PAGE, "west")
+
+
+async def switch_with_rows_behind(world, clients, faults, operator):
+    with faults.lagging("rows", 30):
+        await put(clients)
+        await operator.order(Switch("west", drain_timeout_s=3))
+
+
+async def switch_past_a_straggler(world, clients, faults, operator):
+    [blobs] = world.storage.sites["east"].servers["blobs"]
+    world.loop.pause(blobs.process)
+    straggler = asyncio.create_task(clients.write(clients.new_put(FILES[0]), "east"))
+    await operator.order(Switch("west"))
+    world.loop.resume(blobs.process)
+    await straggler
+
+
+async def delete_while_the_standby_is_cut_off(world, clients, faults, operator):
+    await put(clients)
+    with faults.isolated("west"):
+        await delete(clients)
+        await clients.read(PAGE, "west")
+
+
+async def read_a_corrupt_body(world, clients, faults, operator):
+    faults.loses_data = True
+    version = await put(clients)
+    world.storage.sites["west"].content.objects[PAGE, version] = Payload(b"garbled")
+    await clients.read(PAGE, "west")
+
+
+async def read_after_each_write(world, clients, faults, operator):
+    for _ in range(3):
+        await clients.write(clients.new_put(PAGE), "east")
+        await clients.read(PAGE, "east")
+
+
+async def lose_the_writer_and_the_witness_disk(world, clients, faults, operator):
+    await put(clients)
+    with faults.isolated("west"):
+        await delete(clients)
+        await put(clients, PAGES[1])
+        world.kill("east-keeper-0")
+        world.kill("east-scribe-0")
+        world.kill("witness-keeper-0")
+        world.disks["witness-keeper-0"] = world.new_disk()
+    with faults.stopped("east"):
+        world.start("witness-keeper-0")
+        await asyncio.sleep(5)
+        await operator.order(Failover("west"))
+        await clients.read(PAGE, "west")
+    world.start("east-keeper-0")
+    world.start("east-scribe-0")
+
+
+async def lose_power_everywhere(world, clients, faults, operator):
+    async with load(clients):
+        await operator.order(Switch("west"))
+        await asyncio.sleep(1)
+        with faults.stopped("east", "west", "witness"):
+            await asyncio.sleep(1)
+
+
+@pytest.mark.parametrize(
+    ("remove", "script", "promise"),
+    [
+        (no_seal, fail_over_from_a_healthy_site, "complete_report"),
+        (no_database_fence, switch_past_a_straggler, "planned_switch"),
+        (no_lease_wait, delete_while_the_standby_is_cut_off, "deletes_last"),
+        (no_lease_expiry, delete_while_the_standby_is_cut_off, "deletes_last"),
+        (no_tombstones_on_failover, fail_over_with_a_delete_unapplied, "deletes_last"),
+        (no_digest_check, read_a_corrupt_body, "no_wrong_data"),
+        (no_cache_eviction, read_after_each_write, "fresh_reads"),
+        (no_keeper_catch_up, lose_the_writer_and_the_witness_disk, "complete_report"),
+        (no_fsync, lose_power_everywhere, "one_writer"),
+        (no_drain, switch_with_rows_behind, "planned_switch"),
+        (no_losses_in_the_report, fail_over_with_rows_behind, "complete_report"),
+    ],
+)
+def test_a_promise_holds_with_its_safeguard_and_breaks_without(monkeypatch, remove, script, promise):
+    assert run_script(script, Layout()).offences == []
+    remove(monkeypatch.setattr)
+    assert promise in dict(run_script(script, Layout()).offences)
