@@ -238,7 +238,7 @@ async def test_releasing_drops_a_stranded_write_now_or_later_and_discards_its_bo
     assert (await rows.history(A), await rows.stranded([A])) == ([], [revision(A, 3)])
     assert await rows.losses(0, 10, unreleased=True) == [loss(A, 3)]
     assert len(await rows.losses(0, 10)) == 3
-    assert set(await rows.garbage(10)) == {body_of(A, 1), body_of(A, 2)}
+    assert set(await rows.garbage("content", 10)) == {body_of(A, 1), body_of(A, 2)}
 
 
 async def test_marks_rise_only_from_where_the_caller_thinks_they_are(rows):
@@ -256,7 +256,7 @@ async def test_retiring_removes_what_is_deleted_or_superseded_and_no_more(rows):
     assert await rows.retire(v(6), v(2), keep=2, limit=100) == 0
     assert await rows.retire(v(7), v(4), keep=2, limit=100) == 3
     assert (await versions(rows, A), await versions(rows, B)) == ([v(5), v(4), v(3)], [v(7)])
-    assert body_of(B, 6) in await rows.garbage(10)
+    assert body_of(B, 6) in await rows.garbage("content", 10)
 
 
 async def test_a_revision_that_arrives_late_under_a_tombstone_is_retired_too(rows):
@@ -278,9 +278,10 @@ async def test_garbage_never_names_a_live_or_stranded_body(rows):
     await rows.copy_in([revision(A, 1), revision(A, 2)])
     await rows.strand([loss(A, 2)])
     await rows.discard([body_of(A, 1), body_of(A, 2), body_of(A, 3), body_of(A, 3)])
-    assert await rows.garbage(10) == [body_of(A, 3)]
+    assert await rows.garbage("content", 10) == [body_of(A, 3)]
+    assert await rows.garbage("blobs", 10) == []
     await rows.swept([body_of(A, 3)])
-    assert await rows.garbage(10) == []
+    assert await rows.garbage("content", 10) == []
 
 
 async def test_scanning_follows_byte_order_and_includes_tombstones(rows):

@@ -54,8 +54,9 @@ def _duties(site: Site) -> list[_Duty]:
         *(_Duty(f"cache node {index}", partial(run_cache_node, site, index), 0.1) for index in caches),
         *(_Duty(f"retiring in shard {shard}", partial(upkeep.retire, site, shard), 0.5) for shard in shards),
         *(
-            _Duty(f"sweeping for shard {shard}", partial(upkeep.sweep, site, shard), 0.5, stands_aside=True)
+            _Duty(f"sweeping {store} {shard}", partial(upkeep.sweep, site, shard, store), 0.5, stands_aside=True)
             for shard in shards
+            for store in site.stores.bodies
         ),
         *(_Duty(f"replication of shard {shard}", partial(upkeep.replicate, site, shard), 2) for shard in shards),
         *(_Duty(f"{store} beacon", partial(upkeep.tend_beacon, site, store), 0.5) for store in site.stores.bodies),

@@ -79,14 +79,11 @@ async def retire(site: Site, shard: int) -> None:
         pass
 
 
-async def sweep(site: Site, shard: int) -> None:
+async def sweep(site: Site, shard: int, store: BodyStore) -> None:
     """Remove the bodies that nothing names any more."""
     rows = site.stores.rows[shard]
-    while garbage := await rows.garbage(_BATCH):
-        await together(
-            bodies.remove([item.object for item in garbage if item.store == name])
-            for name, bodies in site.stores.bodies.items()
-        )
+    while garbage := await rows.garbage(store, _BATCH):
+        await site.stores.bodies[store].remove([item.object for item in garbage])
         await rows.swept(garbage)
         if len(garbage) < _BATCH:
             return

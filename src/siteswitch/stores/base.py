@@ -146,7 +146,7 @@ class Rows(Protocol):
     async def discard(self, garbage: Sequence[Garbage]) -> None:
         """Queue bodies for removal."""
 
-    async def garbage(self, limit: int) -> list[Garbage]:
+    async def garbage(self, store: Literal["content", "blobs"], limit: int) -> list[Garbage]:
         """Bodies that are due for removal. None is named by a revision or a stranded write here."""
 
     async def swept(self, garbage: Sequence[Garbage]) -> None:

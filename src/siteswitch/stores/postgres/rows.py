@@ -8,7 +8,7 @@ from typing import Any
 from asyncpg import Record
 from msgspec.structs import replace
 
-from siteswitch.config import RowsConfig
+from siteswitch.config import BodyStore, RowsConfig
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import LANES, Intent, Lane, Loss
 from siteswitch.protocol.keys import Head, Key, Revision, Verdict, Write
@@ -184,8 +184,8 @@ class PostgresRows:
     async def discard(self, garbage: Sequence[Garbage]) -> None:
         await self._batch("SELECT discard($1, true)", [columns.from_garbage(item) for item in garbage])
 
-    async def garbage(self, limit: int) -> list[Garbage]:
-        return [columns.to_garbage(row) for row in await self._page("SELECT * FROM due_garbage($1)", limit)]
+    async def garbage(self, store: BodyStore, limit: int) -> list[Garbage]:
+        return [columns.to_garbage(row) for row in await self._page("SELECT * FROM due_garbage($2, $1)", limit, store)]
 
     async def swept(self, garbage: Sequence[Garbage]) -> None:
         await self._batch("SELECT swept($1)", [columns.from_garbage(item) for item in garbage])

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import LANES, Intent, Lane, Loss
 from siteswitch.protocol.keys import Body, Condition, Head, Key, Result, Revision, Verdict, Write
@@ -207,7 +208,7 @@ class MemoryRows:
         for item in list(tables.garbage):
             if item.object[1] in tables.revisions or item.object[1] in tables.stranded:
                 del tables.garbage[item]
-        return [item for item, sweep in tables.garbage.items() if sweep.due <= now][:limit]
+        return [item for item, sweep in tables.garbage.items() if item.store == store and sweep.due <= now][:limit]
 
     async def swept(self, garbage: Sequence[Garbage]) -> None:
         for item in garbage:

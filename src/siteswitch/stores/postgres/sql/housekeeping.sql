@@ -70,13 +70,16 @@ BEGIN
 END $$;
 
 -- A body that is still named leaves the queue. It comes back when its revision is retired or its loss released.
-CREATE FUNCTION due_garbage(most integer) RETURNS SETOF body_name LANGUAGE plpgsql AS $$
+CREATE FUNCTION due_garbage(of_store text, most integer) RETURNS SETOF body_name LANGUAGE plpgsql AS $$
 DECLARE
     g record;
     listed integer := 0;
 BEGIN
     PERFORM lock_housekeeping();
-    FOR g IN SELECT ctid, version, key, store FROM garbage WHERE due <= now() ORDER BY due LIMIT 10000 + most LOOP
+    FOR g IN
+        SELECT ctid, version, key, store FROM garbage WHERE store = of_store AND due <= now()
+        ORDER BY due LIMIT 10000 + most
+    LOOP
         EXIT WHEN listed >= most;
         IF (g.key, g.store) IN (SELECT key, store FROM revisions WHERE version = g.version
                                 UNION ALL SELECT key, store FROM stranded WHERE version = g.version OFFSET 0) THEN

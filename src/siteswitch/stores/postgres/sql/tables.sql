@@ -109,7 +109,8 @@ CREATE TABLE garbage (
     due timestamptz NOT NULL,
     PRIMARY KEY (version, key, store)
 );
-CREATE INDEX ON garbage (due);
+-- The predicate is always true. It keeps a search for one body off this index.
+CREATE INDEX ON garbage (store, due) WHERE due IS NOT NULL;
 
 CREATE TYPE write AS (
     revision revisions,
