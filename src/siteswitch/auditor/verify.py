@@ -114,6 +114,8 @@ async def _fetch_rows(site: Site, peer: Stores | None, intents: Sequence[Intent]
     fetched += [Revision(i.key, i.version, deleted=True, conditional=bool(i.expected)) for i in intents if i.deleted]
     await site.stores.copy_in(fetched)
     heads = await site.stores.heads(intent.key for intent in lacking)
+    # The peer has collected these rows, so none here will ever name a body that was copied ahead of them.
+    await _discard(site.stores, [i for i in lacking if i.key in heads and heads[i.key].version > i.version])
     if gone := [i for i in lacking if i.key not in heads or heads[i.key].version < i.version]:
         await site.stores.casebook.record([Finding(DAMAGE, i.key, i.version, "lost", ("rows",)) for i in gone])
         batch = Batch(losses=[Loss(intent, certain=True) for intent in gone])
