@@ -30,6 +30,9 @@ class Garage(ClusterMember):
         settings = {
             "metadata_dir": str(metadata),
             "data_dir": str(self.disk / "blocks"),
+            # LMDB syncs each commit, one at a time, which a disk shared by the whole lab cannot keep up with. SQLite
+            # syncs at checkpoints: a kill loses nothing, but a power cut can lose the newest objects.
+            "db_engine": "sqlite" if self.plan.block else "lmdb",
             "metadata_fsync": self.fsync,
             "data_fsync": self.fsync,
             "replication_factor": min(3, len(self._members)),
@@ -50,7 +53,7 @@ class Garage(ClusterMember):
         return super().environment() | {
             "RUST_LOG": "warn,garage_api_common=error",
             "NO_COLOR": "1",
-            "TOKIO_WORKER_THREADS": "4",
+            "TOKIO_WORKER_THREADS": "16",
         }
 
     def provision(self) -> None:
