@@ -40,10 +40,10 @@ class Journal:
         call: m.Call[R],
         timeout_s: float,
         enough: Callable[[dict[str, R]], bool] = lambda _: False,
-        keepers: Sequence[str] | None = None,
+        nodes: Sequence[str] | None = None,
     ) -> dict[str, R]:
-        """Call the keepers at once. Returns the replies when they are enough, or when no more will come."""
-        waiting = set(keepers := self.keepers if keepers is None else keepers)
+        """Call every keeper, or these nodes. Returns the replies when they are enough, or when no more will come."""
+        waiting = set(keepers := self.keepers if nodes is None else nodes)
         replies: dict[str, R] = {}
         progress = Signal()
 

@@ -249,7 +249,7 @@ class Keeper:
     async def _check_against_peers(self) -> None:
         """Start voting if the peers show that this disk is the latest, or once they have made up for what it forgot."""
         places, facts, waited_s = self._journal.places, self._facts, clock.now() - self._started_at
-        replies = await self._journal.ask(m.Gossip(self._name, 0), timeout_s=1.0, keepers=self._peers)
+        replies = await self._journal.ask(m.Gossip(self._name, 0), timeout_s=1.0, nodes=self._peers)
         known = max((tick for tick, _ in replies.values()), default=0)
         if known > facts.tick and not facts.amnesiac:
             log.warning("this disk is an old copy: it is at tick %d, and peers saw %d", facts.tick, known)

@@ -80,5 +80,5 @@ async def resolve(run: Run, order: cases.Resolve) -> Ended:
         ended = [replace(f, state="restored" if f.version == kept else "removed", note=note) for f in conflicts]
         await site.stores.casebook.record(ended)
         with contextlib.suppress(*FAULTS):
-            await run.exchange()
+            await run.colleagues.exchange()
     return Ended("done", f"The {order.keep} write {'would be' if order.dry_run else 'is'} kept.")

@@ -9,10 +9,16 @@ from typing import Any
 
 from siteswitch import clock
 from siteswitch.calls import NotDelivered, Unreachable
-from siteswitch.operations import conflicts, hooks, inspect, moves, reconcile
+from siteswitch.operations import conflicts, hooks, inspect
 from siteswitch.operations.audit import audit
+from siteswitch.operations.colleagues import CHANGES, Colleagues
+from siteswitch.operations.failover import failover
+from siteswitch.operations.reconcile import reconcile
+from siteswitch.operations.rejoin import rejoin
+from siteswitch.operations.release import release_settled
 from siteswitch.operations.run import Ended, Run
 from siteswitch.operations.status import Observer
+from siteswitch.operations.switch import abort, switch
 from siteswitch.payload import Payload
 from siteswitch.protocol import cases
 from siteswitch.protocol import messages as m
@@ -25,7 +31,6 @@ from siteswitch.waiting import FAULTS, persist, repeat
 
 log = logging.getLogger(__name__)
 _RUNS_KEPT = 200
-_CHANGES = 10_000
 _TAKEOVER_REVISIONS = 1_000_000
 """Puts a new owner's record so far ahead that the old owner, should it wake, can save nothing."""
 
@@ -34,12 +39,10 @@ class Controller:
     def __init__(self, site: Site, name: str) -> None:
         self._site, self._name, self._casebook = site, name, site.stores.casebook
         self.site = site.name
-        self._observer = Observer(site)
+        self._colleagues = Colleagues(site, name)
+        self._observer = Observer(site, self._colleagues)
         self._runs: dict[str, Run] = {}
         self._repairing = asyncio.Lock()
-        self._pulling = asyncio.Lock()
-        self._cursor = ""
-        self._distrusted: Version | None = None
         self._orphaned_at: dict[str, float] = {}
 
     async def run(self) -> None:
@@ -47,7 +50,7 @@ class Controller:
         try:
             site.journal.watch()
             self._observer.start()
-            site.tasks.spawn(repeat("copying the other casebook", self._pull_if_leading, 0.3))
+            self._colleagues.start()
             site.tasks.spawn(repeat("releasing stranded writes", self._release_if_leading, 2))
             await repeat("looking for orphaned operations", self._adopt, 0.3)
         finally:
@@ -62,9 +65,9 @@ class Controller:
             case m.Watch(id_, revision, wait_s):
                 return await self._watch_here(id_, revision, wait_s)
             case m.Changes(cursor):
-                return await self._casebook.changes(cursor, _CHANGES)
+                return await self._casebook.changes(cursor, CHANGES)
             case m.Sync():
-                return await self._pull()
+                return await self._colleagues.pull()
             case m.Digests(store, objects):
                 return await self._site.stores.bodies[store].digests(objects)
         raise Unreachable(f"a controller does not take {type(call).__name__}")
@@ -76,7 +79,7 @@ class Controller:
         if home == self.site or id_ in self._runs:
             return await self._start_here(id_, order, who)
         try:
-            return await self._call_peer(m.Start(id_, order, who), 3.0)
+            return await self._colleagues.call_peer(m.Start(id_, order, who), 3.0)
         except Unreachable as error:
             outcome: cases.Outcome = "refused" if isinstance(error, NotDelivered) else "unknown"
             ending = Ended(outcome, f"This must run at {home}, whose controllers do not answer.", "See `status`.")
@@ -107,7 +110,7 @@ class Controller:
         if operation and (id_ in self._runs or self._site.config.find(operation.controller)[0] == self.site):
             return await self._watch_here(id_, revision, wait_s)
         try:
-            return await self._call_peer(m.Watch(id_, revision, min(wait_s, 1.0)), 3.0) or operation
+            return await self._colleagues.call_peer(m.Watch(id_, revision, min(wait_s, 1.0)), 3.0) or operation
         except Unreachable as error:
             if operation and operation.outcome:
                 return operation
@@ -125,7 +128,7 @@ class Controller:
     def _register(self, operation: Operation) -> Run:
         for id_ in [id_ for id_, run in self._runs.items() if run.operation.outcome][:-_RUNS_KEPT]:
             del self._runs[id_]
-        self._runs[operation.id] = Run(self._site, operation, self._exchange)
+        self._runs[operation.id] = Run(self._site, operation, self._colleagues)
         return self._runs[operation.id]
 
     def _launch(self, operation: Operation) -> None:
@@ -148,19 +151,19 @@ class Controller:
         try:
             match order:
                 case cases.Switch():
-                    return await moves.switch(run, order, observer)
+                    return await switch(run, order, observer)
                 case cases.Failover():
-                    return await moves.failover(run, order, observer)
+                    return await failover(run, order, observer)
                 case cases.Abort():
-                    return await moves.abort(run)
+                    return await abort(run)
                 case cases.Audit():
                     return await audit(run, order)
                 case cases.Resolve():
                     return await conflicts.resolve(run, order)
             async with contextlib.nullcontext() if order.dry_run else self._repairing:
                 if isinstance(order, cases.Rejoin):
-                    return await reconcile.rejoin(run, order, observer)
-                return await reconcile.reconcile(run, order, observer)
+                    return await rejoin(run, order)
+                return await reconcile(run, order)
         except Ended as ending:
             return ending
         except Exception as error:
@@ -197,7 +200,7 @@ class Controller:
         orphans = {}
         for operation in unfinished:
             run, owner = self._runs.get(operation.id), operation.controller
-            running = self._observer.answers(owner) and operation.id in self._observer.running[owner][1]
+            running = self._colleagues.runs(owner, operation.id)
             if not running and not (run and run.operation.outcome is None):
                 orphans[operation.id] = since = self._orphaned_at.get(operation.id, now)
                 if now - since > 1 + 0.5 * list(here).index(self._name):
@@ -208,46 +211,9 @@ class Controller:
                         self._launch(operation)
         self._orphaned_at = orphans
 
-    # The other site's casebook.
-
-    async def _call_peer(self, call: m.Call[m.Reply], timeout_s: float) -> m.Reply:
-        error: Unreachable = NotDelivered(f"no controller at {self._site.peer_name} answers")
-        for name in filter(self._observer.answers, self._site.config.places[self._site.peer_name].controllers):
-            try:
-                return await self._site.network.call(name, call, timeout_s)
-            except Unreachable as failure:
-                error = error if isinstance(failure, NotDelivered) else failure
-        raise error
-
-    def _leads(self) -> bool:
-        here = self._site.config.places[self.site].controllers
-        return next(name for name in here if name == self._name or self._observer.answers(name)) == self._name
-
-    async def _pull_if_leading(self) -> None:
-        if self._leads() and self._observer.reachable(self._site.peer_name):
-            await self._pull()
-
     async def _release_if_leading(self) -> None:
-        if self._leads() and not self._repairing.locked():
-            await reconcile.release_settled(self._site, self._exchange)
-
-    async def _pull(self) -> None:
-        async with self._pulling:
-            # Our own copy has lost what we pulled if the database has gone backwards since.
-            if (distrusted := self._site.journal.state.sites[self.site].required.get("rows")) != self._distrusted:
-                self._cursor, self._distrusted = "", distrusted
-            while True:
-                cursor, operations, findings = await self._call_peer(m.Changes(self._cursor), 10.0)
-                await self._casebook.record(findings)
-                for operation in operations:
-                    await self._casebook.save(operation)
-                self._cursor = cursor
-                if len(operations) + len(findings) < _CHANGES // 2:
-                    return
-
-    async def _exchange(self) -> None:
-        await self._pull()
-        await self._call_peer(m.Sync(), 120.0)
+        if self._colleagues.leads() and not self._repairing.locked():
+            await release_settled(self._site, self._colleagues.exchange)
 
     # Looking.
 
@@ -268,7 +234,7 @@ class Controller:
     async def _catch_up(self) -> None:
         with contextlib.suppress(*FAULTS):
             async with asyncio.timeout(2):
-                await self._pull()
+                await self._colleagues.pull()
 
     async def history(self, limit: int) -> list[Operation]:
         await self._catch_up()
@@ -276,7 +242,10 @@ class Controller:
 
     async def report(self, operation: str | None) -> tuple[Operation, dict[tuple[str, FindingState], int]] | None:
         with contextlib.suppress(Unreachable):
-            await self._pull()
+            # Just after a failover the report is here, and the other site may be silent.
+            state = self._site.journal.state
+            if state.sites[self._site.peer_name].standing == "member":
+                await self._colleagues.pull()
         if operation == cases.DAMAGE:
             found: Operation | None = Operation(
                 operation, cases.Audit(), "the auditors", 0, outcome="done", complete=True

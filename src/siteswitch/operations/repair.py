@@ -227,7 +227,7 @@ class Repairer:
         done = await self._write(Write(Revision(head.key, 0, deleted=True), unchanged), None)
         return ("given_up", "removed") if done else ("open", "")
 
-    async def unlink(self, findings: Sequence[Finding]) -> None:
+    async def unlink(self, findings: Sequence[Finding]) -> list[Finding]:
         """After giving up, write again each row that still lists a lost key, so that the link is merely dead."""
         heads = await self._stores.heads(finding.key for finding in findings)
         broken = await with_broken_links(self._stores, heads.values())
@@ -236,3 +236,4 @@ class Repairer:
                 if (body := await self.body_of(revision)) or not revision.body:
                     write = Write(revision, Condition(one_of=(revision.version,)))
                     await self._write(write, body, [link.key for link in revision.links])
+        return await self.repair(findings)

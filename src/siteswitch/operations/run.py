@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 import logging
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Iterable
 from typing import Literal
 
 from siteswitch import clock
 from siteswitch.calls import Unreachable
+from siteswitch.operations.colleagues import Colleagues
 from siteswitch.protocol.cases import Operation, Outcome, Step
 from siteswitch.protocol.journal import State
 from siteswitch.site import Site
@@ -30,17 +31,14 @@ class Ended(Exception):
 
 
 class Run:
-    def __init__(self, site: Site, operation: Operation, exchange: Callable[[], Awaitable[None]]) -> None:
-        self.site, self.operation = site, operation
-        self.exchange = exchange
-        """Swaps casebooks with the other site."""
+    def __init__(self, site: Site, operation: Operation, colleagues: Colleagues) -> None:
+        self.site, self.operation, self.colleagues = site, operation, colleagues
         self.resumed = bool(operation.steps)
         self.changed = Signal()
         self._started = clock.now() - operation.seconds
         self._step_started = clock.now() - (operation.steps[-1].seconds if operation.steps else 0)
         self._step_closed = False
         self._saving = asyncio.Lock()
-        self._saved = operation.revision
 
     def step(self, name: str, total: int | None = None) -> None:
         steps = self.refresh().steps

@@ -7,15 +7,14 @@ known is None, never zero.
 import asyncio
 import contextlib
 from collections import OrderedDict, deque
-from functools import partial
 
 from siteswitch import clock
+from siteswitch.operations.colleagues import Colleagues
 from siteswitch.protocol import quorum
 from siteswitch.protocol.cases import Operation, SiteStatus, Status, StoreLag
 from siteswitch.protocol.journal import STORES, Intent, Lane, State, Store
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.ledger import Ledger
-from siteswitch.protocol.messages import Ping
 from siteswitch.protocol.versions import Version, sequence_of
 from siteswitch.site import Site
 from siteswitch.waiting import FAULTS, repeat
@@ -70,32 +69,16 @@ def _concerns(intent: Intent, store: Store) -> bool:
 
 
 class Observer:
-    def __init__(self, site: Site) -> None:
-        self._site, self._journal = site, site.journal
+    def __init__(self, site: Site, colleagues: Colleagues) -> None:
+        self._site, self._journal, self._colleagues = site, site.journal, colleagues
         self._backlogs: dict[str, dict[Store, _Backlog]] = {}
         self._ledger = Ledger(0)
         self._own_marks: tuple[float, dict[Lane, Version]] = (-_SILENT_S, {})
-        self.running: dict[str, tuple[float, list[str]]] = {}
-        """When each controller last answered, and with what operations."""
 
     def start(self) -> None:
         tasks = self._site.tasks
         tasks.spawn(repeat("following the journal", self._follow, 0.2))
         tasks.spawn(repeat("reading the watermarks", self._read_marks, 0.2))
-        for place in self._site.config.places.values():
-            for name in place.controllers:
-                tasks.spawn(repeat(f"calling {name}", partial(self._ping, name), 0.3))
-
-    async def _ping(self, name: str) -> None:
-        asked_at = clock.now()
-        self.running[name] = asked_at, await self._site.network.call(name, Ping(), _SILENT_S)
-
-    def answers(self, controller: str) -> bool:
-        return controller in self.running and clock.now() - self.running[controller][0] < _SILENT_S
-
-    def reachable(self, site: str) -> bool:
-        place = self._site.config.places[site]
-        return any(map(self.answers, place.controllers)) or any(name in self._journal.tips for name in place.keepers)
 
     def stuck(self, site: str, store: Store) -> bool:
         return site in self._backlogs and clock.now() - self._backlogs[site][store].moved_at > 1.5
@@ -159,7 +142,7 @@ class Observer:
         return status
 
     def _is_running(self, operation: Operation) -> bool:
-        return operation.outcome is None and self.reachable(self._site.config.find(operation.controller)[0])
+        return operation.outcome is None and self._colleagues.reachable(self._site.config.find(operation.controller)[0])
 
     def _current(self) -> bool:
         journal = self._journal
@@ -170,7 +153,7 @@ class Observer:
         journal, published = self._journal, state.sites[name]
         result = SiteStatus("standby", {store: StoreLag() for store in STORES})
         silent_s = min(tip.silent_s for tip in journal.tips.values())
-        if not self.reachable(name):
+        if not self._colleagues.reachable(name):
             result.state = "unreachable"
         elif name == state.writer and not journal.decisive(journal.tips):
             result.state, result.note = "fenced", "it cannot reach a second place, so it takes no writes"

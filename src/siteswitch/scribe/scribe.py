@@ -24,6 +24,10 @@ _STAGGER_S = 0.3
 _MOVES_KEPT = 32
 
 
+async def _forestall(move: Move) -> None:
+    move.end("aborted", "an operator ended it")
+
+
 class Scribe:
     def __init__(self, site: Site, name: str) -> None:
         self._site, self._name, self._journal = site, name, site.journal
@@ -60,7 +64,9 @@ class Scribe:
             case m.Seize(operation, _, _, seen_step):
                 return await self._move(operation, lambda move: self._seize(call, move)).follow(seen_step)
             case m.Inquire(operation, cancel):
-                if move := self._moves.get(operation):
+                # A switch that has not reached this scribe yet finds itself already ended.
+                move = self._move(operation, _forestall) if cancel else self._moves.get(operation)
+                if move:
                     move.cancelled |= cancel
                 return move and move.progress
         raise Unreachable(f"a scribe does not take {type(call).__name__}")

@@ -47,7 +47,7 @@ async def audit(run: Run, order: cases.Audit) -> Ended:
         operation.counts = dict(scope.predicted)
         return Ended("done", f"The audit would report {scope.predicted.total():,} findings.")
     with contextlib.suppress(*FAULTS):
-        await run.exchange()
+        await run.colleagues.exchange()
 
     counts = await site.stores.casebook.counts(operation.id)
     left = sum(lines for (_, state), lines in counts.items() if state == "open")

@@ -1,0 +1,80 @@
+"""The other controllers: which of them answer, and the swapping of casebooks with the other site."""
+
+import asyncio
+from functools import partial
+
+from siteswitch import clock
+from siteswitch.calls import NotDelivered, Unreachable
+from siteswitch.protocol import messages as m
+from siteswitch.protocol.versions import Version
+from siteswitch.site import Site
+from siteswitch.waiting import repeat
+
+CHANGES = 10_000
+_SILENT_S = 2.0
+
+
+class Colleagues:
+    def __init__(self, site: Site, name: str) -> None:
+        self._site, self._name, self._casebook = site, name, site.stores.casebook
+        self._heard: dict[str, tuple[float, list[str]]] = {}
+        """When each controller last answered, and what operations it was running."""
+        self._pulling = asyncio.Lock()
+        self._cursor = ""
+        self._distrusted: Version | None = None
+
+    def start(self) -> None:
+        for place in self._site.config.places.values():
+            for name in place.controllers:
+                self._site.tasks.spawn(repeat(f"calling {name}", partial(self._ping, name), 0.3))
+        self._site.tasks.spawn(repeat("copying the other casebook", self._pull_if_leading, 0.3))
+
+    async def _ping(self, name: str) -> None:
+        asked_at = clock.now()
+        self._heard[name] = asked_at, await self._site.network.call(name, m.Ping(), _SILENT_S)
+
+    def answers(self, controller: str) -> bool:
+        return controller in self._heard and clock.now() - self._heard[controller][0] < _SILENT_S
+
+    def runs(self, controller: str, operation: str) -> bool:
+        return self.answers(controller) and operation in self._heard[controller][1]
+
+    def reachable(self, site: str) -> bool:
+        place, tips = self._site.config.places[site], self._site.journal.tips
+        return any(map(self.answers, place.controllers)) or any(name in tips for name in place.keepers)
+
+    def leads(self) -> bool:
+        """Whether the site's background work falls to this controller. No harm is done if two think so."""
+        here = self._site.config.places[self._site.name].controllers
+        return next(name for name in here if name == self._name or self.answers(name)) == self._name
+
+    async def call_peer(self, call: m.Call[m.Reply], timeout_s: float) -> m.Reply:
+        error: Unreachable = NotDelivered(f"no controller at {self._site.peer_name} answers")
+        for name in filter(self.answers, self._site.config.places[self._site.peer_name].controllers):
+            try:
+                return await self._site.network.call(name, call, timeout_s)
+            except Unreachable as failure:
+                error = error if isinstance(failure, NotDelivered) else failure
+        raise error
+
+    async def _pull_if_leading(self) -> None:
+        if self.leads() and self.reachable(self._site.peer_name):
+            await self.pull()
+
+    async def pull(self) -> None:
+        async with self._pulling:
+            # Our own copy has lost what we pulled if the database has gone backwards since.
+            if (distrusted := self._site.journal.state.sites[self._site.name].required.get("rows")) != self._distrusted:
+                self._cursor, self._distrusted = "", distrusted
+            while True:
+                cursor, operations, findings = await self.call_peer(m.Changes(self._cursor), 10.0)
+                await self._casebook.record(findings)
+                for operation in operations:
+                    await self._casebook.save(operation)
+                self._cursor = cursor
+                if len(operations) + len(findings) < CHANGES // 2:
+                    return
+
+    async def exchange(self) -> None:
+        await self.pull()
+        await self.call_peer(m.Sync(), 120.0)

@@ -1,0 +1,88 @@
+"""A failover, as a controller runs it at the site that is to write: check, have a scribe seize the epoch, report."""
+
+from functools import partial
+
+from siteswitch.operations.moves import OPEN_S, await_scribe, check_whole, expect_epoch, follow
+from siteswitch.operations.report import write_report
+from siteswitch.operations.run import Ended, Run, counted
+from siteswitch.operations.status import Observer
+from siteswitch.protocol import cases, quorum
+from siteswitch.protocol import messages as m
+from siteswitch.waiting import persist
+
+
+async def failover(run: Run, order: cases.Failover, observer: Observer) -> Ended:
+    site, operation = run.site, run.operation
+    if not run.resumed:
+        run.step("check")
+        await _check_failover(run, order)
+        if order.dry_run:
+            return await _predict_loss(run, observer)
+        await run.save()
+    progress = await follow(run, partial(m.Seize, operation.id, order.confirm_down, order.expect_epoch), OPEN_S)
+    if progress and progress.outcome == "refused" and site.journal.state.operation != operation.id:
+        return Ended("refused", f"The failover was refused: {progress.reason}.", "See `status`.")
+    if progress and progress.outcome == "done":
+        operation.writes_open_seconds = run.refresh().seconds
+    elif (state := await await_scribe(run, OPEN_S if progress and not progress.outcome else 10)) is None:
+        next_step = "Ask `status`. If it has, its report is written once two places answer."
+        return Ended("unknown", "Contact was lost, and the failover may or may not have taken effect.", next_step)
+    elif state.writer != site.name:
+        return Ended("refused", "The failover did not take effect.", "See `status`.")
+    return await _report(run)
+
+
+async def _report(run: Run) -> Ended:
+    site, operation = run.site, run.operation
+    state = await persist(run.state, 30)
+    await site.journal.changed.until(lambda: not (f := site.journal.state.failover) or f.promoted, OPEN_S)
+    pending = site.journal.state.failover
+    if state.operation != operation.id:
+        await site.journal.changed.until(lambda: not site.journal.state.failover, OPEN_S)
+        earlier = await site.stores.casebook.operation(state.operation)
+        operation.complete = not earlier or earlier.complete is not False
+        await run.count([state.operation], by="finding")
+        alone = " alone, and takes no deletes until a second place is back" if len(state.voters) < 2 else ""
+        return Ended("done", f"{site.name} was already the writer, and writes{alone}.")
+    operation.resume["report"] = operation.id
+    if pending and not pending.promoted:
+        return Ended("needs_attention", f"{site.name} has not managed to open writes.", "Run `check`.")
+    if pending:
+        doubt = await write_report(run, pending)
+        operation.complete = not doubt
+        operation.resume["doubt"] = doubt
+        await run.save()
+        await persist(lambda: site.journal.amend(m.Reported(site.name, operation.id)), 60)
+    lines = sum((await run.count([operation.id], by="finding")).values())
+    next_step = f"Read `report`, and run `rejoin --site {site.peer_name}` when it is back."
+    if not operation.complete:
+        return Ended("needs_attention", f"The report is incomplete: {operation.resume.get('doubt')}.", next_step)
+    return Ended("done", f"Writes have moved. The report is complete, and lists {counted(lines, 'key')}.", next_step)
+
+
+async def _check_failover(run: Run, order: cases.Failover) -> None:
+    site, journal = run.site, run.site.journal
+    if site.name in order.confirm_down:
+        raise Ended("refused", f"{site.name} cannot both be down and take over.")
+    tips = await journal.ask(m.Peek(), 1.5, lambda tips: quorum.is_quorum(journal.places, tuple(journal.places), tips))
+    answering = quorum.holding(journal.places, {keeper for keeper, tip in tips.items() if tip.health != "amnesiac"})
+    silent = [place for place in journal.places if place not in (*answering, *order.confirm_down)]
+    if len(answering) < 2 and silent:
+        flags = " ".join(f"--confirm-down {place}" for place in silent)
+        why = f"Too few places answer: {', '.join(silent)} may still be running."
+        raise Ended("refused", why, f"Only once you have made sure that they are stopped, add {flags}.")
+    await journal.changed.until(lambda: any(tip.state for tip in journal.tips.values()), 1)
+    expect_epoch(journal.state, order.expect_epoch)
+    if journal.state.writer != site.name:
+        await check_whole(run)
+
+
+async def _predict_loss(run: Run, observer: Observer) -> Ended:
+    status = await observer.status()
+    if status.writer == run.site.name:
+        return Ended("done", f"{run.site.name} already writes.")
+    if status.at_risk_keys is None:
+        return Ended("done", "How many keys a failover would lose is not known yet.")
+    lost = status.sites[run.site.name].stores["rows"].behind_keys or 0
+    run.operation.counts = {"lost": lost, "dangling": max(0, status.at_risk_keys - lost)}
+    return Ended("done", f"A failover now would leave up to {counted(status.at_risk_keys, 'key')} lost or unavailable.")

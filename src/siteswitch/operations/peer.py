@@ -1,0 +1,69 @@
+"""Waiting for the other site to catch up."""
+
+import asyncio
+import contextlib
+
+from siteswitch import clock
+from siteswitch.calls import Unreachable
+from siteswitch.operations.run import Run
+from siteswitch.protocol.journal import Lane, whole_through
+from siteswitch.protocol.versions import Version, sequence_of
+from siteswitch.site import Site, Stores
+from siteswitch.stores.base import StoreError
+from siteswitch.waiting import FAULTS
+
+UNREACHABLE_S = 15.0
+_DURABLE: tuple[Lane, ...] = ("tombstones", "rows", "content", "blobs")
+_NO_HEADWAY_S = 10.0
+_PATIENT_S = 180.0
+
+
+async def usable_peer(run: Run) -> Stores | None:
+    """The other site's stores, if it has rejoined and answers. Its findings are then known here too."""
+    site = run.site
+    if (await run.state()).sites[site.peer_name].standing == "member" and run.colleagues.reachable(site.peer_name):
+        with contextlib.suppress(*FAULTS):
+            await run.colleagues.exchange()
+            # It must have set aside every write that is known lost, or one would be taken for never committed.
+            await await_peer(run, site.journal.tip.last, lanes=("tombstones",))
+            return site.peer
+    return None
+
+
+async def await_peer(run: Run, version: Version, lanes: tuple[Lane, ...] = _DURABLE, *, patient: bool = False) -> None:
+    """Raises `Unreachable` once it stops making headway. Only a patient wait sits through a full copy."""
+    site, journal = run.site, run.site.journal
+    seen, first, moved_at, heard_at = None, None, clock.now(), clock.now()
+    while behind := await _behind(site, version, lanes):
+        if behind != seen or (patient and _copying(site)):
+            seen, moved_at = behind, clock.now()
+        if run.colleagues.reachable(site.peer_name):
+            heard_at = clock.now()
+        stuck = clock.now() - moved_at > (_PATIENT_S if patient else _NO_HEADWAY_S)
+        if stuck or clock.now() - heard_at > UNREACHABLE_S:
+            raise Unreachable(f"{site.peer_name} is not catching up on {' and '.join(behind)}")
+        if journal.state.writer != site.name:
+            raise Unreachable("the writer has changed")
+        reached = sequence_of(min(behind.values()))
+        first = min(first or reached, reached)
+        run.advance(reached - first, sequence_of(version) - first)
+        await asyncio.sleep(0.1)
+
+
+async def _behind(site: Site, version: Version, lanes: tuple[Lane, ...]) -> dict[Lane, Version]:
+    published = site.journal.state.sites[site.peer_name].marks
+    marks = {lane: published.get(lane, 0) for lane in lanes}
+    if min(marks.values()) >= version:
+        # A store that came back empty may not have been noticed yet.
+        for name in (name for name in site.peer.bodies if name in lanes):
+            try:
+                marks[name] = await site.peer.bodies[name].beacon()
+            except StoreError:
+                marks[name] = 0
+    return {lane: mark for lane, mark in marks.items() if mark < version}
+
+
+def _copying(site: Site) -> bool:
+    """A full copy moves no watermark until it is done."""
+    tip, peer = site.journal.tip, site.journal.state.sites[site.peer_name]
+    return tip.elapsed_ms - peer.reported_ms < 2000 and whole_through(peer.marks) < tip.start

@@ -1,0 +1,47 @@
+"""Brings the old site back as the standby. A controller runs it at the writing site."""
+
+from itertools import product
+
+from siteswitch.operations.peer import UNREACHABLE_S, await_peer
+from siteswitch.operations.reconcile import as_writer, reconcile
+from siteswitch.operations.run import Ended, Run
+from siteswitch.protocol import cases
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.journal import State
+from siteswitch.protocol.messages import Standing
+
+_PAGE = 1_000
+
+
+async def rejoin(run: Run, order: cases.Rejoin) -> Ended:
+    site = run.site
+    run.step("check")
+    state = await as_writer(run)
+    if order.site == site.name:
+        return Ended("done", f"{site.name} is the writer, so it has nothing to rejoin.")
+    if not await site.journal.changed.until(lambda: run.colleagues.reachable(order.site), UNREACHABLE_S):
+        return Ended("refused", f"{order.site} does not answer.", "Start it, then run the same command again.")
+    if not order.dry_run:
+        joined = state.sites[order.site].standing == "member"
+        # Its auditors now follow the journal, whose losses make them set each stranded write aside as they undo it.
+        run.step("save the stranded writes and catch up")
+        standing = Standing(order.site, "member" if joined else "rejoining", state.operation)
+        await await_peer(run, await site.journal.amend(standing), patient=True)
+        await _report_voided(run, state)
+        version = await site.journal.amend(Standing(order.site, "member", state.operation))
+        await site.journal.await_cleared(version, state.voters, 10)
+    return await reconcile(run, cases.Reconcile(dry_run=order.dry_run))
+
+
+async def _report_voided(run: Run, state: State) -> None:
+    """List what the old site wrote alone, which the failover's report could not know."""
+    casebook = run.site.stores.casebook
+    for rows, (after, below) in product(run.site.peer.rows, state.voids):
+        while voided := [
+            loss.intent for loss in await rows.losses(after, _PAGE, unreleased=True) if loss.intent.version < below
+        ]:
+            listed = await casebook.findings(keys=[intent.key for intent in voided], limit=100 * _PAGE)
+            known = {(finding.key, finding.version) for finding in listed}
+            unlisted = [intent for intent in voided if (intent.key, intent.version) not in known]
+            await casebook.record([Finding(state.operation, i.key, i.version, "lost", ("rows",)) for i in unlisted])
+            after = voided[-1].version

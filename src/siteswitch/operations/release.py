@@ -1,0 +1,34 @@
+"""Drops the stranded writes that no finding needs any more, once both sites hold whatever replaced them."""
+
+from collections.abc import Awaitable, Callable
+
+from siteswitch.site import Site
+
+_PAGE = 5_000
+
+
+async def release_settled(site: Site, exchange: Callable[[], Awaitable[None]]) -> None:
+    journal, state = site.journal, site.journal.state
+    standing = state.sites[site.peer_name].standing
+    if state.writer != site.name or state.failover or standing not in ("member", "abandoned"):
+        return
+    for rows in [*site.stores.rows, *(site.peer.rows if standing == "member" else ())]:
+        after = 0
+        while losses := await rows.losses(after, _PAGE, unreleased=True):
+            if standing == "member":
+                await exchange()
+            keys = list({loss.intent.key for loss in losses})
+            needed = await site.stores.casebook.findings(None, ["open", "conflict"], keys=keys, limit=100 * len(keys))
+            kept = {finding.key for finding in needed}
+            if settled := [loss.intent.version for loss in losses if loss.intent.key not in kept]:
+                if not await _all_verified(site) or journal.state.operation != state.operation:
+                    return
+                await rows.release(settled)
+            after = losses[-1].intent.version
+
+
+async def _all_verified(site: Site) -> bool:
+    journal = site.journal
+    await journal.survey()
+    now = journal.tip.last
+    return await journal.changed.until(lambda: journal.state.verified_everywhere() >= now, 10)

@@ -1,0 +1,108 @@
+"""A planned switch, as a controller runs it at the site that is to write: check, hand it to a scribe, and follow."""
+
+import asyncio
+from functools import partial
+
+from siteswitch import clock
+from siteswitch.calls import Unreachable
+from siteswitch.operations.moves import MAX_PAUSE_S, await_scribe, check_whole, expect_epoch, follow
+from siteswitch.operations.run import Ended, Run, counted
+from siteswitch.operations.status import Observer
+from siteswitch.protocol import cases
+from siteswitch.protocol import messages as m
+from siteswitch.protocol.journal import State
+from siteswitch.waiting import FAULTS
+
+
+async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
+    site, operation = run.site, run.operation
+    if not run.resumed:
+        run.step("check")
+        state = await _state_or_refuse(run)
+        expect_epoch(state, order.expect_epoch)
+        if state.writer == site.name:
+            operation.write_pause_seconds = 0
+            return Ended("done", f"{site.name} already writes.")
+        await _check_standby(run, state)
+        if order.dry_run:
+            return await _predict_pause(run, order, observer)
+        await run.save()
+    order = cases.Switch(order.to, min(order.max_pause_s, MAX_PAUSE_S), order.drain_timeout_s)
+    patience_s = order.drain_timeout_s + order.max_pause_s
+    progress = await follow(run, partial(m.Inherit, operation.id, order), patience_s)
+    fenced = any(step.name == "fence" for step in operation.steps)
+    if progress and progress.outcome == "done":
+        operation.write_pause_seconds = progress.pause_s or 0
+        await site.journal.survey()
+        return Ended("done", "Writes have moved, and none was lost.")
+    if fenced or not progress:
+        # The old site either sees our opening or opens a later epoch itself. Say which.
+        run.step("wait for writes to reopen")
+        fenced_at = clock.now() - sum(step.seconds for step in operation.steps if step.name not in ("check", "drain"))
+        after = await await_scribe(run, MAX_PAUSE_S - (clock.now() - fenced_at) - 2)
+        operation.write_pause_seconds = clock.now() - fenced_at if fenced else 0
+        if after and after.writer == site.name:
+            return Ended("done", "Writes have moved.")
+        if not after and not (progress and progress.outcome):
+            return Ended("unknown", "Contact was lost in the middle of the switch.", "Ask `status`.")
+    else:
+        operation.write_pause_seconds = 0
+    why = progress.reason if progress and progress.outcome else "its scribe was lost"
+    return Ended("aborted", f"The switch was aborted: {why}.", "See `status`, then run the same command again.")
+
+
+async def abort(run: Run) -> Ended:
+    run.step("end the drain")
+    for operation in await run.site.stores.casebook.operations(100):
+        if isinstance(operation.order, cases.Switch) and operation.outcome is None:
+            call = m.Inquire(operation.id, cancel=not run.operation.order.dry_run)
+            scribes = list(run.site.config.places[operation.order.to].scribes)
+            replies = await run.site.journal.ask(call, 1.5, nodes=scribes)
+            if any(progress and "fence" in progress.steps for progress in replies.values()):
+                return Ended("refused", "The switch has fenced, and will finish or abort by itself.")
+            if replies:
+                return Ended("done", f"Switch {operation.id} is being aborted, before any fence.")
+    return Ended("done", "No switch is draining.")
+
+
+async def _state_or_refuse(run: Run) -> State:
+    try:
+        return await run.state(1.0)
+    except Unreachable as error:
+        raise Ended("refused", f"From {run.site.name}, {error}.", "See `status`.") from error
+
+
+async def _check_standby(run: Run, state: State) -> None:
+    site = run.site
+    if state.failover or state.sites[site.name].standing != "member":
+        why = f"{site.name} has not rejoined since the last failover."
+        raise Ended("refused", why, f"Run `rejoin --site {site.name}` first.")
+    await check_whole(run)
+    try:
+        await site.network.call(state.scribe, m.Inquire(""), 2.0)
+        async with asyncio.timeout(3):
+            for bodies in site.stores.bodies.values():
+                await bodies.beacon()
+    except FAULTS as error:
+        at_fault = f"{state.writer}'s scribe" if isinstance(error, Unreachable) else f"One of {site.name}'s stores"
+        raise Ended("refused", f"{at_fault} does not answer.", f"If {state.writer} is lost, use `failover`.") from error
+
+
+async def _predict_pause(run: Run, order: cases.Switch, observer: Observer) -> Ended:
+    status = await observer.status()
+    lags = {store: lag for store, lag in status.sites[order.to].stores.items() if store != "cache"}
+    store = max(lags, key=lambda name: lags[name].behind_seconds or 0)
+    behind_s = lags[store].behind_seconds or 0
+    # The handoff crosses the link once. Under load, the last writes must also commit, and their files be fetched.
+    round_trips = 2.5 if any(lag.behind_keys for lag in lags.values()) else 0.6
+    # Under a second is the auditors' own delay, which a switch does not wait for.
+    run.operation.write_pause_seconds = pause_s = round_trips * run.site.journal.round_trip_s + (
+        behind_s if behind_s > 1 else 0
+    )
+    if behind_s > 1:
+        keys = counted(lags[store].behind_keys or 0, "key")
+        lag = f"{order.to} is not caught up: {store} is {keys} and {behind_s:.1f} s behind."
+        if pause_s > order.max_pause_s or observer.stuck(order.to, store):
+            return Ended("refused", lag, "A switch would wait for it, and abort if it did not catch up.")
+        return Ended("done", f"{lag} A switch would drain first, then pause writes for up to {pause_s:.1f} s.")
+    return Ended("done", f"{order.to} is caught up. A switch would pause writes for about {pause_s:.2f} s.")
