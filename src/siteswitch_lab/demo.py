@@ -96,7 +96,7 @@ class Story:
 
     def _read_the_report(self, trial: Trial, failover: Step) -> None:
         self.chapter(
-            "The report", "It lists each affected key. Here are the totals, and what a reader gets for one key."
+            "The report", "It lists each affected key, with its version (epoch-sequence). The totals, with examples:"
         )
         answers = {(read.kind, read.key): read for read in trial.survey(failover)}
         findings = trial.report(failover).findings
@@ -107,7 +107,7 @@ class Story:
                 read = answers.get((line.kind, line.key))
                 if line.finding == finding and read and record.epoch_of(read.version) < failover.result["epoch"]:
                     self._examples[finding] = line
-                    self.say(f"      {line.key} at version {line.version}: {_answer(read)}", "dim")
+                    self.say(f"      {line.key} at {line.version}: {read.site} answers {_answer(read)}", "dim")
                     break
         trial.premise("resurrected" in self._examples, "a delete that had not arrived when the site was lost")
 
@@ -126,12 +126,13 @@ class Story:
         trial.settle(drained=True)
         for finding, line in self._examples.items():
             reads = [trial.send("GET", [(line.kind, line.key)], site)[0] for site in trial.target.urls]
-            self.say(f"      {line.key} was {finding}: {'; '.join(map(_answer, reads))}", "dim")
+            answers = " and ".join(dict.fromkeys(map(_answer, reads)))
+            self.say(f"      {line.key} was {finding}; the two sites answer {answers}", "dim")
 
 
 def _answer(read: Call) -> str:
-    named = {200: f"version {record.show_version(read.version)}", 404: "not found", 503: "unavailable"}
-    return f"{read.site} answers {named.get(read.status, 'nothing')}"
+    named = {200: f"with {record.show_version(read.version)}", 404: '"not found"', 503: '"unavailable"'}
+    return named.get(read.status, "nothing")
 
 
 @click.command()

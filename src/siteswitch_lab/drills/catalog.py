@@ -14,6 +14,7 @@ DRILLS = (
     Drill("new-writer-lost", emergencies.new_writer_lost),
     Drill("interrupted-rejoin", emergencies.interrupted_rejoin),
     Drill("hung-database", planned.hung_database, NO_FAILOVER),
+    Drill("hung-fence", planned.hung_fence, NO_FAILOVER),
     Drill("busy-housekeeping", planned.busy_housekeeping, NO_FAILOVER),
     Drill("preflight", planned.preflight, NO_FAILOVER, lab={"media": 0}),
     Drill("harmless-commands", planned.harmless_commands, NO_FAILOVER),

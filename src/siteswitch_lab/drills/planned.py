@@ -14,17 +14,26 @@ LIMIT_SECONDS = 60
 
 
 def hung_database(trial: Trial) -> None:
-    """The writer's database hangs during a switch, and wakes after the deadline.
+    """The writer's database hangs while a switch drains, and wakes after the deadline.
 
     After patroni #3106 and repmgr #503.
     """
+    _hang_database(trial, "check")
+
+
+def hung_fence(trial: Trial) -> None:
+    """The writer's database hangs once a switch has begun to fence it, and wakes after the deadline."""
+    _hang_database(trial, "fence")
+
+
+def _hang_database(trial: Trial, step: str) -> None:
     old = trial.writer
     databases = [node["name"] for node in trial.info["nodes"] if (node["place"], node["role"]) == (old, "rows")]
     with trial.load(), ThreadPoolExecutor(1) as background:
         trial.fault("lag", "rows", 2)  # Keeps the switch busy for long enough to be hit.
         time.sleep(4)
         running = background.submit(trial.command, "switch", "--to", trial.standby)
-        trial.wait_for_operation(running.done)
+        trial.wait_for_operation(running.done, step)
         trial.fault("pause", *databases)
         trial.premise(not running.done(), "a switch still running when the database hangs")
         waking = trial.now() + LIMIT_SECONDS + 2
@@ -70,7 +79,8 @@ def preflight(trial: Trial) -> None:
     After GitLab #273194 and ceph #29094.
     """
     standby = trial.standby
-    trial.premise(not Backdoor(trial.info, trial.writer).blobs(), "an empty blob store")
+    files = trial.send("GET", [key_at("media", number) for number in trial.workload.files])
+    trial.premise(all(read.status == 404 for read in files), "a site with no files")
     trial.require(trial.command("switch", "--to", standby, "--dry-run"), "done")
 
     def expect_not_caught_up(what: str) -> None:

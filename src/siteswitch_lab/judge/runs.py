@@ -13,6 +13,7 @@ from typing import Any
 
 import msgspec
 
+from siteswitch_lab.errors import LabError
 from siteswitch_lab.judge import pauses, plot, record, words
 from siteswitch_lab.judge.checker import judge
 from siteswitch_lab.judge.record import Record, Step
@@ -58,13 +59,17 @@ def lab_for(workload: Workload, existing: Path | None, size: str = "small", **op
     if existing:
         yield Lab(existing)
         return
+    options = {"size": size, "pages": workload.pages.stop, "media": workload.files.stop, **options}
+    scratch = Path(tempfile.mkdtemp(prefix="siteswitch-"))
     previous = signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     try:
-        options = {"size": size, "pages": workload.pages.stop, "media": workload.files.stop, **options}
-        with tempfile.TemporaryDirectory(prefix="siteswitch-") as scratch, Lab.up(scratch, **options) as lab:
+        with Lab.up(scratch, **options) as lab:
             yield lab
     finally:
         signal.signal(signal.SIGTERM, previous)
+        # The lab's own errors point to its logs, so those stay.
+        for bulky in ("data", "copies") if isinstance(sys.exception(), LabError) else (".",):
+            shutil.rmtree(scratch / bulky, ignore_errors=True)
 
 
 def run(

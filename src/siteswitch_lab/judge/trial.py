@@ -187,10 +187,11 @@ class Trial:
             time.sleep(every)
         return held
 
-    def wait_for_operation(self, ended: Callable[[], bool]) -> dict[str, Any] | None:
-        """The running operation, as soon as `status` shows it. None if it ended unseen."""
+    def wait_for_operation(self, ended: Callable[[], bool], step: str | None = None) -> dict[str, Any] | None:
+        """The running operation, as soon as `status` shows it, or shows it at that step. None if it ended unseen."""
         while not ended():
-            if operation := self.status().get("operation"):
+            operation = self.status().get("operation")
+            if operation and step in (None, *(begun["name"] for begun in operation["steps"])):
                 return dict(operation)
             time.sleep(0.02)
         return None
