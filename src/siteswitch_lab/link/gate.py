@@ -9,12 +9,12 @@ import time
 from collections.abc import Callable
 
 _OPEN_ROUND_TRIPS = 6
-"""Enough to connect, log in and make a request."""
+"""Enough for a few requests, one after the other."""
 
 
 class Gate:
-    def __init__(self, on_open: Callable[[], None], has_backlog: Callable[[], bool]) -> None:
-        self._on_open, self._has_backlog = on_open, has_backlog
+    def __init__(self, on_open: Callable[[], None], is_busy: Callable[[], bool]) -> None:
+        self._on_open, self._is_busy = on_open, is_busy
         self._lag_seconds = self._rtt_seconds = 0.0
         self._stalled = self._holding = False
         self._since = time.monotonic()
@@ -44,5 +44,4 @@ class Gate:
         if self._holding:
             return self._lag_seconds
         burst_seconds = max(0.1 + _OPEN_ROUND_TRIPS * self._rtt_seconds, self._lag_seconds / 4)
-        # Closing on what is still queued would hold it for a second time.
-        return burst_seconds + self._lag_seconds if self._has_backlog() else burst_seconds
+        return burst_seconds + self._lag_seconds if self._is_busy() else burst_seconds

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import socket
+import time
 from collections.abc import Callable
 from functools import partial
 
@@ -18,6 +19,9 @@ from siteswitch_lab.link.relay import Caller, Path, limit_buffer
 from siteswitch_lab.plan import HARNESS_ROLES, SITES, Node
 from siteswitch_lab.servers.cassandra import broadcast_host
 
+_LOGIN_ROUND_TRIPS = 8
+_AFTER_LOGIN_SECONDS = 1
+"""For the work that waited behind a login."""
 _SENDER_IN_GREETING = slice(9, 13)
 """Cassandra opens with a magic number, flags, a length, and then the caller's broadcast address."""
 
@@ -27,7 +31,7 @@ class Network:
         self._folder, self._plan = folder, folder.plan
         self._pipes = {pair: Pipe() for pair in itertools.product(self._plan.places, repeat=2)}
         names = ["control", "rows", "content", "blobs", *(f"cache at {site}" for site in SITES)]
-        self._gates = {name: Gate(self._wake, partial(self._has_backlog, name)) for name in names}
+        self._gates = {name: Gate(self._wake, partial(self._is_busy, name)) for name in names}
         self._servers: list[asyncio.Server] = []  # uvloop closes a server that nothing refers to.
         self._callers: set[Caller] = set()
         self._conditions = conditions.read(folder)
@@ -116,11 +120,13 @@ class Network:
             if caller.callee:
                 caller.callee.wake()
 
-    def _has_backlog(self, gate: str) -> bool:
+    def _is_busy(self, gate: str) -> bool:
+        """Whether closing the gate now would hold something a second time, or break off a login."""
+        new_since = time.monotonic() - _AFTER_LOGIN_SECONDS - _LOGIN_ROUND_TRIPS * self._conditions.rtt_ms / 1000
         return any(
-            caller.held or caller.callee.held
+            caller.held or caller.callee is None or caller.callee.held or caller.connected_at > new_since
             for caller in self._callers
-            if caller.callee and caller.gate is self._gates[gate] and not caller.finished
+            if caller.path and caller.path.gate is self._gates[gate] and not caller.finished
         )
 
     async def _find_writers(self) -> set[str]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import time
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
@@ -131,6 +132,7 @@ class Caller(End):
         self.target, self._address, self._route = target, address, route
         self.callee: End | None = None
         self.path: Path | None = None
+        self.connected_at = 0.0
         self._changed = asyncio.Event()
 
     @property
@@ -153,7 +155,7 @@ class Caller(End):
                 await asyncio.get_running_loop().create_connection(lambda: callee, *self._address)
             with suppress(OSError):
                 limit_buffer(callee.transport.get_extra_info("socket"))
-            self.callee = callee
+            self.callee, self.connected_at = callee, time.monotonic()
             self.join(callee, path.forth, path)
             callee.join(self, path.back, path)
             self.wake()

@@ -127,7 +127,7 @@ class Cassandra(ClusterMember):
         }
 
     def provision(self) -> None:
-        from acsylla.errors import CassException
+        from acsylla.errors import CassException  # type: ignore[import-untyped]
 
         password, retry = self.folder.secret("content"), (CassException, OSError)
         self.wait("to listen", self.listens)
@@ -156,7 +156,7 @@ class Cassandra(ClusterMember):
 
     def _execute(self, user: str, password: str, *statements: str) -> int:
         """Run these at this node, and count the last one's rows."""
-        import acsylla
+        import acsylla  # type: ignore[import-untyped]
 
         async def execute() -> int:
             cluster = acsylla.create_cluster(
