@@ -35,7 +35,9 @@ async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
         operation.write_pause_seconds = progress.pause_s or 0
         await site.journal.survey()
         return Ended("done", "Writes have moved, and none was lost.")
-    if fenced or not progress:
+    lost = not (progress and progress.outcome)
+    if fenced or lost:
+        barred = not lost or await _bar(run)
         # The old site either sees our opening or opens a later epoch itself. Say which.
         run.step("wait for writes to reopen")
         fenced_at = clock.now() - sum(step.seconds for step in operation.steps if step.name not in ("check", "drain"))
@@ -43,12 +45,21 @@ async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
         operation.write_pause_seconds = clock.now() - fenced_at if fenced else 0
         if after and after.writer == site.name:
             return Ended("done", "Writes have moved.")
-        if not after and not (progress and progress.outcome):
+        if lost and not (after and barred):
             return Ended("unknown", "Contact was lost in the middle of the switch.", "Ask `status`.")
     else:
         operation.write_pause_seconds = 0
     why = progress.reason if progress and progress.outcome else "its scribe was lost"
     return Ended("aborted", f"The switch was aborted: {why}.", "See `status`, then run the same command again.")
+
+
+async def _bar(run: Run) -> bool:
+    """Our scribe may only be frozen, and carry on when it wakes. So tell the old site's not to hand over to it."""
+    site = run.site
+    scribes = [name for place in site.config.places.values() for name in place.scribes]
+    call = m.Inquire(run.operation.id, cancel=True)
+    told = await site.journal.ask(call, 1.5, lambda told: site.journal.state.scribe in told, scribes)
+    return site.journal.state.scribe in told
 
 
 async def abort(run: Run) -> Ended:

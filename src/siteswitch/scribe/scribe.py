@@ -135,7 +135,7 @@ class Scribe:
 
     async def _yield(self, call: m.Yield) -> m.Handoff | None:
         office = self._office
-        if self._opening.locked() or not office or not office.may_yield(call.epoch):
+        if self._opening.locked() or not office or not office.may_yield(call.epoch) or call.operation in self._moves:
             return None
         await self._opening.acquire()
         self._yielding = office.yielded = True
