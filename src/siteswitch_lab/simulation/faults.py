@@ -27,7 +27,7 @@ class Faults:
         self._world, self._dice = world, world.dice("faults")
         self._running: list[asyncio.Task[None]] = []
         self._mending_keeper = False
-        self._wiped_rows_at: str | None = None
+        self._forgetful_site = self._dice.choice(SITES)
         self.blocking_until = 0.0
         """When the last fault that can stop writes ended, or infinity while there is one."""
         self._blocking = 0
@@ -239,12 +239,11 @@ class Faults:
             await self._a_while()
 
     async def _rows_restored(self) -> None:
-        server = self._dice.choice(self._servers(self._dice.choice(SITES), "rows"))
+        """Or wiped. Always at one site, since the other must make up for what the journal has collected."""
+        server = self._dice.choice(self._servers(self._forgetful_site, "rows"))
         backup = copy.deepcopy(server.store.tables)
-        # An empty disk, but only where the other site can make up for it.
-        if self._dice.random() < 0.3 and self._wiped_rows_at in (None, server.process.place):
+        if self._dice.random() < 0.3:
             backup = Tables(marks={lane: [0] * len(marks) for lane, marks in backup.marks.items()})
-            self._wiped_rows_at = server.process.place
         await self._a_while()
         with self._in_force("rows restored from a backup", server.process.name), self._down([server]):
             server.store.restore(backup)

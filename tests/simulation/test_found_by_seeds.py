@@ -1,0 +1,130 @@
+"""Failures that seeds found, each cut down to a script, since any change to the harness changes what a seed does."""
+
+import asyncio
+from dataclasses import replace
+
+from siteswitch.protocol.cases import Failover, Switch
+from siteswitch.protocol.keys import Condition
+from siteswitch_lab.simulation.clients import FILES
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
+
+FILE = FILES[0]
+
+
+async def write(clients, site="east", **changes):
+    attempt = await clients.write(replace(clients.new_put(FILE), **changes), site)
+    assert attempt.outcome == "acknowledged"
+    return attempt.version
+
+
+async def cut_off_as_the_failover_opens(world, clients, faults, operator):
+    order = asyncio.create_task(operator.order(Failover("west")))
+    world.events.tripwires["Promise"] = lambda: None
+    while world.events.tripwires:
+        await asyncio.sleep(0.001)
+    await asyncio.sleep(0.06)  # The promises are on their way back.
+    with faults.isolated("west"), faults.stopped("east"):
+        await order
+
+
+def test_a_failover_whose_opening_has_left_is_not_called_refused_and_gets_its_report():
+    outcome = run_script(cut_off_as_the_failover_opens, Layout())
+    assert outcome.offences == []
+    assert outcome.reached["failover: unknown"] == 1
+
+
+async def delete_a_file_whose_row_is_being_fetched(world, clients, faults, operator):
+    with faults.lagging("rows", 4):
+        world.storage.sites["west"].rows[0].restore(world.storage.sites["west"].rows[0].tables)  # Breaks the stream.
+        await write(clients)
+        await asyncio.sleep(1.5)
+        await write(clients, deleted=True)
+        await asyncio.sleep(12)
+
+
+def test_a_body_that_was_copied_ahead_of_a_row_that_never_came_is_removed():
+    assert run_script(delete_a_file_whose_row_is_being_fetched, Layout()).offences == []
+
+
+async def lose_a_file_and_its_conditional_delete(world, clients, faults, operator):
+    world.kill("west-auditor-0")
+    with faults.lagging("rows", 30):
+        await write(clients, deleted=True, condition=Condition(one_of=(await write(clients),)))
+        await asyncio.sleep(2)
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+    world.start("west-auditor-0")
+
+
+def test_a_lost_write_that_its_own_site_deleted_does_not_stay_open():
+    assert run_script(lose_a_file_and_its_conditional_delete, Layout()).offences == []
+
+
+async def strand_a_row_whose_body_is_swept(world, clients, faults, operator):
+    [blobs] = world.storage.sites["east"].servers["blobs"]
+    world.kill("west-auditor-0")
+    with faults.lagging("rows", 8):
+        await write(clients)
+        await write(clients, deleted=True)
+        await asyncio.sleep(2)
+        world.loop.pause(blobs.process)
+        unfinished = asyncio.create_task(clients.write(clients.new_put(FILE), "east"))
+        await asyncio.sleep(0.3)
+        await operator.order(Failover("west"))
+        await asyncio.sleep(6)
+    world.loop.resume(blobs.process)
+    await unfinished
+    world.start("west-auditor-0")
+
+
+def test_a_stranded_row_that_outlived_its_body_does_not_keep_a_finding_open():
+    assert run_script(strand_a_row_whose_body_is_swept, Layout()).offences == []
+
+
+async def freeze_the_drain_as_it_copies(world, clients, faults, operator):
+    world.kill("west-auditor-0")
+    await write(clients)
+    await write(clients)
+    world.events.tripwires["blobs.get"] = lambda: world.loop.after(0, world.loop.outside, world.loop.pause, scribe)
+    scribe = world.process("west-scribe-0")
+    order = asyncio.create_task(operator.order(Switch("west")))
+    while scribe.running:
+        await asyncio.sleep(0.01)
+    world.start("west-auditor-0")
+    await asyncio.sleep(3)
+    world.loop.resume(scribe)
+    await order
+    await asyncio.sleep(1)
+    await write(clients, operator.writer, deleted=True)
+
+
+def test_a_superseded_body_that_is_copied_back_after_its_sweep_is_removed_again():
+    assert run_script(freeze_the_drain_as_it_copies, Layout(revisions=1)).offences == []
+
+
+async def freeze_the_heir_until_the_switch_has_ended(world, clients, faults, operator):
+    world.events.tripwires["Inherit"] = lambda: world.loop.after(0.05, world.loop.outside, world.loop.pause, heir)
+    heir = world.process("west-scribe-0")
+    assert (await operator.order(Switch("west"))).outcome == "aborted"
+    world.loop.resume(heir)
+    await asyncio.sleep(3)
+    await write(clients, "east")
+
+
+def test_a_switch_that_was_called_aborted_does_not_go_on_when_its_scribe_wakes():
+    assert run_script(freeze_the_heir_until_the_switch_has_ended, Layout()).offences == []
+
+
+async def freeze_the_old_scribe_at_the_fence(world, clients, faults, operator):
+    scribe = world.process("east-scribe-0")
+    world.events.tripwires["Yield"] = lambda: world.loop.pause(scribe)
+    world.loop.after(3.5, world.loop.outside, world.loop.resume, scribe)
+    switch = await operator.order(Switch("west", max_pause_s=2))
+    seconds = {step.name: step.seconds for step in switch.steps}
+    assert switch.outcome == "aborted"
+    assert switch.write_pause_seconds < switch.seconds - seconds["drain"] - seconds["check"] / 2
+
+
+def test_an_aborted_switch_does_not_count_its_check_as_a_pause():
+    assert run_script(freeze_the_old_scribe_at_the_fence, Layout(round_trip_seconds=0.25)).offences == []

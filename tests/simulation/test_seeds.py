@@ -1,0 +1,29 @@
+import os
+import subprocess
+import sys
+
+import pytest
+
+from siteswitch_lab.simulation.run import run_seeds
+
+SEEDS_PER_TEST = 20
+JOBS = min(8, len(os.sched_getaffinity(0)))
+
+
+@pytest.mark.parametrize("first", range(0, 200, SEEDS_PER_TEST))
+def test_the_promises_hold_and_the_sites_recover(first):
+    """To see why a seed fails: python -m siteswitch_lab.simulation --seeds SEED --trace"""
+    outcomes = run_seeds(range(first, first + SEEDS_PER_TEST), JOBS)
+    assert {outcome.seed: outcome.offences[0] for outcome in outcomes if outcome.offences} == {}
+
+
+def test_a_seed_replays_exactly_whatever_the_hash_seed():
+    command = [sys.executable, "-m", "siteswitch_lab.simulation", "--seeds", "0:4", "--trace"]
+    runs = [
+        subprocess.Popen(command, env=os.environ | {"PYTHONHASHSEED": hash_seed}, stdout=subprocess.PIPE, text=True)
+        for hash_seed in ("1", "2")
+    ]
+    # The last line says how long it took.
+    first, second = (run.communicate()[0].splitlines()[:-1] for run in runs)
+    assert len(first) > 1000
+    assert [(one, other) for one, other in zip(first, second, strict=False) if one != other][:1] == []
