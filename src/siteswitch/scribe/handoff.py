@@ -28,6 +28,7 @@ from siteswitch.waiting import FAULTS, Tasks
 log = logging.getLogger(__name__)
 _STRAGGLER_S = 0.1
 _HEIR_SILENT_S = 2.0
+_HUNG_S = 20.0
 _QUICK_ROUND_S = 0.3
 _AUDITORS_BACKLOG = 8_000
 
@@ -108,12 +109,16 @@ async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[T
 
 async def _drain_while_writing(site: Site, order: Switch, move: Move, tasks: Tasks) -> Drain:
     """Go round until a round is quick, or has stopped getting quicker and fits the pause."""
-    deadline, drain, last_round_s = clock.now() + order.drain_timeout_s, None, None
+    began, drain, last_round_s = clock.now(), None, None
 
     def check() -> None:
         if move.cancelled:
             raise GaveUp("an operator ended it")
-        if clock.now() > deadline:
+        tip, state = site.journal.tip, site.journal.state
+        unheard_s = tip.silent_s + (tip.elapsed_ms - state.sites[state.writer].reported_ms) / 1000
+        if min(unheard_s, clock.now() - began) > _HUNG_S:
+            raise GaveUp(f"{state.writer}'s database has not been heard from for {_HUNG_S:g} s")
+        if clock.now() - began > order.drain_timeout_s:
             raise GaveUp(f"{_laggards(drain)} did not catch up within {order.drain_timeout_s:g} s")
 
     # A large backlog is left to the auditors, who share it among them, for as long as they make headway.
