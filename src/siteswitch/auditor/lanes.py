@@ -36,11 +36,14 @@ async def run_lane(site: Site, lane: Lane, shard: int, slice_: int) -> None:
     rows, shards, slices = site.stores.rows[shard], len(site.stores.rows), site.config.slices
     await site.checked_marks()
     mark = (await rows.marks())[lane][slice_]
+    began = site.journal.tip.last
     try:
         async for batch in site.journal.follow(Ledger(mark), pace_s=_PACE_S):
-            await _work(
-                site, lane, _only(batch, lambda key: key_hash(key) % (shards * slices) == slice_ * shards + shard)
-            )
+            batch = _only(batch, lambda key: key_hash(key) % (shards * slices) == slice_ * shards + shard)
+            if lane in ("content", "blobs") and (state := site.journal.state).writer == site.name:
+                # The guard stored these here before it committed. If the store goes back, the lane begins again.
+                batch.committed = [i for i in batch.committed if i.version < max(began, state.opened)]
+            await _work(site, lane, batch)
             if batch.through > mark:
                 if not await rows.advance(lane, slice_, mark, batch.through):
                     return
