@@ -30,7 +30,7 @@ _PART_BYTES = 256 << 10
 _PARTS_AT_ONCE = 8
 _NAMES_PER_READ = 50
 _READS_AT_ONCE = 16
-_WRITES_AT_ONCE = 128
+_REMOVALS_AT_ONCE = 2
 _PAGE = 1000
 _LOWEST_TOKEN = -(1 << 63)
 
@@ -162,12 +162,12 @@ class CassandraBodies:
     async def remove(self, objects: Sequence[ObjectId]) -> None:
         names = [name_of(object_) for object_ in objects]
         stored = await self._timestamps(names)
-
-        async def remove_one(name: str) -> None:
-            timestamp = removal_above(stored.get(name, 0))
-            await self._execute("DELETE FROM {keyspace}.bodies_v1 USING TIMESTAMP ? WHERE name = ?", timestamp, name)
-
-        await each(names, remove_one, _WRITES_AT_ONCE)
+        by_timestamp: dict[int, list[str]] = {}
+        for name in names:
+            by_timestamp.setdefault(removal_above(stored.get(name, 0)), []).append(name)
+        removals = [(at, part) for at, alike in by_timestamp.items() for part in batches(alike, _NAMES_PER_READ)]
+        query = "DELETE FROM {keyspace}.bodies_v1 USING TIMESTAMP ? WHERE name IN ?"
+        await each(removals, lambda removal: self._execute(query, *removal), _REMOVALS_AT_ONCE)
 
     async def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
         query = f"SELECT DISTINCT token(name), name FROM {{keyspace}}.bodies_v1 WHERE token(name) > ? LIMIT {_PAGE}"
