@@ -136,13 +136,15 @@ def _load(folder: Folder) -> None:
 
 
 def _start_again(folder: Folder, link: Conditions | None) -> None:
-    """Who writes, and when, is then up to the product."""
     with step("Starting the lab again, on its disks"):
         Nodes(folder, folder.plan.local).start()
         _set_link(folder, link)
+        if folder.plan.block and not folder.plan.options.stores_only:
+            readiness.wait_for_a_writer(folder)
 
 
 def _set_link(folder: Folder, link: Conditions | None) -> None:
     if link:
         with control.changing(folder) as conditions:
             conditions.rtt_ms, conditions.mbit = link.rtt_ms, link.mbit
+            conditions.cuts, conditions.lags, conditions.stalls = set(), {}, set()

@@ -66,6 +66,8 @@ async def _install(folder: Folder) -> bool:
     async with _sites(folder) as sites:
         for site in sites:
             await site.install(config.load(folder.config).slices)
+            for store in site.bodies.values():
+                await store.beacon()  # On many machines, one may not be up yet.
     return True
 
 

@@ -26,7 +26,8 @@ class Nodes:
     def start(self) -> None:
         """Start those that are not running. A replica that a new primary has left behind is copied again."""
         binaries.fetch()
-        self._folder.stopped.unlink(missing_ok=True)
+        if self._folder.ready.exists():  # A `down` during the first `up` is final.
+            self._folder.stopped.unlink(missing_ok=True)
         if self._folder.plan.block:
             control.start(self._folder)
         stopped = [server for server in self.servers if not processes.pid_of(self._folder, server.node.name)]

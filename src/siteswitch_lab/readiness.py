@@ -1,12 +1,15 @@
-"""When a new lab is ready, as a load balancer and an operator would judge it."""
+"""When a lab is ready, as a load balancer and an operator would judge it."""
 
+import itertools
 import ssl
 from collections.abc import Callable
 from functools import partial
 
 from siteswitch_lab import http
+from siteswitch_lab.errors import LabError
 from siteswitch_lab.folder import Folder
 from siteswitch_lab.plan import SITES
+from siteswitch_lab.progress import console
 from siteswitch_lab.waiting import wait_for
 
 _SECONDS = 120
@@ -14,15 +17,23 @@ _SECONDS = 120
 
 def wait_for_web(folder: Folder) -> None:
     """Every web process serves reads, and those of the first writer take writes."""
-
-    def answers(url: str) -> bool:
-        http.get(url)
-        return True
-
     for node in folder.plan.select(role="web"):
         for state in ("readable", "writable") if node.place == SITES[0] else ("readable",):
             url = f"http://{node.address}/{state}"
-            _wait(folder, url, partial(answers, url))
+            _wait(folder, url, partial(_answers, url))
+
+
+def wait_for_a_writer(folder: Folder) -> None:
+    """A lab that was stopped in the middle of an emergency may need an operator first, so this only tells."""
+    turns = itertools.cycle([folder.plan.select(site, "web") for site in SITES])
+
+    def next_site_writes() -> bool:
+        return all(_answers(f"http://{node.address}/writable") for node in next(turns))
+
+    try:
+        wait_for(folder, "a site to take writes", next_site_writes, seconds=30)
+    except LabError as error:
+        console.print(f"{error} Ask `siteswitch status`.")
 
 
 def wait_for_harness(folder: Folder) -> None:
@@ -41,6 +52,11 @@ def wait_for_harness(folder: Folder) -> None:
     for api in apis:
         _wait(folder, f"{api}/status to give at_risk_keys", partial(knows_the_risk, api))
     _wait(folder, "`check` to find no problem", finds_no_problem)
+
+
+def _answers(url: str) -> bool:
+    http.get(url)
+    return True
 
 
 def _wait(folder: Folder, what: str, attempt: Callable[[], bool]) -> None:

@@ -3,13 +3,16 @@
 import json
 import subprocess
 import sys
+import time
 import urllib.request
 from collections import Counter
 
 import psutil
+import pytest
 
 from siteswitch_lab import http, seed
 from siteswitch_lab.plan import SITES
+from siteswitch_lab.waiting import wait_for
 
 
 def write(lab, site, path, body):
@@ -31,6 +34,22 @@ def test_info_names_the_real_processes(module_lab):
     for node in info["nodes"]:
         sockets = psutil.Process(node["pid"]).net_connections("tcp")
         assert node["address"] in {f"{s.laddr.ip}:{s.laddr.port}" for s in sockets if s.status == psutil.CONN_LISTEN}
+
+
+@pytest.mark.parametrize("store", ["rows", "content", "blobs", "cache"])
+def test_a_stall_holds_every_carrier_of_its_store(module_lab, store):
+    def behind_keys():
+        return module_lab.run("status")[1]["sites"]["west"]["stores"][store]["behind_keys"]
+
+    module_lab.stall(store)
+    try:
+        write(module_lab, "east", f"pages/{store}", b'{"text": "held"}')
+        write(module_lab, "east", f"media/{store}", b"held")
+        time.sleep(3)  # The auditors copy by themselves what has not come after half a second.
+        assert behind_keys() != 0
+    finally:
+        module_lab.unstall(store)
+    wait_for(module_lab.folder, "west to catch up", lambda: behind_keys() == 0, seconds=120)
 
 
 def test_nothing_goes_around_the_link(module_lab):

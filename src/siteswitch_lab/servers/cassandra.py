@@ -75,7 +75,7 @@ class Cassandra(ClusterMember):
             program("java"),
             *("-Xmx1g", "-Xss256k", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50", "-XX:+ExitOnOutOfMemoryError"),
             *("-XX:-UsePerfData", f"-XX:ActiveProcessorCount={min(8, cores())}"),
-            # With few cores, the optimising compiler takes more time from everything else than it gives back.
+            # The optimising compiler nearly doubles the work of starting, which two cores cannot spare.
             f"-XX:TieredStopAtLevel={1 if cores() <= 2 else 4}",
             f"-javaagent:{cassandra_jars() / 'jamm-0.4.0.jar'}",
             *(f"--add-exports={package}=ALL-UNNAMED" for package in _EXPORTS),
@@ -136,6 +136,8 @@ class Cassandra(ClusterMember):
             copies = ", ".join(f"'{site}': {min(3, len(self.plan.select(site, 'content')))}" for site in SITES)
             statements = (
                 f"ALTER ROLE cassandra WITH LOGIN = false AND PASSWORD = '{secrets.token_hex(32)}'",
+                # A try that timed out may have left the account on some nodes only. Reading at ALL repairs the rest.
+                "SELECT * FROM system_auth.roles",
                 f"CREATE KEYSPACE IF NOT EXISTS {KEYSPACE} WITH replication = "
                 f"{{'class': 'NetworkTopologyStrategy', {copies}}}",
             )
@@ -165,6 +167,7 @@ class Cassandra(ClusterMember):
                 username=user,
                 password=password,
                 whitelist_hosts=self.node.host,
+                consistency="ALL",
                 request_timeout=30,
                 log_level="disabled",
             )
