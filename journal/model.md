@@ -39,3 +39,6 @@ its abort, or a failover with two places running.
 - With a fourth attempt to open an epoch, the checker found a trace in which a scribe, already standing for election when
   its own site was told to go on alone, wins with the other two places after they restart. An election gives up within
   seconds, so we made that an assumption instead of a rule.
+- At that bound it also finds a report that wrongly claims to be complete, after two failovers that both miss the keeper
+  of a site that wrote alone. Requiring a failover to have its own place's promise should close it, at the price of
+  refusing one while that keeper is down. It is still open, and [the manual](../docs/model.md) describes it.
