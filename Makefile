@@ -8,7 +8,7 @@ WORKERS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { \
 	n = int(cores / 4); fit = int($$2 / 5 / 2^20); if (fit < n) n = fit; print (n < 1 ? 1 : n) }' /proc/meminfo)
 TESTS ?= tests
 
-.PHONY: help install demo test lint format lock
+.PHONY: help install demo test drills lint format lock
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-8s %s\n", $$1, $$2 }' Makefile
@@ -19,7 +19,10 @@ demo: $(INSTALLED) ## Move a live site, lose it, and repair it, on a lab of its 
 	$(BIN)/siteswitch demo
 
 test: $(INSTALLED) ## Run the tests; TESTS=PATH picks some, WORKERS=N sets how many files run at once
-	$(BIN)/pytest -n $(WORKERS) --dist loadfile $(TESTS)
+	$(BIN)/pytest -n $(WORKERS) --dist loadfile -m "not long" $(TESTS)
+
+drills: $(INSTALLED) ## Run the long fault drills, which `make test` leaves out
+	$(BIN)/pytest -n $(WORKERS) -m long tests/drills
 
 lint: $(INSTALLED) ## Check style, types and the rules on imports
 	$(BIN)/ruff check
