@@ -103,7 +103,7 @@ class Recorder:
         if isinstance(call, AwaitCleared):
             await asyncio.sleep(call.wait_s)
             return True
-        return Progress(call.operation) if isinstance(call, Seize) else None
+        return Progress(call.operation, []) if isinstance(call, Seize) else None
 
 
 @on_uvloop
@@ -111,7 +111,7 @@ async def test_calls_start_in_order_and_each_gets_its_own_reply(tls):
     handler = Recorder()
     calls = [text_call(str(number)) for number in range(5000)]
     async with pair(tls, handler) as call:
-        assert await asyncio.gather(*map(call, calls)) == [Progress(c.operation) for c in calls]
+        assert await asyncio.gather(*map(call, calls)) == [Progress(c.operation, []) for c in calls]
     assert handler.calls == calls
 
 
