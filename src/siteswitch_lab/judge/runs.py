@@ -82,8 +82,7 @@ def run(
     untested: Collection[Promise] = (),
     tell: Callable[[Step], None] = words.log_step,
 ) -> Judged:
-    runs.mkdir(parents=True, exist_ok=True)
-    folder = Path(tempfile.mkdtemp(prefix=f"{time.strftime('%Y%m%d-%H%M%S')}-{name}-", dir=runs.resolve()))
+    folder = new_folder(runs, name)
     trial, passed = Trial(lab, folder, workload, tell), False
     try:
         with contextlib.suppress(StuckError), trial.running(name, untested):
@@ -96,12 +95,20 @@ def run(
             _keep_logs(Path(trial.info["config"]).parent / "logs", folder / "logs")
 
 
+def new_folder(runs: Path, name: str) -> Path:
+    runs.mkdir(parents=True, exist_ok=True)
+    return Path(tempfile.mkdtemp(prefix=f"{time.strftime('%Y%m%d-%H%M%S')}-{name}-", dir=runs.resolve()))
+
+
 def judge_folder(folder: Path) -> Judged:
     recorded = record.load(folder)
     name = next((step.name for step in recorded.steps if step.role == "plan"), folder.name)
-    judged = Judged(name, folder, recorded, judge(recorded))
-    save(folder / "verdicts.json", judged.summary())
-    (folder / "index.html").write_text(plot.page(name, recorded, judged.verdicts), encoding="utf-8")
+    return publish(Judged(name, folder, recorded, judge(recorded)))
+
+
+def publish(judged: Judged) -> Judged:
+    save(judged.folder / "verdicts.json", judged.summary())
+    (judged.folder / "index.html").write_text(plot.page(judged.name, judged.record, judged.verdicts), encoding="utf-8")
     return judged
 
 
