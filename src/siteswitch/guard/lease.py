@@ -11,7 +11,8 @@ from siteswitch.site import Site
 from siteswitch.waiting import Signal, repeat
 
 _RENEW_S = 0.3
-_CONFIRM_S = 0.03
+_LISTEN_S = 0.02
+_CONFIRM_S = 0.04
 """The least time between renewals, each of which confirms the deletes seen so far."""
 _TIMEOUT_S = 1.5
 
@@ -26,7 +27,7 @@ class Lease:
         self._nearest = list(site.journal.keepers)
         self._local = len(site.journal.places[site.name])
         site.tasks.spawn(repeat("renewing the lease", self._renew_all, _CONFIRM_S))
-        site.tasks.spawn(repeat("listening for deletes", self._listen, 0.005))
+        site.tasks.spawn(repeat("listening for deletes", self._listen, _LISTEN_S))
 
     @property
     def valid(self) -> bool:

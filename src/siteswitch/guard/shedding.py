@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from siteswitch import clock
 from siteswitch.guard.errors import Unavailable
 
-_JAMMED_S = 0.5
+_JAMMED_S = 1.5
 _ALWAYS_ADMITTED = 16
 """So that one stuck request jams nothing, and a store that has recovered is noticed."""
 _SLOWEST_BYTES_PER_S = 2_000_000

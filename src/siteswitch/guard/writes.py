@@ -52,7 +52,9 @@ class Writer:
         self.admission = Admission(site, lease)
         self._in_flight = 0
         self._queues = {store: StoreQueue(store) for store in STORES}
-        self._commits = [Batcher(site.tasks, partial(self._commit, r), at_once=3, size=100) for r in site.stores.rows]
+        self._commits = [
+            Batcher(site.tasks, partial(self._commit, r), at_once=3, size=100, linger_s=0.002) for r in site.stores.rows
+        ]
         caches = range(len(site.stores.caches))
         self._evictions = [Batcher(site.tasks, partial(self._evict, index), at_once=64) for index in caches]
         self._shunned_until = [0.0 for _ in caches]

@@ -252,6 +252,8 @@ class Controller:
             )
         elif operation:
             found = await self._casebook.operation(operation)
+            if found and "same_as" in found.resume:
+                found = await self._casebook.operation(found.resume["same_as"])
         else:
             found = next((op for op in await self._casebook.operations(1000) if "report" in op.resume), None)
         return (found, await self._casebook.counts(found.id)) if found else None

@@ -41,9 +41,11 @@ async def _report(run: Run) -> Ended:
         await site.journal.changed.until(lambda: not site.journal.state.failover, OPEN_S)
         earlier = await site.stores.casebook.operation(state.operation)
         operation.complete = not earlier or earlier.complete is not False
+        if earlier and "report" in earlier.resume:
+            operation.resume["same_as"] = earlier.id
         await run.count([state.operation], by="finding")
-        alone = " alone, and takes no deletes until a second place is back" if len(state.voters) < 2 else ""
-        return Ended("done", f"{site.name} was already the writer, and writes{alone}.")
+        alone = " It writes alone, and takes no deletes until a second place is back." if len(state.voters) < 2 else ""
+        return Ended("done", f"{site.name} was already the writer.{alone}")
     operation.resume["report"] = operation.id
     if pending and not pending.promoted:
         return Ended("needs_attention", f"{site.name} has not managed to open writes.", "Run `check`.")

@@ -52,11 +52,13 @@ class Promotion:
         self._site, self._term, self._failover = site, term, term.state.failover
         self._notes = promotion_notes(self._failover.operation)
         self._failed_caches: set[str] = set()
+        self._arrived: Version = 0
 
     async def run(self) -> set[str]:
         """Returns the cache nodes that could not be reached."""
         site, term, stores = self._site, self._term, self._site.stores
         marks = await stores.proven_marks()
+        self._arrived = marks["rows"]
         if marks["cache"] < site.journal.tip.start:
             self._failed_caches = {cache_name(index) for index in range(len(stores.caches))}
         since = max(site.journal.tip.start, min(marks["tombstones"], marks["rows"], marks["cache"], term.state.settled))
@@ -81,7 +83,8 @@ class Promotion:
 
     async def _take(self, batch: Batch) -> None:
         stores = self._site.stores
-        missing = await missing_rows(stores, batch.committed)
+        # A row below its mark did arrive, and may have been collected since.
+        missing = await missing_rows(stores, [intent for intent in batch.committed if intent.version > self._arrived])
         self._term.lose([Loss(intent, certain=True) for intent in missing if not intent.deleted])
         absent = {intent.version for intent in missing if not intent.deleted}
         batch.committed = [intent for intent in batch.committed if intent.version not in absent]

@@ -18,7 +18,7 @@ from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.waiting import Signal, Tasks, repeat
 
-_BATCH_S = 0.004
+_BATCH_S = 0.008
 _HEARTBEAT_S = 0.1
 _RESEND_S = 0.5
 _STALLED_S = 2.0

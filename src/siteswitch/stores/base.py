@@ -70,7 +70,8 @@ class Rows(Protocol):
         CONDITION_FAILED: it has no `origin`, its request is that of a loss, and the key has a head, or a loss of
             another request, above the newest such loss. Or its condition is false.
         NOT_FOUND: it is a delete with no `below`, the key does not exist, and has no loss above its head.
-        OVERTAKEN: the head is higher, and either this write or a higher revision is conditional.
+        OVERTAKEN: the head is higher, and either this write or a higher revision is conditional. A write whose request
+            is that of a loss is stored as conditional.
         Otherwise it commits, below the head if that is higher, and its request is remembered with `origin or version`.
         """
 
