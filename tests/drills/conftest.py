@@ -1,10 +1,10 @@
+"""Each drill starts a lab of its own. They are spread over files because files run side by side."""
+
 import json
 import subprocess
 import sys
 
 import pytest
-
-from siteswitch_lab.drills.catalog import DRILLS
 
 
 @pytest.fixture
@@ -29,8 +29,5 @@ def judged(siteswitch, tmp_path):
     return run
 
 
-def pytest_generate_tests(metafunc):
-    """A test file that sets `MODULE` gets each named drill of that module. One file each lets them run side by side."""
-    if "drill_name" in metafunc.fixturenames:
-        names = [drill.name for drill in DRILLS if drill.script.__module__ == metafunc.module.MODULE.__name__]
-        metafunc.parametrize("drill_name", names)
+def pytest_configure(config):
+    config.addinivalue_line("markers", "long: run by `make drills`, and not by `make test`")

@@ -1,7 +1,6 @@
-from siteswitch_lab.drills import emergencies
-
-MODULE = emergencies
+import pytest
 
 
-def test_the_drill_passes(judged, drill_name):
-    judged("drill", drill_name, "--rate", "50")
+@pytest.mark.parametrize("name", ["long-partition", "bodies-without-rows", "new-writer-lost"])
+def test_the_drill_passes(judged, name):
+    judged("drill", name, "--rate", "50")

@@ -1,7 +1,6 @@
-from siteswitch_lab.drills import failures
-
-MODULE = failures
+import pytest
 
 
-def test_the_drill_passes(judged, drill_name):
-    judged("drill", drill_name, "--rate", "50")
+@pytest.mark.parametrize("name", ["lagging-blobs", "dangling-rows", "returning-deletes"])
+def test_the_drill_passes(judged, name):
+    judged("drill", name, "--rate", "50")

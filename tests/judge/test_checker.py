@@ -237,6 +237,13 @@ PLANTED = {
         {"before_failover": unanswered_but_read},
         {"complete_report": VICTIM},
     ),
+    "a write during a stall is not reported, and is overwritten before anyone reads it": (
+        {
+            "before_failover": lambda run: (run.step("fault", "stall", "rows"), lose(run)),
+            "after_failover": lambda run: run.write("victim"),
+        },
+        {"complete_report": VICTIM},
+    ),
     "an unavailable key is not reported": (
         {"before_failover": lambda run: run.unavailable.append("victim")},
         {"complete_report": VICTIM},

@@ -1,9 +1,11 @@
 """What every benchmark does: run its script under the checker, then work out its figures from the record."""
 
+import inspect
 import os
 import statistics
 from collections import Counter
 from collections.abc import Callable, Collection, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NoReturn
@@ -12,11 +14,12 @@ import click
 from rich.console import Console
 
 from siteswitch_lab.bench.usage import Usage
-from siteswitch_lab.judge import options, runs, words
+from siteswitch_lab.judge import options, record, runs, words
+from siteswitch_lab.judge.checker import judge
 from siteswitch_lab.judge.pauses import kind_of
 from siteswitch_lab.judge.record import SHED, Call, Record
-from siteswitch_lab.judge.trial import Trial
-from siteswitch_lab.judge.verdicts import Promise
+from siteswitch_lab.judge.trial import StuckError, Trial
+from siteswitch_lab.judge.verdicts import SCENARIO, Promise
 from siteswitch_lab.judge.workload import Workload
 from siteswitch_lab.lab import Lab
 
@@ -26,13 +29,16 @@ Figures = dict[str, Any]
 @dataclass(frozen=True)
 class Benchmark:
     workload: Workload
-    script: Callable[[Trial], None]
-    figures: Callable[[Record], Figures]
+    script: Callable[[Trial], Figures | None]
+    """It returns what it has measured by itself."""
+    figures: Callable[[Record], Figures] = lambda _: {}
     untested: Collection[Promise] = ()
+    checks_itself: bool = False
+    """Its requests are beyond the promise checker, so its verdict rests on its own expectations."""
 
 
 def benchmark(plan: Callable[..., Benchmark]) -> click.Command:
-    """Make a command of a function that takes `rate` and its own click options, and returns a `Benchmark`."""
+    """Make a command of a function that takes its own click options, and perhaps `rate`, and returns a `Benchmark`."""
 
     def command(existing: Path | None, size: str, runs_folder: Path, as_json: bool, **arguments: Any) -> NoReturn:
         planned, busy_before = plan(**arguments), os.getloadavg()[0]
@@ -49,24 +55,48 @@ def benchmark(plan: Callable[..., Benchmark]) -> click.Command:
         options.finish(result, as_json=as_json)
 
     own = click.command(plan)
-    for option in (options.as_json, options.runs_folder, options.size, options.existing_lab, options.rate(2000)):
+    rate = [options.rate(2000)] if "rate" in inspect.signature(plan).parameters else []
+    for option in (options.as_json, options.runs_folder, options.size, options.existing_lab, *rate):
         command = option(command)
     return click.command(own.name, help=own.help, params=own.params)(command)
 
 
 def _measure(lab: Lab, name: str, planned: Benchmark, folder: Path) -> tuple[runs.Judged, Figures]:
-    origins = []
+    figures: Figures = {}
+    origin = 0.0
 
     def script(trial: Trial) -> None:
-        origins.append(trial.target.origin)
-        planned.script(trial)
+        nonlocal origin
+        origin = trial.target.origin
+        figures.update(planned.script(trial) or {})
 
     with Usage(lab) as usage:
-        judged = runs.run(lab, name, script, planned.workload, folder, untested=planned.untested)
-    figures = planned.figures(judged.record) | _load_figures(judged.record) | {"peak_mib": usage.peak_mib()}
-    if starts := [origins[0] + call.start for call in load_writes(judged.record)]:
-        figures["cores_under_load"] = usage.cores((min(starts), max(starts)))
+        if planned.checks_itself:
+            judged = _run_unjudged(lab, name, script, planned.workload, folder)
+        else:
+            judged = runs.run(lab, name, script, planned.workload, folder, untested=planned.untested)
+    figures |= planned.figures(judged.record) | {"peak_mib": usage.peak_mib()}
+    if writes := load_writes(judged.record):
+        starts = [origin + call.start for call in writes]
+        figures |= _load_figures(writes) | {"cores_under_load": usage.cores((min(starts), max(starts)))}
     return judged, figures
+
+
+def _run_unjudged(lab: Lab, name: str, script: Callable[[Trial], None], workload: Workload, to: Path) -> runs.Judged:
+    folder = runs.new_folder(to, name)
+    trial = Trial(lab, folder, workload, words.log_step)
+    with suppress(StuckError):
+        trial.settle(drained=True)
+        script(trial)
+    recorded = record.load(folder)
+    claims = Record([], [step for step in recorded.steps if step.role in ("expectation", "premise")])
+    verdicts = [verdict for verdict in judge(claims) if verdict.name == SCENARIO.name]
+    return runs.publish(runs.Judged(name, folder, recorded, verdicts))
+
+
+def is_error(write: Call) -> bool:
+    """Finding nothing to delete, or losing a race for a hot key, is no fault of the site's."""
+    return not write.acknowledged and write.status not in (404, 409)
 
 
 def spread(values: Sequence[float]) -> Figures:
@@ -74,7 +104,11 @@ def spread(values: Sequence[float]) -> Figures:
 
 
 def latency_ms(calls: Collection[Call]) -> Figures:
-    waits = sorted(call.end - call.start for call in calls if call.acknowledged)
+    return percentiles_ms([call.end - call.start for call in calls if call.acknowledged])
+
+
+def percentiles_ms(seconds: Collection[float]) -> Figures:
+    waits = sorted(seconds)
     shares = {"p50": 0.5, "p99": 0.99, "p99.9": 0.999} if waits else {}
     return {name: round(waits[int(len(waits) * share)] * 1000, 1) for name, share in shares.items()}
 
@@ -84,13 +118,12 @@ def latency_by_kind_ms(writes: Collection[Call]) -> Figures:
     return {kind: latency_ms([call for call in writes if kind_of(call) == kind]) for kind in kinds}
 
 
-def load_writes(record: Record) -> list[Call]:
-    return [call for call in record.calls if call.method != "GET" and not call.attempt]
+def load_writes(recorded: Record) -> list[Call]:
+    return [call for call in recorded.calls if call.method != "GET" and not call.attempt]
 
 
-def _load_figures(record: Record) -> Figures:
+def _load_figures(writes: list[Call]) -> Figures:
     """Whether the generator kept up. If it did not, the other figures describe a lighter load than was asked for."""
-    writes = load_writes(record)
     late = sorted(call.sent - call.start for call in writes if not call.redirects)
     return {
         "writes": len(writes),

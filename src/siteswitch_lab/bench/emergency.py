@@ -12,28 +12,35 @@ from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.verdicts import PLANNED
 from siteswitch_lab.judge.workload import Workload
 
-STALLED = ("content", "blobs")
 AROUND_SECONDS = 4
 SPARE_SECONDS = 25  # Keys for the load that runs before the stall and during the failover.
 
 
 @benchmark
 @click.option("--stall-s", type=Finite(1, 300), default=30.0, show_default=True, help="Before the writer is killed.")
-def emergency(rate: float, stall_s: float) -> Benchmark:
-    """Stall content and blobs under edits to distinct keys, kill the writer, fail over, and repair."""
+@click.option(
+    "--stall",
+    type=click.Choice(["rows", "content", "blobs"]),
+    multiple=True,
+    default=["content", "blobs"],
+    show_default=True,
+    help="A store to stall. Give it once for each.",
+)
+def emergency(rate: float, stall_s: float, stall: tuple[str, ...]) -> Benchmark:
+    """Stall some stores under edits to distinct keys, kill the writer, fail over, and repair."""
 
     def script(trial: Trial) -> None:
         old = trial.writer
         with trial.load():
             time.sleep(AROUND_SECONDS)
-            for store in STALLED:
+            for store in stall:
                 trial.fault("stall", store)
             time.sleep(stall_s)
             trial.fault("kill", old)
             failover = trial.failover()
             time.sleep(AROUND_SECONDS)
         trial.survey(failover)
-        for store in STALLED:
+        for store in stall:
             trial.fault("unstall", store)
         trial.fault("start", old)
         trial.wait_for_stores(old)

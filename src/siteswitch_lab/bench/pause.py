@@ -1,13 +1,15 @@
 """The write pause of a planned switch: the longest gap between acknowledged writes, as clients see it."""
 
 import time
+from bisect import bisect
 
 import click
 
-from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, latency_ms, load_writes, spread
+from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, is_error, latency_ms, load_writes, spread
+from siteswitch_lab.bench.patroni import switchover_pauses
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.pauses import Pauses
-from siteswitch_lab.judge.record import Call, Record
+from siteswitch_lab.judge.record import Record, Step
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.verdicts import PRECISE, REPORT
 from siteswitch_lab.judge.workload import Workload
@@ -20,25 +22,34 @@ WARM_UP_SECONDS = 5
 @click.option("--switches", type=click.IntRange(1, 100), default=20, show_default=True)
 @click.option("--apart-s", type=Finite(4, 60), default=5.0, show_default=True, help="Steady load between switches.")
 @click.option("--pages", type=click.IntRange(100, 1_000_000), default=20_000, show_default=True, help="To edit.")
-def pause(rate: float, switches: int, apart_s: float, pages: int) -> Benchmark:
+@click.option("--patroni/--no-patroni", default=True, help="Then measure as many of Patroni's switchovers.")
+def pause(rate: float, switches: int, apart_s: float, pages: int, patroni: bool) -> Benchmark:
     """Switch back and forth under the standard load, and measure each write pause."""
 
-    def script(trial: Trial) -> None:
+    def script(trial: Trial) -> Figures:
         with trial.load():
             time.sleep(WARM_UP_SECONDS)
             for _ in range(switches):
                 trial.require(trial.command("switch", "--to", trial.standby), "done", "aborted")
                 time.sleep(apart_s)
+        if not patroni:
+            return {}
+        trial.settle(drained=True)
+        pauses = switchover_pauses(trial, rate, switches)
+        return {"patroni_pause_seconds": pauses, "patroni_pause": spread(pauses)}
 
-    return Benchmark(Workload(range(pages), range(pages // 10), rate), script, _figures, untested=(REPORT, PRECISE))
+    return Benchmark(
+        Workload(range(pages), range(pages // 10), rate), script, switch_figures, untested=(REPORT, PRECISE)
+    )
 
 
-def _figures(record: Record) -> Figures:
+def switch_figures(record: Record) -> Figures:
     pauses, writes, steps = Pauses(record.calls), load_writes(record), record.commands("switch")
     spans = [(step.start, step.end + AFTERMATH_SECONDS) for step in steps]
     before = [(step.start - AFTERMATH_SECONDS, step.start) for step in steps]
     worst_kind = [pauses.worst_kind(span) for span in spans]
     worst_group = [pauses.worst_group(span) for span in spans]
+    acknowledged = sorted(call.end for call in writes if call.acknowledged)
     during = [call for start, end in spans for call in writes if start <= call.start < end]
     return {
         "pause_seconds": worst_kind,
@@ -50,12 +61,17 @@ def _figures(record: Record) -> Figures:
         "claimed_pause_seconds": [step.result.get("write_pause_seconds") for step in steps],
         "command_seconds": [round(step.end - step.start, 3) for step in steps],
         "aborted": sum(step.result.get("outcome") == "aborted" for step in steps),
-        "client_errors_during_switches": sum(map(_is_error, during)),
+        "client_errors_during_switches": sum(map(is_error, during)),
+        "least_rate_share_after": min((_rate_share(acknowledged, step) for step in steps), default=None),
         "latency_during_switches_ms": latency_ms(during),
         "steady_latency_ms": latency_ms([call for start, end in before for call in writes if start <= call.end < end]),
     }
 
 
-def _is_error(call: Call) -> bool:
-    # Finding nothing to delete, or losing a race for a hot key, happens with or without a switch.
-    return not call.acknowledged and call.status not in (404, 409)
+def _rate_share(acknowledged: list[float], switch: Step) -> float:
+    """Acknowledgements in the aftermath's last second, as a share of those in the second before the command."""
+
+    def in_second_before(end: float) -> int:
+        return bisect(acknowledged, end) - bisect(acknowledged, end - 1)
+
+    return round(in_second_before(switch.end + AFTERMATH_SECONDS) / max(1, in_second_before(switch.start)), 3)

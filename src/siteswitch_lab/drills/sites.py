@@ -103,7 +103,10 @@ def no_witness(trial: Trial) -> None:
         trial.expect(not trial.send("PUT", probe)[0].acknowledged, "a write during the cut is not acknowledged")
         trial.require(trial.command("failover", "--to", new, "--via", new), "refused")
         trial.fault("kill", old)
-        trial.survey(trial.failover("--confirm-down", old))
+        # The survivor cannot tell a site that died from one that was told to go on alone.
+        failover = trial.failover("--confirm-down", old, outcome="needs_attention")
+        trial.expect(failover.result["complete"] is False, "the report says that it is incomplete")
+        trial.survey(failover)
         expect_writes(trial, "at a site that goes on alone")
         trial.expect(trial.send("DELETE", probe)[0].status == 503, "a site that writes alone refuses deletes")
         trial.fault("lag", "rows", 0)

@@ -20,6 +20,7 @@ from siteswitch_lab.judge.record import (
 )
 
 ANY_VERSION = 2**63
+MOVED = ("done", "needs_attention")  # The outcomes whose `epoch` and `writer` are the state that the command left.
 
 
 class Staircase:
@@ -108,7 +109,7 @@ class History:
             _link(history)
         for step in record.steps:
             epoch, writer = step.result.get("epoch"), step.result.get("writer")
-            if step.name in ("switch", "failover") and step.result.get("outcome") == "done" and epoch and writer:
+            if step.name in ("switch", "failover") and step.result.get("outcome") in MOVED and epoch and writer:
                 self._claim(epoch, writer, step.end)
         self.sites = sorted({call.site for call in record.calls})
         self.tenure = {
@@ -154,9 +155,7 @@ class History:
             if step.result.get("complete") is not None
             and all(step.result.get("operation") != other.result["operation"] for other in recalled)
         ]
-        moved = sorted(
-            (s for s in moves if s.result.get("outcome") in ("done", "needs_attention")), key=lambda s: s.end
-        )
+        moved = sorted((s for s in moves if s.result.get("outcome") in MOVED), key=lambda s: s.end)
         failovers, exposed, writer = [], 0, self._writer_of(min(self.claims, default=0))
         for step in moved:
             epoch, site = step.result.get("epoch"), step.result.get("writer")

@@ -1,11 +1,13 @@
 """A failover's report is timely, complete and mostly right.
 
-Its omissions of lost writes are found by `freshness`. This module adds keys that are unavailable with no line to
-explain it, and lines that the clients' record shows to be false.
+Its omissions of lost writes are found by `freshness`. This module adds keys that are unavailable, or cannot have
+arrived, with no line to say so, and lines that the clients' record shows to be false.
 """
 
+import math
+
 from siteswitch_lab.judge.history import Failover, History, KeyHistory
-from siteswitch_lab.judge.record import Call, Finding, Key, Step, parse_version
+from siteswitch_lab.judge.record import Call, Finding, Key, Step, epoch_of, parse_version, show_version
 from siteswitch_lab.judge.verdicts import INTERFACE, PRECISE, REPORT, Ledger
 
 MAX_REPORT_SECONDS = 300
@@ -15,7 +17,10 @@ MAX_FALSE_SHARE = 0.02
 def check(history: History, ledger: Ledger) -> None:
     for failover in history.failovers:
         step = failover.step
-        if not failover.reports or not step.result.get("complete"):
+        # Going on with too few places, a site cannot know what the other did alone, and must say so. No run here lets
+        # a site write alone and then loses it, so even that report is held to omitting nothing.
+        owned_up = "--confirm-down" in step.args and step.result["outcome"] == "needs_attention"
+        if not failover.reports or not (step.result["complete"] or owned_up):
             ledger.offend(REPORT, None, f"`{step}` gave no complete report: {step.result.get('reason')}")
             continue
         if (seconds := step.end - step.start) > MAX_REPORT_SECONDS:
@@ -25,11 +30,38 @@ def check(history: History, ledger: Ledger) -> None:
         for key in failover.lines.keys() - failover.last_lines.keys():
             ledger.offend(REPORT, key, f"its line vanished from the report of `{step}`")
         ledger.note(REPORT, "keys reported", len(failover.lines))
+        _check_stalled_writes(history, failover, ledger)
         surveys = (s for s in history.record.steps if s.name == "survey" and s.args == [failover.site])
         if survey := next((s for s in surveys if s.result["epoch"] == failover.epoch), None):
             _check_survey(history, failover, survey, ledger)
         else:
             ledger.doubt(REPORT, f"the keys were not read after `{step}`")
+
+
+def _check_stalled_writes(history: History, failover: Failover, ledger: Ledger) -> None:
+    """What was written while its store was stalled cannot have arrived, even if a later write now hides the loss.
+
+    Content is left out, since a site may render it again from the row.
+    """
+    stalled = {}
+    for step in history.record.steps:
+        if step.role == "fault" and step.name in ("stall", "unstall") and step.start < failover.step.end:
+            stalled[step.args[0]] = step.end if step.name == "stall" else math.inf
+    rows = stalled.get("rows", math.inf)
+    since = {"page": rows, "media": min(rows, stalled.get("blobs", math.inf))}
+    known = 0
+    for key, key_history in history.keys.items():
+        last = next((c for c in reversed(key_history.acknowledged) if failover.exposes(c.version)), None)
+        if last is None or last.method != "PUT" or history.writer_of(epoch_of(last.version)) == failover.site:
+            continue
+        began = key_history.writes[last.write].began
+        if began > since[last.kind] and not key_history.may_be_absent(last.version, failover.step.end):
+            known += 1
+            if key not in failover.lines or parse_version(failover.lines[key].version) < last.version:
+                ledger.offend(
+                    REPORT, key, f"{show_version(last.version)} was written during a stall, and is not listed"
+                )
+    ledger.note(REPORT, "keys known not to have arrived", known)
 
 
 def _check_survey(history: History, failover: Failover, survey: Step, ledger: Ledger) -> None:

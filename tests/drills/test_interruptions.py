@@ -1,0 +1,6 @@
+import pytest
+
+
+@pytest.mark.parametrize("name", ["interrupted-rejoin", "hung-database"])
+def test_the_drill_passes(judged, name):
+    judged("drill", name, "--rate", "50")
