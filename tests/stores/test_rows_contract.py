@@ -314,3 +314,9 @@ async def test_mending_a_sound_key_only_adds(rows):
     assert await versions(rows, A) == [v(3), v(2), v(1)]
     assert await head(rows, A) == Head(A, v(3), False, v(2), BODY, ())
     assert await rows.damaged(None, None, 10) == []
+
+
+async def test_no_write_slips_in_below_the_resend_of_a_lost_one(writer):
+    await writer.strand([loss(A, 1, request=b"r")])
+    assert (await commit(writer, revision(A, 3), request=b"r")).committed
+    assert (await commit(writer, revision(A, 2))).result == Result.OVERTAKEN

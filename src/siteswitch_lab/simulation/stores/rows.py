@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import LANES, Intent, Lane, Loss
@@ -272,6 +274,8 @@ class MemoryRows:
             return Verdict(Result.FENCED)
         verdict = self._judge(write, revision.version)
         if verdict.committed:
+            if write.request and any(loss.intent.request == write.request for loss in self.tables.losses.values()):
+                revision = replace(revision, conditional=True)
             self._add(revision)
             self.outbox.append(revision)
             self._remember(write.request, write.origin or revision.version)
