@@ -16,7 +16,7 @@ from siteswitch.journal.client import Collected
 from siteswitch.protocol.journal import Intent, Lane
 from siteswitch.protocol.keys import Key, key_hash
 from siteswitch.protocol.ledger import Batch, Ledger
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.site import Site, cache_name
 
 _PACE_S = 0.05
@@ -42,7 +42,10 @@ async def run_lane(site: Site, lane: Lane, shard: int, slice_: int) -> None:
             batch = _only(batch, lambda key: key_hash(key) % (shards * slices) == slice_ * shards + shard)
             if lane in ("content", "blobs") and (state := site.journal.state).writer == site.name:
                 # The guard stored these here before it committed. If the store goes back, the lane begins again.
-                batch.committed = [i for i in batch.committed if i.version < max(began, state.opened)]
+                # The state may be older than the batch, so it speaks only for its own epoch.
+                batch.committed = [
+                    i for i in batch.committed if i.version < began or epoch_of(i.version) != state.epoch
+                ]
             await _work(site, lane, batch)
             if batch.through > mark:
                 if not await rows.advance(lane, slice_, mark, batch.through):
