@@ -3,8 +3,10 @@
 import asyncio
 from dataclasses import replace
 
+from siteswitch.calls import Unreachable
 from siteswitch.protocol.cases import Failover, Switch
 from siteswitch.protocol.keys import Condition
+from siteswitch.protocol.messages import Peek
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -114,6 +116,26 @@ async def freeze_the_heir_until_the_switch_has_ended(world, clients, faults, ope
 
 def test_a_switch_that_was_called_aborted_does_not_go_on_when_its_scribe_wakes():
     assert run_script(freeze_the_heir_until_the_switch_has_ended, Layout()).offences == []
+
+
+async def read_the_new_epoch_before_hearing_of_it(world, clients, faults, operator):
+    """The old site's auditor gets no answer to `Peek`, so its lanes run ahead of what it knows of the writer."""
+    call, deaf = world.network.call, world.process("east-auditor-0")
+
+    async def unless_deaf(node, message, timeout_s):
+        if world.loop.current is deaf and isinstance(message, Peek):
+            raise Unreachable(node)
+        return await call(node, message, timeout_s)
+
+    world.network.call = unless_deaf
+    await operator.order(Failover("west"))
+    await clients.write(clients.new_put(FILES[1]), "west")
+    await asyncio.sleep(1)
+    deaf = None
+
+
+def test_a_lane_checks_bodies_of_an_epoch_that_it_has_not_heard_of():
+    assert run_script(read_the_new_epoch_before_hearing_of_it, Layout()).offences == []
 
 
 async def freeze_the_old_scribe_at_the_fence(world, clients, faults, operator):
