@@ -410,7 +410,29 @@ def slow_old_acknowledgement(run):
     run.new.end = run.clock + 0.001
 
 
+def report_a_redirected_try(run):
+    run.write("victim", redirects=1)
+    run.lines.append(("page", "victim", show_version(run.version()), "maybe_lost", "removed"))
+
+
+def report_a_page_for_its_file(run):
+    lose_a_listed_file(run)
+    run.list(run.shown["victim"], "dangling", "restored")
+    run.lines[-2] = (*run.lines[-2][:4], "conflict")
+    run.conflicts.append({"kind": "media", "key": "File"})
+
+
+def find_the_work_done(run):
+    run.step("command", "failover", "--to", "east", **{**run.failover.result, "operation": 8})
+
+
 ALLOWED = {
+    "a try that was redirected is reported as maybe lost": {"before_failover": report_a_redirected_try},
+    "a dangling page is made whole by a new upload": {
+        "before_failover": report_a_page_for_its_file,
+        "after_failover": lambda run: run.write("File"),
+    },
+    "a second failover finds the work done": {"after_failover": find_the_work_done},
     "an overtaken write is acknowledged late": {"before_switch": overtaken},
     "the standby trails": {"before_switch": lambda run: (remember(run), read_old(run, site="west"))},
     "a read overlaps a delete": {"before_switch": read_during_delete},

@@ -61,8 +61,8 @@ def orphaned_repairs(trial: Trial) -> None:
             fault, cure = FAULTS[number // len(EMERGENCY_DELAYS)]
             old, new = trial.writer, trial.standby
             _strand_writes(trial)
-            first = _strike(trial, delay, fault, cure, "failover", "--to", new, "--via", new)
-            trial.survey(trial.failover(site=new, after=first))
+            _strike(trial, delay, fault, cure, "failover", "--to", new, "--via", new)
+            trial.survey(trial.failover(again_to=new))
             _let_back(trial)
             _strike(trial, delay * 6, fault, cure, "rejoin", "--site", old)
             trial.rejoin()
@@ -92,8 +92,8 @@ def racing_operators(trial: Trial) -> None:
             trial.expect(last.result["writer"] == trial.writer, "the latest epoch that they named is the writer's")
         old, new = trial.writer, trial.standby
         _strand_writes(trial)
-        steps = _at_once(trial, *[("failover", "--to", new, "--via", new)] * 2)
-        trial.survey(trial.failover(site=new, after=min(steps, key=lambda step: step.start)))
+        _at_once(trial, *[("failover", "--to", new, "--via", new)] * 2)
+        trial.survey(trial.failover(again_to=new))
         _let_back(trial)
         _at_once(trial, *(("rejoin", "--site", old, "--via", via) for via in sites))
         trial.rejoin()

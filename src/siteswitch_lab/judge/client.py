@@ -1,6 +1,7 @@
 """A Lorewiki client that sends each request exactly once and writes down what came back."""
 
 import itertools
+import random
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -56,7 +57,7 @@ async def _never_resend(request: aiohttp.ClientRequest, handler: aiohttp.ClientH
 class Client:
     def __init__(self, target: Target) -> None:
         self._target = target
-        self._next_url = {site: itertools.cycle(urls) for site, urls in target.urls.items()}
+        self._next_url = {site: itertools.cycle(random.sample(urls, len(urls))) for site, urls in target.urls.items()}
         self._site_at = {URL(url).origin(): site for site, urls in target.urls.items() for url in urls}
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0),

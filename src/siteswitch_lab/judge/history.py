@@ -7,6 +7,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cache
 
+import msgspec
+
 from siteswitch_lab.judge.record import (
     EPOCH_STRIDE,
     NO_VERSION,
@@ -146,30 +148,31 @@ class History:
         return next(iter(self.claims.get(epoch, ())), None)
 
     def _failovers(self) -> list[Failover]:
-        recalled = [step for step in self.record.steps if step.role == "recalled"]
-        moves = recalled + self.record.commands("switch")
-        # A failover that finds its work done has no report of its own.
-        moves += [
-            step
-            for step in self.record.commands("failover")
-            if step.result.get("complete") is not None
-            and all(step.result.get("operation") != other.result["operation"] for other in recalled)
-        ]
-        moved = sorted((s for s in moves if s.result.get("outcome") in MOVED), key=lambda s: s.end)
-        failovers, exposed, writer = [], 0, self._writer_of(min(self.claims, default=0))
-        for step in moved:
-            epoch, site = step.result.get("epoch"), step.result.get("writer")
-            if not epoch or not site:
+        moves = sorted(self.record.commands("switch") + self.record.commands("failover"), key=lambda step: step.end)
+        # One failover may take several commands: some lose contact, and others find the work done.
+        tries: dict[int, list[Step]] = {}
+        unheard: list[Step] = []
+        exposed_at, exposed, writer = {}, 0, self._writer_of(min(self.claims, default=0))
+        for step in moves:
+            outcome, epoch, site = (step.result.get(name) for name in ("outcome", "epoch", "writer"))
+            if step.name == "failover" and outcome == "unknown":
+                unheard.append(step)
+            if outcome not in MOVED or not epoch or not site:
                 continue
             if step.name == "switch" and site != writer:
                 exposed = self._tenure_began(site, epoch)
             elif step.name == "failover":
-                operation = str(step.result.get("operation"))
-                reports = [s for s in self.record.commands("report") if operation in s.args and s.exit_code in (0, 5)]
-                first, last = (_lines(reports[0]), _lines(reports[-1])) if reports else ({}, {})
-                failovers.append(Failover(step, site, epoch, exposed, reports, first, last))
+                tries.setdefault(epoch, []).extend([step, *unheard])
+                exposed_at[epoch], unheard = exposed, []
             writer = site
-        return failovers
+        return [self._failover(steps, exposed_at[epoch]) for epoch, steps in tries.items()]
+
+    def _failover(self, tries: list[Step], exposed: int) -> Failover:
+        step = msgspec.structs.replace(tries[0], start=min(one.start for one in tries))
+        operations = {str(one.result.get("operation")) for one in tries}
+        reports = [s for s in self.record.commands("report") if operations & {*s.args} and s.exit_code in (0, 5)]
+        first, last = (_lines(reports[0]), _lines(reports[-1])) if reports else ({}, {})
+        return Failover(step, step.result["writer"], step.result["epoch"], exposed, reports, first, last)
 
     def _tenure_began(self, site: str, epoch: int) -> int:
         return 1 + max((e for e, claim in self.claims.items() if e < epoch and site not in claim), default=0)

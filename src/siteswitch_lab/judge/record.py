@@ -91,12 +91,9 @@ class Finding(msgspec.Struct, gc=False):
 
 
 class Step(msgspec.Struct):
-    """Something that was done to the site, or asked of it, by other means than Lorewiki's HTTP.
+    """Something that was done to the site, or asked of it, by other means than Lorewiki's HTTP."""
 
-    A `recalled` step is an operation as `history` gives it, for when the command that started it lost contact.
-    """
-
-    role: Literal["command", "recalled", "fault", "survey", "sample", "expectation", "premise", "plan"]
+    role: Literal["command", "fault", "survey", "sample", "expectation", "premise", "plan"]
     name: str
     args: list[str]
     start: float

@@ -150,17 +150,12 @@ class Trial:
         """A planned switch that must succeed."""
         return self.require(self.command("switch", "--to", self.standby, *args), "done")
 
-    def failover(self, *args: str, site: str | None = None, after: Step | None = None, outcome: str = "done") -> Step:
-        """A failover that must succeed. `after` is an earlier try at it, which may have done the work unheard."""
-        site = site or self.standby
+    def failover(self, *args: str, again_to: str | None = None, outcome: str = "done") -> Step:
+        """A failover that must succeed. `again_to` repeats an earlier try, which may have done the work unheard."""
+        site = again_to or self.standby
         words = ("failover", "--to", site, "--via", site, *args)
-        step = self._until_done(*words) if after else self.require(self.command(*words), outcome)
+        step = self._until_done(*words) if again_to else self.require(self.command(*words), outcome)
         self.writer = site
-        if after:
-            past = self.command("history").result["operations"]
-            real = [one for one in past if one["type"] == "failover" and one["complete"] is not None][-1]
-            step = Step("recalled", "failover", step.args, after.start, step.end, result=real)
-            self.note(step)
         self.failovers.append(step)
         self.report(step)
         return step

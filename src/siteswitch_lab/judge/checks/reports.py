@@ -20,7 +20,7 @@ def check(history: History, ledger: Ledger) -> None:
         # Going on with too few places, a site cannot know what the other did alone, and must say so. No run here lets
         # a site write alone and then loses it, so even that report is held to omitting nothing.
         owned_up = "--confirm-down" in step.args and step.result["outcome"] == "needs_attention"
-        if not failover.reports or not (step.result["complete"] or owned_up):
+        if not failover.reports or not (step.result.get("complete") or owned_up):
             ledger.offend(REPORT, None, f"`{step}` gave no complete report: {step.result.get('reason')}")
             continue
         if (seconds := step.end - step.start) > MAX_REPORT_SECONDS:
@@ -74,7 +74,7 @@ def _check_survey(history: History, failover: Failover, survey: Step, ledger: Le
         reads = [r for r in key_history.reads if r.phase == "survey" and survey.start <= r.sent <= survey.end]
         read = max(reads, key=lambda r: r.sent, default=None)
         line = failover.lines.get(key)
-        if line and _false_alarm(history, key_history, line, read, still_open=key in still_open):
+        if line and _false_alarm(history, failover, key_history, line, read, still_open=key in still_open):
             alarms.append(key)
         if read is None or read.status not in (200, 404, 503):
             unread += any(write.began < failover.step.end for write in key_history.writes.values())
@@ -101,14 +101,31 @@ def _lists_one_of(key_history: KeyHistory, reported: set[Key]) -> bool:
 
 
 def _false_alarm(
-    history: History, key_history: KeyHistory, line: Finding, read: Call | None, *, still_open: bool
+    history: History, failover: Failover, key_history: KeyHistory, line: Finding, read: Call | None, *, still_open: bool
 ) -> bool:
     version = parse_version(line.version)
     if not any(call.version == version for call in key_history.acknowledged):
-        # Unanswered and refused writes do not count, nor do a repair's own.
-        unacknowledged = any(not call.acknowledged for write in key_history.writes.values() for call in write.calls)
-        return not unacknowledged and sum(key_history.key in f.lines for f in history.failovers) == 1
+        # Unanswered and refused writes do not count, nor do a repair's own. A redirect is a refusal too.
+        calls = (call for write in key_history.writes.values() for call in write.calls)
+        return (
+            all(call.acknowledged and not call.redirects for call in calls)
+            and sum(key_history.key in f.lines for f in history.failovers) == 1
+        )
     if read is None or read.status != 200 or read.version != version:
+        return False
+    if line.finding == "dangling" and any(_mended(history, failover, name, read.end) for name in read.media or ()):
         return False
     # A repair gives a lost write a new version, so this one was never lost. Missing content may have been repaired.
     return line.finding in ("lost", "maybe_lost") or (line.finding == "dangling" and still_open)
+
+
+def _mended(history: History, failover: Failover, file: str, moment: float) -> bool:
+    """Was the file reported, and then written or deleted by a client, which makes the pages that list it whole?"""
+    key: Key = ("media", file)
+    if key not in failover.lines or key not in history.keys:
+        return False
+    calls = (call for write in history.keys[key].writes.values() for call in write.calls)
+    return any(
+        call.site == failover.site and not call.refused and failover.step.start < call.end and call.sent < moment
+        for call in calls
+    )
