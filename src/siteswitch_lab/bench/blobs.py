@@ -1,4 +1,4 @@
-"""Finding the few files that have not reached the standby: the failover's report against a comparison of the buckets."""
+"""Finding the few files that have not reached the standby: a failover's report against comparing the buckets."""
 
 import subprocess
 import time

@@ -1,7 +1,7 @@
 """The figure to beat: Patroni's own switchover, in one PostgreSQL cluster that has a node at each site.
 
-The comparison favours Patroni. It moves only a database, and only its replication crosses the link: etcd and its own API
-answer with no delay.
+The comparison favours Patroni. It moves only a database, and only its replication crosses the link: etcd and its own
+API answer with no delay.
 """
 
 import asyncio
@@ -41,7 +41,8 @@ class _Stretched(Patroni):
         return self.plan.select(role="rows")
 
     def _settings(self) -> dict[str, Any]:
-        settings = super()._settings() | {"scope": "stretched"}
+        settings = super()._settings()
+        settings["scope"] = "stretched"
         settings["etcd3"]["hosts"] = [node.address for node in self.plan.select(role="etcd")]
         settings["bootstrap"]["dcs"]["synchronous_mode"] = False
         across = self.plan.proxy_host(peer_of(self.node.place), self.node)

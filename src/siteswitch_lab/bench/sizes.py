@@ -5,6 +5,7 @@ import functools
 import hashlib
 import itertools
 import random
+import secrets
 import time
 from collections.abc import AsyncIterator
 
@@ -17,7 +18,7 @@ from siteswitch_lab import seed
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, percentiles_ms, spread
 from siteswitch_lab.bench.usage import MIB
 from siteswitch_lab.judge.options import Finite
-from siteswitch_lab.judge.trial import Trial
+from siteswitch_lab.judge.trial import RECOVERY_SECONDS, Trial
 from siteswitch_lab.judge.workload import Workload
 
 WRITERS = 256
@@ -76,8 +77,17 @@ class _Requests:
             puts += [round(wait, 3)] if wait else []
         return {"put_seconds": spread(puts), "get_seconds": spread(gets)}
 
+    async def _until_served(self, url: str) -> None:
+        async with asyncio.timeout(RECOVERY_SECONDS):
+            while True:
+                async with self._session.head(url) as answer:
+                    if answer.ok:
+                        return
+                await asyncio.sleep(0.1)
+
     async def file(self, mib: int) -> Figures:
-        url, noise = f"{next(self._urls)}/media/Size-{mib}", random.randbytes(MIB)
+        path, noise = f"/media/Size-{secrets.token_hex(8)}", random.randbytes(MIB)
+        url = next(self._urls) + path
         sent, received = hashlib.sha256(), hashlib.sha256()
 
         async def chunks() -> AsyncIterator[bytes]:
@@ -90,7 +100,7 @@ class _Requests:
         async with self._session.put(url, data=chunks()) as answer:
             self._trial.expect(answer.ok, f"a file of {mib} MiB is acknowledged", answer.status)
         stored = time.monotonic()
-        await asyncio.to_thread(self._trial.settle, drained=True)
+        await self._until_served(self._trial.target.urls[self._trial.standby][0] + path)
         copied = time.monotonic()
         async with self._session.get(url) as answer:
             async for chunk in answer.content.iter_any():
