@@ -12,7 +12,7 @@ import logging
 import socket
 import ssl
 import struct
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from typing import Any, TypeVar, Union, cast
 
@@ -242,14 +242,19 @@ class TlsNetwork:
 class _Answerer(_Framed):
     """A handler runs to its end even if its caller has gone."""
 
-    def __init__(self, handler: Handler, peers: set["_Answerer"], tasks: set[asyncio.Task[None]]) -> None:
+    def __init__(
+        self, handler: Handler, peers: set["_Answerer"], tasks: set[asyncio.Task[None]], serving: Callable[[], bool]
+    ) -> None:
         super().__init__()
+        self._serving = serving
         self._handler, self._peers, self._tasks = handler, peers, tasks
         self._next_pong_at = 0.0
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._peers.add(self)
         super().connection_made(transport)
+        if not self._serving():  # Its handshake outlasted the server.
+            self.close("this process is stopping")
 
     def close(self, reason: str) -> None:
         self._peers.discard(self)
@@ -290,8 +295,9 @@ async def serve(config: Config, node: Node, handler: Handler) -> AsyncIterator[N
     """Answer calls at the node's address, from peers whose certificate the configured authority signed."""
     peers: set[_Answerer] = set()
     tasks: set[asyncio.Task[None]] = set()
+    serving = True
     server = await asyncio.get_running_loop().create_server(
-        lambda: _Answerer(handler, peers, tasks),
+        lambda: _Answerer(handler, peers, tasks, lambda: serving),
         *_split(node.address),
         ssl=_context(config.tls, ssl.Purpose.CLIENT_AUTH),
         ssl_handshake_timeout=10,
@@ -300,6 +306,7 @@ async def serve(config: Config, node: Node, handler: Handler) -> AsyncIterator[N
     try:
         yield
     finally:
+        serving = False
         server.close()
         for peer in list(peers):
             peer.close("this process is stopping")

@@ -13,7 +13,7 @@ from siteswitch.protocol.keys import Body, Revision
 from siteswitch.protocol.ledger import Batch
 from siteswitch.protocol.messages import Lose
 from siteswitch.site import NEWER_THAN_ANY, Site, Stores
-from siteswitch.stores.base import Garbage, ObjectId
+from siteswitch.stores.base import Garbage, ObjectId, Rows
 from siteswitch.waiting import each
 from siteswitch.wholeness import load_body
 
@@ -46,6 +46,11 @@ async def apply_tombstones(stores: Stores, batch: Batch) -> None:
 
 async def _discard(stores: Stores, intents: Sequence[Intent]) -> None:
     await stores.discard(Garbage(i.body.store, (i.key, i.version)) for i in intents if i.body)
+
+
+async def _discard_unclaimed(rows: Rows, intents: list[Intent]) -> None:
+    bodies = [Garbage(i.body.store, (i.key, i.version)) for i in intents if i.body]
+    await rows.discard([body for body, claim in zip(bodies, await rows.claims(bodies), strict=True) if not claim])
 
 
 async def _undeleted(stores: Stores, intents: Sequence[Intent]) -> list[Intent]:
@@ -141,7 +146,8 @@ async def _fetch_bodies(site: Site, peer: Stores | None, store: BodyStore, inten
     finally:
         # A delete, or the collection of an old revision, may have overtaken the copy.
         await _undeleted(site.stores, intents)
-        await _discard(site.stores, [i for i in intents if i.version <= site.journal.state.verified_everywhere()])
+        arrived = site.journal.state.sites[site.name].marks.get("rows", 0)
+        await site.stores.by_shard([i for i in intents if i.version <= arrived], lambda i: i.key, _discard_unclaimed)
     if lacking := await missing_bodies(site.stores, store, lacking):
         here, there = [await stores.heads(i.key for i in lacking) for stores in (site.stores, peer or site.stores)]
         heads = [heads[i.key] for i in lacking for heads in (here, there) if i.key in heads]

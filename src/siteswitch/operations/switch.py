@@ -34,7 +34,7 @@ async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
     if progress and progress.outcome == "done":
         operation.write_pause_seconds = progress.pause_s or 0
         await site.journal.survey()
-        return Ended("done", "Writes have moved, and none was lost.")
+        return _moved(run, "Writes have moved, and none was lost.")
     lost = not (progress and progress.outcome)
     if fenced or lost:
         barred = not lost or await _bar(run)
@@ -44,13 +44,22 @@ async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
         after = await await_scribe(run, MAX_PAUSE_S - (clock.now() - fenced_at) - 2)
         operation.write_pause_seconds = clock.now() - fenced_at if fenced else 0
         if after and after.writer == site.name:
-            return Ended("done", "Writes have moved.")
+            return _moved(run, "Writes have moved.")
         if lost and not (after and barred):
             return Ended("unknown", "Contact was lost in the middle of the switch.", "Ask `status`.")
     else:
         operation.write_pause_seconds = 0
     why = progress.reason if progress and progress.outcome else "its scribe was lost"
     return Ended("aborted", f"The switch was aborted: {why}.", "See `status`, then run the same command again.")
+
+
+def _moved(run: Run, happened: str) -> Ended:
+    state = run.site.journal.state
+    if state.writer == run.site.name and state.operation != run.operation.id:
+        return Ended(
+            "done", f"{run.site.name} already writes: operation {state.operation} came first.", "Read `report`."
+        )
+    return Ended("done", happened)
 
 
 async def _bar(run: Run) -> bool:

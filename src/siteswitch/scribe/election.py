@@ -71,8 +71,8 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
 
     def enough(replies: dict[str, tuple[bool, m.Tip]]) -> bool:
         yes = granted(replies)
-        if doubt and site.name not in quorum.holding(journal.places, yes):
-            return False  # Or this site could pick the same number again.
+        if mandate.failover and site.name not in quorum.holding(journal.places, yes):
+            return False  # Only its own keepers may know what it once did alone, and which numbers it used.
         if forced:
             return quorum.is_quorum(journal.places, left, yes)
         return ordinary(yes) and bool(doubt or not _doubt(site, seen, yes, forced))
