@@ -1,5 +1,6 @@
 """One site as a harness process sees it: its own stores, the other site's, and the journal."""
 
+import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass
@@ -105,8 +106,9 @@ class Stores:
         """The marks, less whatever a body store has lost since without its auditors noticing yet."""
         marks = await self.marks()
         for name, bodies in self.bodies.items():
-            with contextlib.suppress(StoreError):
-                marks[name] = min(marks[name], await bodies.beacon())
+            with contextlib.suppress(StoreError, TimeoutError):
+                async with asyncio.timeout(1):
+                    marks[name] = min(marks[name], await bodies.beacon())
         return marks
 
 

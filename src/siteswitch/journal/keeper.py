@@ -32,6 +32,7 @@ class Keeper:
         self._tasks = Tasks()
         self._journal = Journal(config, config.find(name)[0], network, self._tasks)
         self._peers = [peer for peer in self._journal.keepers if peer != name]
+        self._gossiped_at: dict[str, float] = {}
         self._chain = Chain(disk)
         self._facts = self._chain.facts
         self._grantor = Grantor(clock.now())
@@ -166,7 +167,8 @@ class Keeper:
     async def _pull(self, target: Version, epoch: int) -> None:
         """Fetch the chain that ends at `target`, which the scribe of `epoch` has built on."""
         self._facts.promised = max(self._facts.promised, epoch)
-        after, peers = self._facts.safe, list(self._peers)
+        after = self._facts.safe
+        peers = sorted(self._peers, key=lambda peer: clock.now() - self._gossiped_at.get(peer, 0) > 2 * _TICK_S)
         while not self._chain.has(target):
             if not peers:
                 raise Unreachable("no peer has the missing entries")
@@ -174,7 +176,6 @@ class Keeper:
                 page = await self._network.call(peers[0], m.Read(after, toward=target, limit=20_000), 2.5)
             except Unreachable:
                 page = None
-                self._peers.sort(key=peers[0].__eq__)
             if epoch_of(self._chain.last.version) > epoch:
                 return
             if page is None:
@@ -240,6 +241,7 @@ class Keeper:
 
     async def _gossip(self, peer: str, tick: int) -> None:
         _, tip = await self._network.call(peer, m.Gossip(self._name, tick), 2.0)
+        self._gossiped_at[peer] = clock.now()
         if tip.safe > self._chain.last.version:
             self._pull_soon(tip.safe, epoch_of(tip.safe))
         elif tip.safe > self._facts.safe and self._chain.has(tip.safe):
@@ -250,6 +252,7 @@ class Keeper:
         """Start voting if the peers show that this disk is the latest, or once they have made up for what it forgot."""
         places, facts, waited_s = self._journal.places, self._facts, clock.now() - self._started_at
         replies = await self._journal.ask(m.Gossip(self._name, 0), timeout_s=1.0, nodes=self._peers)
+        self._gossiped_at = dict.fromkeys(replies, clock.now())
         known = max((tick for tick, _ in replies.values()), default=0)
         if known > facts.tick and not facts.amnesiac:
             log.warning("this disk is an old copy: it is at tick %d, and peers saw %d", facts.tick, known)
