@@ -138,6 +138,17 @@ def test_a_lane_checks_bodies_of_an_epoch_that_it_has_not_heard_of():
     assert run_script(read_the_new_epoch_before_hearing_of_it, Layout()).offences == []
 
 
+async def switch_behind_a_failover(world, clients, faults, operator):
+    failover = asyncio.create_task(operator.order(Failover("west")))
+    await asyncio.sleep(0.1)
+    assert "none was lost" not in (await operator.order(Switch("west"))).reason
+    await failover
+
+
+def test_a_switch_does_not_take_the_credit_for_a_failover():
+    assert run_script(switch_behind_a_failover, Layout()).offences == []
+
+
 async def freeze_the_old_scribe_at_the_fence(world, clients, faults, operator):
     scribe = world.process("east-scribe-0")
     world.events.tripwires["Yield"] = lambda: world.loop.pause(scribe)

@@ -17,6 +17,7 @@ FILES: list[Key] = [("media", f"f{number}") for number in range(6)]
 KEYS = PAGES + FILES
 _WEIGHTS = [1 / (1 + rank) ** 1.3 for keys in (PAGES, FILES) for rank in range(len(keys))]
 _PATIENCE_SECONDS = 25.0
+_LARGE_BYTES = 70_000
 
 
 @dataclass(frozen=True)
@@ -33,6 +34,11 @@ class Change:
     @property
     def data(self) -> bytes:
         return b"%d" % self.number
+
+    @property
+    def body(self) -> bytes:
+        """Some files are too large for the cache."""
+        return render(self.data) + bytes(_LARGE_BYTES if self.key in FILES and self.number % 8 == 0 else 0)
 
 
 @dataclass
@@ -134,7 +140,7 @@ class Clients:
         options: dict[str, Any] = {"condition": change.condition, "idempotency_key": key}
         if change.deleted:
             return await guard.delete(*change.key, **options)
-        body = Payload(render(change.data))
+        body = Payload(change.body)
         return await guard.put(*change.key, data=change.data, body=body, links=change.links, **options)
 
     def _draw(self, key: Key) -> Change:

@@ -38,7 +38,7 @@ class Command:
     """None unless the operator saw it end."""
     inventory: Inventory | None = None
     disturbed: bool = True
-    """Whether any fault but lag was in force while it ran."""
+    """Whether any fault but lag, or another order, was in force while it ran."""
 
 
 @dataclass
@@ -68,7 +68,9 @@ class Operator:
             if state and state.sites[self.standby].standing != "member":
                 actions = {self._rejoin: 8, self._fail_over: 1.5, self._repair: 1.5, self._switch: 0.5}
             else:
-                actions = {self._switch: 5, self._fail_over: 5, self._repair: 1.5, self._go_alone: 0.7}
+                actions = {self._switch: 4, self._race: 2, self._fail_over: 5, self._repair: 1.5, self._go_alone: 0.7}
+            if dice.random() < 0.15:
+                await self._look()
             await dice.choices(list(actions), list(actions.values()))[0]()
 
     async def order(self, order: AnyOrder, patience_seconds: float = _PATIENCE_SECONDS) -> Operation | None:
@@ -88,9 +90,10 @@ class Operator:
         world.events.reach(f"{type(order).__name__.lower()}: {outcome or 'not awaited'}", seen.reason if seen else "")
         if seen and outcome:
             command.end, command.operation = world.loop.now, seen
-            command.disturbed = self.faults.blocking_until > command.start - 5
-            if isinstance(order, cases.Switch | cases.Failover) and outcome == "done" and self.writer == order.to:
-                command.inventory = self._take_inventory(order.to)
+            rivals = [other for other in self.commands if other is not command and other.end > command.start]
+            command.disturbed = bool(rivals) or self.faults.blocking_until > command.start - 5
+            if outcome == "done" and (state := world.state()) and state.operation == id_:
+                command.inventory = self._take_inventory(state.writer)
         return command.operation
 
     def _choose_controller(self, site: str) -> str:
@@ -105,6 +108,23 @@ class Operator:
 
     def _draw_patience(self) -> float:
         return self._dice.choices([0.3, 4, 25], [1, 1, 6])[0]
+
+    async def _look(self) -> None:
+        name = self._choose_controller(self.standby)
+        with contextlib.suppress(Gone):
+            if desk := self.world.services.get(name):
+                await self.world.ask(name, desk.status(), 2)
+        await self.order(self._dice.choice([cases.Switch, cases.Failover])(self.standby, dry_run=True), 2)
+
+    async def _race(self) -> None:
+        """A second operator gives another order while a switch is under way."""
+        dice, state = self._dice, self.world.state()
+        switch = asyncio.create_task(self.order(cases.Switch(self.standby, drain_timeout_s=5), 15))
+        await asyncio.sleep(10 * self.world.layout.round_trip_seconds * dice.random())
+        site, epoch = dice.choice(SITES), state.epoch if state and dice.random() < 0.3 else None
+        rivals: list[AnyOrder] = [cases.Failover(site, expect_epoch=epoch)] * 3
+        await self.order(dice.choice([*rivals, cases.Switch(site, 5, 5, epoch), cases.Abort()]), 15)
+        await switch
 
     async def _switch(self) -> None:
         dice = self._dice

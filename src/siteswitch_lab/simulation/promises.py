@@ -10,7 +10,6 @@ from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.keys import Key, Write
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch_lab.simulation.clients import Attempt, Change, Read, Record
-from siteswitch_lab.simulation.layout import render
 from siteswitch_lab.simulation.operator import Command
 from siteswitch_lab.simulation.world import World
 
@@ -101,7 +100,7 @@ class Promises:
         if not (change and write and change.key == read.key and write.revision.data == found.data):
             yield "no_wrong_data", f"{_seen(read)}, which was never committed"
             return
-        if not found.body or found.body.read() != render(found.data) or found.links != change.links:
+        if not found.body or found.body.read() != change.body or found.links != change.links:
             yield "no_wrong_data", f"{_seen(read)}, with another write's body or links"
         born = self._born(change, found.version)
         for delete in self._by_key[read.key]:
@@ -110,14 +109,16 @@ class Promises:
 
     def _move(self, command: Command) -> Offences:
         order, operation, held = command.order, command.operation, command.inventory
-        if operation and operation.outcome in ("refused", "aborted") and operation.id in self._world.moved_by:
-            yield "outcomes_are_true", f"{operation.id} ended as {operation.outcome}, yet moved the writer"
-        if isinstance(order, cases.Switch) and operation and not command.disturbed:
+        if not operation:
+            return
+        if operation.id in self._world.moved_by and (order.dry_run or operation.outcome in ("refused", "aborted")):
+            yield "outcomes_are_true", f"{operation.id} moved the writer, yet said: {operation.reason}"
+        if isinstance(order, cases.Switch) and not (command.disturbed or order.dry_run):
             if operation.outcome not in ("done", "refused", "aborted"):
                 yield "planned_switch", f"with nothing broken, {operation.id} ended as {operation.outcome}"
             if (pause := operation.write_pause_seconds or 0) > order.max_pause_s + _PAUSE_SLACK_SECONDS:
                 yield "planned_switch", f"{operation.id} paused writes for {pause:.1f} s of {order.max_pause_s} allowed"
-        if not (operation and held and isinstance(order, cases.Switch | cases.Failover)) or operation.complete is False:
+        if not (held and isinstance(order, cases.Switch | cases.Failover)) or operation.complete is False:
             return
         promise = "planned_switch" if isinstance(order, cases.Switch) else "complete_report"
         for key, attempts in self._by_key.items():
@@ -161,7 +162,7 @@ class Promises:
         floor = max((version for version in owed if version not in self._lost), default=0)
         if (page := read.listed_by) and page.found and self._wrote_throughout(read.site, page.start, read.end):
             for link in self._committed[page.found.version].revision.links:
-                if link.version > floor and not self._is_at_least(read, link.version):
+                if link.version in self._lost and not self._is_at_least(read, link.version):
                     yield "no_wrong_data", f"{_seen(page)}, listing {show(link.version)}, but then {_seen(read)}"
         if floor and not self._is_at_least(read, floor):
             yield "fresh_reads", f"{_seen(read)}, though {show(floor)} had been acknowledged"
