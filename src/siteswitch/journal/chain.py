@@ -11,6 +11,8 @@ _NOTHING = Entry(ORIGIN, ORIGIN, intents=0, elapsed_ms=0)
 _PAGE_BYTES = 1 << 20
 _PAGE_ENTRIES = 2_000
 _COLLECT_AT_ONCE = 20_000
+_RECALLED = 100_000
+"""How many versions back a starting keeper looks for deletes to tell holders of."""
 
 
 class Chain:
@@ -21,7 +23,9 @@ class Chain:
         self.last = _NOTHING
         self.state: State | None = None
         self._find_ends()
-        self.notices = Notices(max(self.start, self._lowest_floor()))
+        self.notices = Notices(
+            max(self.start, self._lowest_floor(), self._version_at(max(0, sequence_of(self.last.version) - _RECALLED)))
+        )
         for entry in log.entries(self.notices.since):
             self.notices.add(entry)
 

@@ -16,6 +16,7 @@ from siteswitch.waiting import Signal, Tasks, persist, repeat
 
 R = TypeVar("R")
 _FRESH_S = 1.5
+_FAR_PACE_S = 0.5
 
 
 class Collected(Unreachable):
@@ -27,6 +28,7 @@ class Journal:
         self.places = config.keepers()
         self.keepers = [name for _, names in sorted(self.places.items(), key=lambda p: p[0] != place) for name in names]
         """The nearest first."""
+        self._near = self.places[place]
         self.network = network
         self.changed = Signal()
         self._tasks = tasks
@@ -148,6 +150,8 @@ class Journal:
             if page and call.after < page.start:
                 raise Collected(f"the journal starts at {show(page.start)}, after {show(call.after)}")
             if page:
+                if keeper not in self._near and page.entries and page.entries[-1].version < page.safe:
+                    await asyncio.sleep(_FAR_PACE_S)  # A site that is catching up must not swamp the others' keepers.
                 return page
             self._failed_at[keeper] = clock.now()
         raise Unreachable("no keeper can be read")

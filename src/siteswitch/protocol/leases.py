@@ -22,7 +22,9 @@ HELD_S = 2.8
 _DEAF_S = 0.8
 _FORGET_S = 60.0
 MAX_DELETES = 100_000
-"""Remembered by a keeper or a holder. Beyond that, a site's stores must catch up before it serves."""
+"""Remembered by a holder. Beyond that, its site's stores must catch up before it serves."""
+MAX_NOTICES = 3_000
+"""Remembered by a keeper, and so sent in one lease. A holder that has missed more must wait for its stores too."""
 
 
 @dataclass(slots=True)
@@ -80,7 +82,7 @@ class Notices:
         if entry.urgent or entry.delete_fates:
             self._entries.append(Entry(entry.version, entry.previous, 0, 0, b"", entry.deletes, entry.delete_fates))
             self._deletes += len(entry.deletes)
-            while self._deletes > MAX_DELETES or len(self._entries) > 2 * MAX_DELETES:
+            while self._deletes > MAX_NOTICES or len(self._entries) > 2 * MAX_NOTICES:
                 self.forget(self._entries[0].version)
 
     def forget(self, through: Version) -> None:
