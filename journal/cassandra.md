@@ -17,6 +17,10 @@ own copy. The first try also turned on `CassandraAuthorizer`, and `CREATE TABLE`
 table, as "no hosts available": the table was made, and the grant to its creator could not reach every node. The lab has one
 account, so it has no authorizer.
 
+On a very busy machine, one start in 14 waited in vain for the account to reach west. Its logs were lost, and 11 further starts
+did not repeat it, so the cause is not known. One way there is a `CREATE ROLE` that times out after reaching one node, and that
+the retry then skips. The set-up now reads the accounts at `ALL`, which repairs that.
+
 ## Coming back empty
 
 A wiped node has no accounts to log in with, no keyspace, and a new identity at an address that its peers know. Replacing it the

@@ -26,7 +26,8 @@ gives the journal no priority, because a real router would not. On a thin link t
 
 Delaying each chunk by N seconds makes a stream trail by N. But a cold Cassandra session took 1.45 s through the link, about
 18 round trips, so it would trail by 36 N, and would time out first. The gate holds for N, opens for a burst, and holds
-again. Seconds from an acknowledged write at east until west served it, at 4 writes/s:
+again. Seconds from an acknowledged write at east until west served it, at 4 writes/s (taken before the
+burst was last lengthened, as told below):
 
 | Lag | Least | Median | Most |
 | --- | --- | --- | --- |
@@ -61,5 +62,5 @@ deliver a dead site's writes.
 
 ## A bug
 
-In the `ha` lab the link's control socket refused connections, while the process lived and logged nothing. uvloop closes a
-server that nothing refers to, and only the larger lab allocated enough to trigger a collection in time.
+In the `ha` lab the link's control socket refused connections, while the process lived and logged nothing. Nothing referred
+to the server objects, so they could be collected. Keeping them ended it.

@@ -7,12 +7,14 @@ import asyncio
 import json
 import logging
 import secrets
+from functools import partial
 from typing import Any
 
 from siteswitch_lab.binaries import cassandra_jars, program
 from siteswitch_lab.configs import KEYSPACE, USER
 from siteswitch_lab.plan import SITES, Node, Plan, cores, peer_of
 from siteswitch_lab.servers.base import ClusterMember
+from siteswitch_lab.waiting import PATIENCE_SECONDS, wait_for
 
 _EXPORTS = [
     *("java.base/jdk.internal.misc", "java.base/java.lang.ref", "java.sql/java.sql", "jdk.unsupported/sun.misc"),
@@ -143,7 +145,9 @@ class Cassandra(ClusterMember):
             )
             self.wait("to make the keyspace", lambda: self._execute(USER, password, *statements) == 0, retry)
         query = f"SELECT keyspace_name FROM system_schema.keyspaces WHERE keyspace_name = '{KEYSPACE}'"
-        self.wait("to see the keyspace", lambda: self._execute(USER, password, query), retry)
+        # It outwaits the first node, whose error says more.
+        name, attempt = self.node.name, partial(self._execute, USER, password, query)
+        wait_for(self.folder, f"{name}'s keyspace", attempt, needs=[name], retry=retry, seconds=2 * PATIENCE_SECONDS)
 
     def _make_account(self) -> bool:
         from acsylla.errors import CassException

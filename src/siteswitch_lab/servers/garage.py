@@ -47,6 +47,9 @@ class Garage(ClusterMember):
                 "metrics_require_token": True,
             },
         }
+        if len(self._members) > 1:
+            # Otherwise the others keep waiting for a frozen node, and every request misses its deadline.
+            settings |= {"rpc_timeout_msec": 1000, "rpc_ping_timeout_msec": 1000}
         return [program("garage"), "--config", str(self.write_settings("toml", tomli_w.dumps(settings))), "server"]
 
     def environment(self) -> dict[str, str]:
