@@ -75,7 +75,7 @@ class Failover(Struct, frozen=True):
     """What the report cannot know. Empty if it can be complete."""
     promoted: bool = False
     since: Version = 0
-    """The new site's lowest watermark as it was promoted. The report covers the intents above it."""
+    """The new site's lowest watermark as the old one was sealed. The report covers the intents above it."""
 
 
 class Site(Struct, frozen=True):

@@ -8,7 +8,7 @@ from siteswitch.calls import Unreachable
 from siteswitch.journal.client import newest
 from siteswitch.protocol import messages as m
 from siteswitch.protocol import quorum
-from siteswitch.protocol.journal import Entry, Failover, State
+from siteswitch.protocol.journal import Entry, Failover, State, whole_through
 from siteswitch.protocol.journal import Site as SiteState
 from siteswitch.protocol.versions import Version, pack, sequence_of
 from siteswitch.scribe.term import Term
@@ -141,7 +141,7 @@ def _seized(site: Site, state: State, operation: str, doubt: str, previous: Vers
         cause="failover",
         operation=operation,
         sites={**state.sites, site.peer_name: replace(state.sites[site.peer_name], standing="fenced")},
-        failover=Failover(operation, state.opened, doubt),
+        failover=Failover(operation, state.opened, doubt, since=whole_through(state.sites[site.name].marks)),
         voids=(*state.voids, (previous, state.opened)) if doubt else state.voids,
     )
 

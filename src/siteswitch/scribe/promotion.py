@@ -77,7 +77,8 @@ class Promotion:
         here = term.state.sites[site.name]
         if here.standing != "member":
             term.amend_site(site.name, standing="member", floor=max(here.floor, ledger.read))
-        since = max(site.journal.tip.start, min(since, whole_through(marks)))
+        # After an earlier try, the auditors may have moved the marks past its losses.
+        since = max(site.journal.tip.start, min(since, whole_through(marks), self._failover.since))
         term.amend(failover=replace(self._failover, promoted=True, since=since))
         return self._failed_caches
 
