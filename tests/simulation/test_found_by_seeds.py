@@ -7,7 +7,7 @@ from siteswitch.calls import Unreachable
 from siteswitch.protocol.cases import Failover, Switch
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.messages import Peek
-from siteswitch_lab.simulation.clients import FILES
+from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 
@@ -147,6 +147,24 @@ async def switch_behind_a_failover(world, clients, faults, operator):
 
 def test_a_switch_does_not_take_the_credit_for_a_failover():
     assert run_script(switch_behind_a_failover, Layout()).offences == []
+
+
+async def kill_the_scribe_once_its_losses_are_safe(world, clients, faults, operator):
+    with faults.lagging("rows", 30):
+        await clients.write(clients.new_put(PAGES[1]), "east")
+        await asyncio.sleep(0.5)
+        with faults.stopped("east"):
+            await asyncio.sleep(6)  # The auditors' calls to the old site have timed out.
+            world.events.tripwires["rows.strand"] = lambda: world.kill("west-scribe-0")
+            order = asyncio.create_task(operator.order(Failover("west")))
+            await asyncio.sleep(8)
+            world.start("west-scribe-0")
+            await order
+            await asyncio.sleep(5)
+
+
+def test_a_promotion_that_starts_again_still_reports_the_losses_of_its_first_try():
+    assert run_script(kill_the_scribe_once_its_losses_are_safe, Layout()).offences == []
 
 
 async def freeze_the_old_scribe_at_the_fence(world, clients, faults, operator):
