@@ -17,6 +17,15 @@ from siteswitch_lab.simulation.layout import SITES
 from siteswitch_lab.simulation.world import Gone, World
 
 _PATIENCE_SECONDS = 45.0
+_FAILOVER_MOMENTS = (
+    "Seize",
+    "Promise",
+    "rows.revisions",
+    "rows.strand",
+    "casebook.record",
+    "casebook.findings",
+    "Reported",
+)
 
 
 @dataclass
@@ -146,8 +155,8 @@ class Operator:
             elif dice.random() < 0.7:
                 disaster.enter_context(self.faults.isolated(old))
             await asyncio.sleep(dice.choice([0, 0.5, 4]) * dice.random())
-            if dice.random() < 0.3:
-                self.faults.ambush(dice.choice(["Seize", "Promise", "rows.strand", "casebook.record", "Reported"]))
+            if dice.random() < 0.5:
+                self.faults.ambush(dice.choice(_FAILOVER_MOMENTS))
             operation = await self.order(cases.Failover(new), self._draw_patience())
             if stopped and operation and operation.outcome == "refused":
                 await self.order(cases.Failover(new, confirm_down=(old,)))
