@@ -20,6 +20,7 @@ from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.site import Site, cache_name
 
 _PACE_S = 0.05
+_OVERDUE_MS = 60_000
 
 
 def _only(batch: Batch, ours: Callable[[Key], bool]) -> Batch:
@@ -60,7 +61,8 @@ async def _work(site: Site, lane: Lane, batch: Batch) -> None:
     if lane == "tombstones":
         await apply_tombstones(site.stores, batch)
     elif lane != "cache":
-        await ensure(site, lane, batch.committed, _PACE_S)
+        overdue = site.journal.tip.elapsed_ms - batch.elapsed_ms > _OVERDUE_MS
+        await ensure(site, lane, batch.committed, _PACE_S, overdue=overdue)
     else:
         await _evict_on_arrival(site, batch.committed if site.stores.caches else [])
 

@@ -6,8 +6,9 @@ only adds: whatever the source lacks is left alone.
 
 import logging
 from collections.abc import AsyncIterator
+from functools import partial
 
-from siteswitch.auditor.verify import ensure
+from siteswitch.auditor.verify import copy_rows, ensure
 from siteswitch.calls import Unreachable
 from siteswitch.protocol.journal import Intent, Lane
 from siteswitch.protocol.keys import Head, Revision
@@ -15,11 +16,10 @@ from siteswitch.protocol.messages import Distrust
 from siteswitch.protocol.versions import ORIGIN, Version
 from siteswitch.site import Site, cache_name
 from siteswitch.stores.base import Rows
-from siteswitch.waiting import each, persist
+from siteswitch.waiting import persist
 
 log = logging.getLogger(__name__)
 _PAGE = 5_000
-_PAGE_BYTES = 16 << 20
 _RETRY_S = 60
 
 
@@ -27,7 +27,7 @@ async def scan(rows: Rows) -> AsyncIterator[list[Head]]:
     page = await rows.scan(None, _PAGE)
     while page:
         yield page
-        page = await persist(lambda: rows.scan(page[-1].key, _PAGE), _RETRY_S)  # noqa: B023 - awaited at once
+        page = await persist(partial(rows.scan, page[-1].key, _PAGE), _RETRY_S)
 
 
 async def rebuild(site: Site, lane: Lane, shard: int) -> None:
@@ -48,7 +48,7 @@ async def rebuild(site: Site, lane: Lane, shard: int) -> None:
         log.warning("checking all of shard %d's %s", shard, lane)
         async for heads in scan(rows):
             intents = [Intent(head.key, head.version, body=head.body) for head in heads]
-            await persist(lambda: ensure(site, lane, intents, 0.5), _RETRY_S)  # noqa: B023 - awaited at once
+            await persist(partial(ensure, site, lane, intents, 0, overdue=True), _RETRY_S)
     await rows.advance(lane, None, 0, mark)
 
 
@@ -71,23 +71,9 @@ async def _copy_rows(site: Site, rows: Rows, source: Rows) -> Version:
         await rows.apply([Intent(("", ""), request=hashed, origin=version) for hashed, version in requests])
         request = requests[-1][0]
 
-    async def copy(versions: list[Version]) -> None:
-        await rows.copy_in(await persist(lambda: source.revisions(versions), _RETRY_S))
-
     async for heads in scan(source):
         await rows.copy_in([Revision(head.key, head.last_delete, deleted=True) for head in heads if head.last_delete])
-        await each(_parts([head for head in heads if not head.deleted]), copy, at_once=4)
+        await persist(
+            partial(copy_rows, site.peer, site.stores, [head for head in heads if not head.deleted]), _RETRY_S
+        )
     return mark
-
-
-def _parts(heads: list[Head]) -> list[list[Version]]:
-    """Batches of bounded size. A rendered body is the only hint of how large its row is."""
-    parts: list[list[Version]] = [[]]
-    size = 0
-    for head in heads:
-        size += 8192 + (head.body.size if head.body and head.body.store == "content" else 0)
-        parts[-1].append(head.version)
-        if size > _PAGE_BYTES:
-            parts.append([])
-            size = 0
-    return parts

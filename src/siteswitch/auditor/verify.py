@@ -1,7 +1,7 @@
 """Brings one store up to date with a batch of the journal. Auditors, a switch and a failover all work through this."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Literal
 
 from siteswitch import clock
@@ -9,7 +9,7 @@ from siteswitch.calls import Unreachable
 from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import DAMAGE, Finding
 from siteswitch.protocol.journal import Intent, Loss
-from siteswitch.protocol.keys import Body, Revision
+from siteswitch.protocol.keys import Body, Head, Revision
 from siteswitch.protocol.ledger import Batch
 from siteswitch.protocol.messages import Lose
 from siteswitch.site import NEWER_THAN_ANY, Site, Stores
@@ -19,6 +19,7 @@ from siteswitch.wholeness import load_body
 
 _PATIENCE_S = {"rows": 0.5, "content": 0.5, "blobs": 0.0}
 """How long a store's own replication may bring nothing before we copy. The blob store has none."""
+_PART_BYTES = 3 << 20
 _SMALL_BYTES = 64 << 10
 
 
@@ -82,9 +83,17 @@ async def copy_body(source: Stores, target: Stores, object_: ObjectId, body: Bod
 
 
 async def ensure(
-    site: Site, store: Literal["rows", "content", "blobs"], intents: Sequence[Intent], poll_s: float
+    site: Site,
+    store: Literal["rows", "content", "blobs"],
+    intents: Sequence[Intent],
+    poll_s: float,
+    *,
+    overdue: bool = False,
 ) -> None:
-    """Return once the store holds each committed intent's part, or it is on record that no site does."""
+    """Return once the store holds each committed intent's part, or it is on record that no site does.
+
+    What is `overdue` is copied at once, since a store's own replication gains little on a site at its peak rate.
+    """
     if store != "rows":
         intents = [intent for intent in intents if intent.body and intent.body.store == store]
     progressed_at = clock.now()
@@ -96,7 +105,7 @@ async def ensure(
         if len(missing) < len(intents):
             progressed_at = clock.now()
         intents = missing
-        if intents and clock.now() - progressed_at >= _PATIENCE_S[store]:
+        if intents and (overdue or clock.now() - progressed_at >= _PATIENCE_S[store]):
             standing = site.journal.state.sites[site.peer_name].standing
             if standing == "fenced":
                 raise Unreachable(f"{len(intents)} writes lack their {store}, and {site.peer_name} is fenced")
@@ -107,17 +116,38 @@ async def ensure(
             await asyncio.sleep(poll_s)
 
 
+async def copy_rows(source: Stores, target: Stores, wanted: Iterable[Intent | Head]) -> set[Version]:
+    """Those that the source had. They go in parts of bounded size, of which a rendered body is the only hint."""
+    parts: list[list[ObjectId]] = []
+    copied: set[Version] = set()
+    size = _PART_BYTES
+    for item in wanted:
+        if size >= _PART_BYTES:
+            parts.append([])
+            size = 0
+        parts[-1].append((item.key, item.version))
+        size += 1024 + (item.body.size if item.body and item.body.store == "content" else 0)
+
+    async def copy(part: list[ObjectId]) -> None:
+        await target.copy_in(revisions := await source.revisions(part))
+        copied.update(revision.version for revision in revisions)
+
+    await each(parts, copy, at_once=3)
+    return copied
+
+
 async def _fetch_rows(site: Site, peer: Stores | None, intents: Sequence[Intent]) -> None:
     puts = [intent for intent in intents if not intent.deleted]
-    fetched = await peer.revisions(objects_of(puts)) if peer else []
-    versions = {revision.version for revision in fetched}
+    versions = await copy_rows(peer, site.stores, puts) if peer else set()
     lacking = [intent for intent in puts if intent.version not in versions]
     # Asking about the deletes too means that a tombstone's row counts as arrived only while the peer can be reached.
     heads = await peer.heads(i.key for i in intents if i.version not in versions) if peer else {}
-    newer = [(i.key, heads[i.key].version) for i in lacking if i.key in heads and heads[i.key].version >= i.version]
-    fetched += await peer.revisions(newer) if peer else []
-    fetched += [Revision(i.key, i.version, deleted=True, conditional=bool(i.expected)) for i in intents if i.deleted]
-    await site.stores.copy_in(fetched)
+    newer = {i.key: heads[i.key] for i in lacking if i.key in heads and heads[i.key].version >= i.version}
+    if peer:
+        await copy_rows(peer, site.stores, newer.values())
+    await site.stores.copy_in(
+        Revision(i.key, i.version, True, conditional=bool(i.expected)) for i in intents if i.deleted
+    )
     heads = await site.stores.heads(intent.key for intent in lacking)
     # The peer has collected these rows, so none here will ever name a body that was copied ahead of them.
     await _discard(site.stores, [i for i in lacking if i.key in heads and heads[i.key].version > i.version])

@@ -81,7 +81,7 @@ class Read(Call[Page | None]):
     unsafe: bool = False
     toward: Version = 0
     """Read the chain that ends at this version instead, if the keeper has it."""
-    limit: int = 5_000
+    limit: int = 10_000
     """About this many versions at most."""
 
 
