@@ -12,6 +12,7 @@ from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Body, Head, Revision
 from siteswitch.protocol.ledger import Batch
 from siteswitch.protocol.messages import Lose
+from siteswitch.protocol.versions import Version
 from siteswitch.site import NEWER_THAN_ANY, Site, Stores
 from siteswitch.stores.base import Garbage, ObjectId, Rows
 from siteswitch.waiting import each
