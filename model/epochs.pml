@@ -179,7 +179,7 @@ inline term_steps() {
 #elif defined(BLIND_WITHOUT_OWN_KEEPER)
   :: phase[t] == electing && ELECTED && (blind[t] || (MOVES && !IN_DOUBT)) ->
 #else
-  :: phase[t] == electing && ELECTED && (blind[t] -> IN(site[t], backers[t]) : MOVES && !IN_DOUBT) ->
+  :: phase[t] == electing && ELECTED && IN(site[t], backers[t]) && (blind[t] || (MOVES && !IN_DOUBT)) ->
 #endif
        doubtful[t] = blind[t]; promoting[t] = true; build_on(base[t])
 
