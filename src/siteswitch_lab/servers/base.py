@@ -73,7 +73,10 @@ class Server(ABC):
         self.disk.mkdir(mode=0o700)
 
     def is_empty(self) -> bool:
-        return not self.disk.exists() or not any(self.disk.iterdir())
+        try:
+            return not any(self.disk.iterdir())
+        except FileNotFoundError:  # A node that is starting beside this one may remove its empty folder at any moment.
+            return True
 
     def write_settings(self, suffix: str, content: str) -> Path:
         return write_private(self.folder.conf / f"{self.node.name}.{suffix}", content)
