@@ -22,9 +22,12 @@ async def failover(run: Run, order: cases.Failover, observer: Observer) -> Ended
     progress = await follow(run, partial(m.Seize, operation.id, order.confirm_down, order.expect_epoch), OPEN_S)
     if progress and progress.outcome == "refused" and site.journal.state.operation != operation.id:
         return Ended("refused", f"The failover was refused: {progress.reason}.", "See `status`.")
+    silent = not (progress and progress.outcome)
     if progress and progress.outcome == "done":
         operation.writes_open_seconds = run.refresh().seconds
-    elif (state := await await_scribe(run, OPEN_S if progress and not progress.outcome else 10)) is None:
+    elif (state := await await_scribe(run, OPEN_S if silent and progress else 10)) is None or (
+        silent and state.writer != site.name  # The scribe may only be frozen, and carry on when it wakes.
+    ):
         next_step = "Ask `status`. If it has, its report is written once two places answer."
         return Ended("unknown", "Contact was lost, and the failover may or may not have taken effect.", next_step)
     elif state.writer != site.name:
