@@ -167,6 +167,17 @@ def test_a_promotion_that_starts_again_still_reports_the_losses_of_its_first_try
     assert run_script(kill_the_scribe_once_its_losses_are_safe, Layout()).offences == []
 
 
+async def freeze_the_scribe_as_it_seals(world, clients, faults, operator):
+    scribe = world.process("west-scribe-0")
+    world.events.tripwires["Promise"] = lambda: world.loop.pause(scribe)
+    assert (await operator.order(Failover("west"))).outcome == "unknown"
+    world.loop.resume(scribe)
+
+
+def test_a_failover_whose_scribe_is_frozen_is_not_called_refused():
+    assert run_script(freeze_the_scribe_as_it_seals, Layout()).offences == []
+
+
 async def freeze_the_old_scribe_at_the_fence(world, clients, faults, operator):
     scribe = world.process("east-scribe-0")
     world.events.tripwires["Yield"] = lambda: world.loop.pause(scribe)

@@ -74,6 +74,7 @@ class Listener:
         self.process = process
         self.handler: Handler | None = None
         self.open_calls: dict[asyncio.Future[Any], Process] = {}
+        self.serving: set[asyncio.Future[Any]] = set()
 
 
 class SimulatedNetwork:
@@ -91,8 +92,8 @@ class SimulatedNetwork:
             self._links.send(caller, listener.process, self._arrive, listener, kind, _encode(message), caller, answer)
         else:
             self._links.send(listener.process, caller, resolve, answer, NotDelivered(f"{node}: it is not running"))
-        if (listener.process.place, caller.place) in self._links.cuts or not listener.process.running:
-            timeout_s = min(timeout_s, _DEAD_LINK_SECONDS)
+        if timeout_s > _DEAD_LINK_SECONDS:
+            loop.call_later(_DEAD_LINK_SECONDS, self._probe, listener, caller, answer)
         timer = loop.call_later(timeout_s, self._expire, answer, node)
         self._events.trip(kind.__name__)
         try:
@@ -109,6 +110,14 @@ class SimulatedNetwork:
         for answer, caller in listener.open_calls.items():
             self._links.send(listener.process, caller, resolve, answer, Unreachable("the connection was lost"))
 
+    def _probe(self, listener: Listener, caller: Process, answer: asyncio.Future[Any]) -> None:
+        """The real network gives up on a connection that has gone silent, however long the call may take."""
+        heard = listener.process.running and (listener.process.place, caller.place) not in self._links.cuts
+        if heard and answer in listener.serving:
+            self._loop.call_later(_DEAD_LINK_SECONDS, self._probe, listener, caller, answer)
+        else:
+            resolve(answer, Unreachable(f"{listener.process.name}: it has gone silent"))
+
     def _expire(self, answer: asyncio.Future[Any], node: str) -> None:
         resolve(answer, Unreachable(f"{node}: no answer in time"))
 
@@ -117,6 +126,7 @@ class SimulatedNetwork:
 
     async def _serve(self, listener: Listener, call: Call[Any], caller: Process, answer: asyncio.Future[Any]) -> None:
         reply: bytes | Exception
+        listener.serving.add(answer)
         try:
             if listener.handler is None:
                 raise Unreachable("it is starting")
@@ -124,4 +134,5 @@ class SimulatedNetwork:
         except Exception as error:
             self._events.crashed(error)
             reply = Unreachable(repr(error))
+        listener.serving.discard(answer)
         self._links.send(listener.process, caller, resolve, answer, reply)
