@@ -16,6 +16,7 @@ from siteswitch.protocol.versions import Version
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site, cache_name
 from siteswitch.stores.base import Floors
+from siteswitch.waiting import each
 
 
 async def settle(site: Site, term: Term, intents: Sequence[Intent]) -> None:
@@ -104,22 +105,26 @@ class Promotion:
         """The old site never said how these ended."""
         stores = self._site.stores
         here = {revision.version for revision in await stores.revisions(objects_of(intents))}
-        fates: list[tuple[Version, Fate]] = []
-        for intent in intents:
-            if intent.version in here:
-                fates.append((intent.version, Fate.COMMITTED))
-            elif not intent.deleted:
-                fates.append((intent.version, Fate.UNKNOWN))
-            else:
-                refused = await self._known_refused(intent)
-                fates.append((intent.version, Fate.REFUSED if refused else Fate.COMMITTED))
-        self._term.lose([Loss(i, certain=False) for i in intents if not i.deleted and i.version not in here])
-        self._term.decide(fates)
+        fates: dict[Version, Fate] = {}
 
-    async def _known_refused(self, delete: Intent) -> bool:
-        rows = self._site.stores.shard(delete.key)
-        if delete.request:
-            resend = Write(Revision(delete.key, delete.version, deleted=True), request=delete.request)
+        async def decide(intent: Intent) -> None:
+            if intent.version in here:
+                fates[intent.version] = Fate.COMMITTED
+            elif await self._known_refused(intent):
+                fates[intent.version] = Fate.REFUSED
+            else:
+                fates[intent.version] = Fate.COMMITTED if intent.deleted else Fate.UNKNOWN
+
+        await each(intents, decide, at_once=4)
+        self._term.lose([Loss(intent, certain=False) for intent in intents if fates[intent.version] == Fate.UNKNOWN])
+        self._term.decide(fates.items())
+
+    async def _known_refused(self, intent: Intent) -> bool:
+        """It is a resend of a write that is here, or a delete whose key had moved past the version it expected."""
+        rows = self._site.stores.shard(intent.key)
+        if intent.request:
+            resend = Write(Revision(intent.key, intent.version, intent.deleted), request=intent.request)
             if (await rows.preview(resend, Floors(0, 0))).result == Result.DUPLICATE:
                 return True
-        return any(delete.covers < revision.version < delete.version for revision in await rows.history(delete.key))
+        history = await rows.history(intent.key) if intent.expected else []
+        return any(intent.covers < revision.version < intent.version for revision in history)
