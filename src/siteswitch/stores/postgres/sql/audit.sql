@@ -15,7 +15,8 @@ BEGIN
     PERFORM lock_housekeeping();
     PERFORM lock_keys(keys);
     DELETE FROM revisions r WHERE key = ANY (keys) AND NOT intact(r);
-    DELETE FROM revisions r WHERE key = ANY (keys) AND ctid > (SELECT min(ctid) FROM revisions WHERE version = r.version);
+    DELETE FROM revisions r
+    WHERE key = ANY (keys) AND ctid > (SELECT min(ctid) FROM revisions WHERE version = r.version);
     PERFORM rebuild_heads(keys);
     PERFORM copy_in(good);
 END $$;

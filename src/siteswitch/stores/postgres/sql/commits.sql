@@ -73,6 +73,10 @@ BEGIN
     LOOP
         w := writes[i];
         r := w.revision;
+        -- A resend of a lost write commits only if the key is unchanged, so no write may slip in below it.
+        IF w.request IS NOT NULL AND NOT r.conditional THEN
+            r.conditional := EXISTS (SELECT FROM losses WHERE key = r.key AND request = w.request);
+        END IF;
         r.checksum := checksum(r);
         SELECT EXISTS (SELECT FROM revisions WHERE version = r.version) AS repeated,
                EXISTS (SELECT FROM refusals WHERE version = r.version)
