@@ -1,0 +1,61 @@
+import sqlite3
+
+import pytest
+
+from siteswitch.journal.chain import Chain
+from siteswitch.journal.log import Log
+from siteswitch.protocol.journal import LANES, Entry, Site, State
+from siteswitch.protocol.versions import ORIGIN, pack
+
+
+def run(epoch, first, last, previous, verified=ORIGIN):
+    sites = {name: Site(marks=dict.fromkeys(LANES, verified)) for name in ("east", "west")}
+    state = State("east", "scribe", ("east", "west"), pack(epoch, first), "takeover", sites, settled=verified)
+    versions = [pack(epoch, sequence) for sequence in range(first, last + 1)]
+    return [Entry(v, p, 0, 0, state=state) for v, p in zip(versions, [previous, *versions], strict=False)]
+
+
+def versions(chain):
+    return [entry.version for entry in chain.read(0, chain.last.version, 1000)]
+
+
+def test_a_later_epoch_replaces_only_what_it_contradicts():
+    chain = Chain(Log(":memory:"))
+    assert chain.merge(run(1, 1, 4, ORIGIN))
+    assert chain.merge(run(3, 3, 3, pack(1, 2)))
+    assert versions(chain) == [pack(1, 1), pack(1, 2), pack(3, 3)]
+    assert chain.state.epoch == 3
+
+
+def test_a_repeat_drops_nothing_and_a_gap_adds_nothing():
+    chain, entries = Chain(Log(":memory:")), run(1, 1, 6, ORIGIN)
+    chain.merge(entries[:4])
+    assert chain.merge(entries[1:2])
+    assert not chain.merge(entries[5:])
+    assert versions(chain) == [entry.version for entry in entries[:4]]
+
+
+def test_collection_keeps_what_a_site_has_not_verified_and_the_records_asked_for():
+    chain = Chain(Log(":memory:"))
+    chain.merge(run(1, 1, 10, ORIGIN) + run(3, 11, 30, pack(1, 10), verified=pack(3, 20)))
+    chain.facts.safe = chain.last.version
+    chain.collect(keep=5)
+    assert versions(chain) == [pack(3, sequence) for sequence in range(15, 31)]
+
+
+def test_only_what_was_synced_survives(tmp_path):
+    log = Log(tmp_path / "journal")
+    chain, entries = Chain(log), run(1, 1, 2, ORIGIN)
+    chain.merge(entries[:1])
+    chain.facts.promised = 1
+    chain.sync()
+    chain.merge(entries[1:])
+    log.close()
+    again = Chain(Log(tmp_path / "journal"))
+    assert (again.last, again.facts.promised) == (entries[0], 1)
+
+
+def test_a_journal_of_another_format_is_refused(tmp_path):
+    sqlite3.connect(tmp_path / "journal").execute("PRAGMA user_version = 99").connection.close()
+    with pytest.raises(RuntimeError, match="format 99"):
+        Log(tmp_path / "journal")
