@@ -7,9 +7,12 @@ import click
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark
 from siteswitch_lab.bench.pause import AFTERMATH_SECONDS, WARM_UP_SECONDS, switch_figures
 from siteswitch_lab.judge.options import Finite
+from siteswitch_lab.judge.record import Record
 from siteswitch_lab.judge.trial import STORES, Trial
 from siteswitch_lab.judge.verdicts import PRECISE, REPORT
 from siteswitch_lab.judge.workload import Workload
+
+CAUGHT_UP_SECONDS = 3
 
 
 @benchmark
@@ -30,4 +33,15 @@ def behind(rate: float, behind_s: float) -> Benchmark:
             time.sleep(AFTERMATH_SECONDS + 1)
         return {"behind_seconds": {name: store["behind_seconds"] for name, store in stores.items()}}
 
-    return Benchmark(Workload(range(20_000), range(2_000), rate), script, switch_figures, untested=(REPORT, PRECISE))
+    return Benchmark(Workload(range(20_000), range(2_000), rate), script, _figures, untested=(REPORT, PRECISE))
+
+
+def _figures(record: Record) -> Figures:
+    """Also which store held the switch up: the last moment of it at which `status` showed each one trailing."""
+    trailed: dict[str, float] = {}
+    for switch in record.commands("switch"):
+        for sample in (step for step in record.steps if step.role == "sample" and step.start < switch.end):
+            stores = sample.result["sites"][switch.args[-1]]["stores"] if sample.result else {}
+            late = [name for name, store in stores.items() if (store["behind_seconds"] or 0) > CAUGHT_UP_SECONDS]
+            trailed |= dict.fromkeys(late, round(sample.start - switch.start, 1))
+    return switch_figures(record) | {"caught_up_seconds": trailed}
