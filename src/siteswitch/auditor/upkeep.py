@@ -74,7 +74,9 @@ async def retire(site: Site, shard: int) -> None:
     deleted_through = min((await rows.marks())["tombstones"])
     # A repair may have to fall back on an older revision.
     repairing = state.failover or any(s == "open" for _, s in await site.stores.casebook.counts())
-    superseded_through = 0 if repairing else state.verified_everywhere()
+    # Until a site has rejoined, what supersedes a revision here may be a lost write that it has yet to set aside.
+    rejoining = state.sites[site.name].standing != "member"
+    superseded_through = 0 if repairing or rejoining else state.verified_everywhere()
     while await rows.retire(deleted_through, superseded_through, site.config.retention.revisions, _BATCH) >= _BATCH:
         pass
 
