@@ -6,7 +6,8 @@ from dataclasses import replace
 from siteswitch.calls import Unreachable
 from siteswitch.protocol.cases import Failover, Switch
 from siteswitch.protocol.keys import Condition
-from siteswitch.protocol.messages import Peek
+from siteswitch.protocol.messages import Peek, Standing
+from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -176,6 +177,39 @@ async def freeze_the_scribe_as_it_seals(world, clients, faults, operator):
 
 def test_a_failover_whose_scribe_is_frozen_is_not_called_refused():
     assert run_script(freeze_the_scribe_as_it_seals, Layout()).offences == []
+
+
+async def rejoin_with_the_tombstones_lane_slow(world, clients, faults, operator):
+    """The only whole copy of a file is at the old site, under a write that was lost."""
+    await asyncio.sleep(3)
+    with faults.lagging("blobs", 30):
+        version = await write(clients)
+        await asyncio.sleep(0.5)
+        with faults.lagging("rows", 30):
+            await write(clients)
+            await asyncio.sleep(1)
+            with faults.stopped("east"):
+                await operator.order(Failover("west"))
+                world.kill("east-controller-0")  # So the old site does not hear of the open findings.
+    await asyncio.sleep(2)
+    # The old site is told to rejoin, and cannot set the lost write aside just yet.
+    [rows] = world.storage.sites["east"].rows
+    strand, rows.strand = rows.strand, refuse
+    state = world.state()
+    rejoin = world.network.call(state.scribe, Standing("east", "rejoining", state.operation), 2)
+    await world.ask("west-web-0", rejoin, 3)
+    await asyncio.sleep(2)
+    rows.strand = strand
+    world.start("east-controller-0")
+    assert version in rows.tables.revisions
+
+
+async def refuse(_):
+    raise StoreError
+
+
+def test_an_old_site_collects_nothing_under_a_lost_write_that_it_has_not_set_aside():
+    assert run_script(rejoin_with_the_tombstones_lane_slow, Layout(revisions=1)).offences == []
 
 
 async def freeze_the_old_scribe_at_the_fence(world, clients, faults, operator):

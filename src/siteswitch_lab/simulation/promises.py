@@ -74,7 +74,9 @@ class Promises:
                 yield "one_writer", f"both sites wrote in one epoch: {_told(first)} and {_told(attempt)}"
         fences = [(attempt.end, epoch) for epoch, attempt in writers.items()]
         fences += [(c.end, c.operation.epoch or 0) for c in self._commands if c.operation and c.inventory]
-        for attempt in self._first_answers:
+        # No seal reaches a site that writes alone. The failover says that its report is incomplete.
+        voids = state.voids if (state := self._world.state()) else ()
+        for attempt in (a for a in self._first_answers if not any(low < a.version < high for low, high in voids)):
             for moment, epoch in fences:
                 if moment < attempt.start and epoch_of(attempt.version) < epoch:
                     yield "one_writer", f"{_told(attempt)} began after epoch {epoch} was open, and was acknowledged"

@@ -45,11 +45,8 @@ class Remote:
         self._weather, self._random = weather, dice.random
 
     def __getattr__(self, name: str) -> Any:
-        attribute = getattr(self._server.store, name)
-        if not callable(attribute):
-            return attribute
-        label = f"{self._server.role}.{name}"
-        self.__dict__[name] = method = lambda *args, **options: self._call(label, attribute, args, options)
+        label, store = f"{self._server.role}.{name}", self._server.store
+        self.__dict__[name] = method = lambda *args, **options: self._call(label, getattr(store, name), args, options)
         return method
 
     def scan(self, *args: Any) -> Any:
@@ -109,11 +106,13 @@ class Remote:
 
 
 def at_once(work: Any) -> Any:
-    """The result of an in-memory store's method, which never waits."""
+    """The result, or the error, of an in-memory store's method, which never waits."""
     try:
         work.send(None)
     except StopIteration as finished:
         return finished.value
+    except StoreError as error:
+        return error
     raise RuntimeError("an in-memory store tried to wait")
 
 
