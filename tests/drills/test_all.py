@@ -7,3 +7,9 @@ from siteswitch_lab.drills.catalog import DRILLS
 @pytest.mark.parametrize("name", [drill.name for drill in DRILLS])
 def test_the_drill_passes(judged, name):
     judged("drill", name)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", [202, 204, 211, 1027, 1064, 1096])
+def test_a_seed_that_once_failed_passes(judged, seed):
+    judged("drill", "random", "--seed", str(seed))

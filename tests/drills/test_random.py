@@ -1,4 +1,4 @@
-"""A fixed, quick selection of random drills. Add the seed of each failure that is fixed."""
+"""A fixed, quick selection of random drills."""
 
 import pytest
 

@@ -335,6 +335,10 @@ PLANTED = {
         {"before_failover": lambda run: run.list(run.write("victim"), "lost", "restored")},
         {"few_false_alarms": VICTIM},
     ),
+    "a false alarm about a body that could not have come since": (
+        {"before_failover": lambda run: run.list(run.write("victim"), "dangling", "restored")},
+        {"few_false_alarms": VICTIM},
+    ),
     "a lost write is never restored": ({"before_failover": lose_and_list}, {"sites_agree": VICTIM}),
     "a repair overwrites a newer write": (
         {"before_failover": lose_and_list, "after_failover": lambda run: run.write("victim"), "after_repair": restore},
@@ -426,7 +430,15 @@ def find_the_work_done(run):
     run.step("command", "failover", "--to", "east", **{**run.failover.result, "operation": 8})
 
 
+def freeze_instead(run):
+    next(step for step in run.steps if step.name == "kill").name = "pause"
+
+
 ALLOWED = {
+    "a body from a frozen site lands just after the report": {
+        "before_failover": lambda run: run.list(run.write("victim"), "dangling", "restored"),
+        "at_the_end": freeze_instead,
+    },
     "a try that was redirected is reported as maybe lost": {"before_failover": report_a_redirected_try},
     "a dangling page is made whole by a new upload": {
         "before_failover": report_a_page_for_its_file,

@@ -13,6 +13,7 @@ DRILLS = (
     Drill("bodies-without-rows", emergencies.bodies_without_rows),
     Drill("new-writer-lost", emergencies.new_writer_lost),
     Drill("interrupted-rejoin", emergencies.interrupted_rejoin),
+    Drill("stranded-resends", emergencies.stranded_resends),
     Drill("hung-database", planned.hung_database, NO_FAILOVER),
     Drill("hung-fence", planned.hung_fence, NO_FAILOVER),
     Drill("busy-housekeeping", planned.busy_housekeeping, NO_FAILOVER),

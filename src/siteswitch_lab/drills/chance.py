@@ -5,9 +5,22 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from typing import Any
 
 from siteswitch_lab.drills.base import COPIED_STORES, ROLES, Drill
 from siteswitch_lab.judge.trial import STORES, Trial
+
+# So few keys that writes, deletes, conditions and resends race for each of them all the time.
+HOT = {
+    "pages": range(30),
+    "files": range(8),
+    "file_share": 0.2,
+    "delete_share": 0.2,
+    "listing_share": 0.4,
+    "conditional_share": 0.3,
+    "idempotent_share": 0.5,
+    "reads_per_write": 3,
+}
 
 Undo = Callable[[], None]
 
@@ -18,11 +31,11 @@ class Episodes:
     def __init__(self, trial: Trial, seed: int) -> None:
         self._trial, self._draw = trial, random.Random(seed)
 
-    def play(self) -> None:
+    def play(self, **load: Any) -> None:
         moves = [self.switch, self.failover, self.troubled_switch]
         episodes = moves + self._draw.choices([*moves, self.orphaned_switch], k=2) + [self.trouble]
         self._draw.shuffle(episodes)
-        with self._trial.load(stray_share=0.15):
+        with self._trial.load(stray_share=0.15, **load):
             for episode in episodes:
                 self._wait(2, 4)
                 episode()
@@ -131,5 +144,6 @@ class Episodes:
         time.sleep(self._draw.uniform(least, most))
 
 
-def random_drill(seed: int) -> Drill:
-    return Drill(f"random-{seed}", lambda trial: Episodes(trial, seed).play())
+def random_drill(seed: int, *, hot: bool) -> Drill:
+    name, load = (f"random-hot-{seed}", HOT) if hot else (f"random-{seed}", {})
+    return Drill(name, lambda trial: Episodes(trial, seed).play(**load))

@@ -79,10 +79,11 @@ for _named in DRILLS:
 @drill.command("random")
 @click.option("--seed", type=click.IntRange(0, 10**9), default=0, show_default=True)
 @click.option("--count", type=click.IntRange(1, 10_000), default=1, help="Run this many seeds in turn, on one lab.")
+@click.option("--hot", is_flag=True, help="Crowd the load onto 38 keys, with many deletes, conditions and resends.")
 @_lab_options
-def random(seed: int, count: int, **common: Any) -> None:
+def random(seed: int, count: int, hot: bool, **common: Any) -> None:
     """Five moves among lags, cuts and node faults, all drawn from a seed."""
-    _run({number: random_drill(number) for number in range(seed, seed + count)}, **common)
+    _run({number: random_drill(number, hot=hot) for number in range(seed, seed + count)}, **common)
 
 
 @drill.command()

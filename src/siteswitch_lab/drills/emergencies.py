@@ -116,3 +116,27 @@ def interrupted_rejoin(trial: Trial) -> None:
         first.result()
         trial.rejoin()
     switch_under_load(trial)
+
+
+def stranded_resends(trial: Trial) -> None:
+    """Failovers behind a stalled cache, while every write may be resent.
+
+    Random drills found three bugs here: the resend of a lost write overtook a newer one; revisions that had been
+    collected were taken for lost; and a resend in flight was reported although its first try had arrived.
+    """
+    busy = {"pages": trial.workload.pages[:100], "writes_per_second": trial.workload.writes_per_second * 3}
+    with trial.load(idempotent_share=1, **busy):
+        for rows_behind in (0, 2, 0, 2):
+            time.sleep(2)
+            stall(trial, "cache")
+            trial.fault("lag", "rows", rows_behind)
+            time.sleep(4)
+            cut_off(trial, trial.writer)
+            trial.survey(trial.failover())
+            time.sleep(3)
+            unstall(trial, "cache")
+            trial.fault("lag", "rows", 0)
+            trial.fault("heal")
+            trial.rejoin()
+            trial.settle()
+    switch_under_load(trial)

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from siteswitch_lab.judge.history import History, KeyHistory, Staircase
+from siteswitch_lab.judge.history import Failover, History, KeyHistory, Staircase
 from siteswitch_lab.judge.record import Call, epoch_of, show_version
 from siteswitch_lab.judge.verdicts import INTERFACE, NO_WRONG_DATA, Ledger
 
@@ -33,7 +33,7 @@ def check(history: History, ledger: Ledger) -> None:
                     ledger.offend(NO_WRONG_DATA, key, f"{served} {why}")
     ledger.note(NO_WRONG_DATA, "reads answered as unavailable", unavailable)
     for failover in history.failovers:
-        _check_listed_files(history, failover.site, failover.step.start, ledger)
+        _check_listed_files(history, failover, ledger)
 
 
 def _wrong(key_history: KeyHistory, read: Call, owners: dict[int, int]) -> str:
@@ -50,8 +50,9 @@ def _wrong(key_history: KeyHistory, read: Call, owners: dict[int, int]) -> str:
     return ""
 
 
-def _check_listed_files(history: History, site: str, since: float, ledger: Ledger) -> None:
+def _check_listed_files(history: History, failover: Failover, ledger: Ledger) -> None:
     """A site that served a page holds its files, so until the next repair or move they cannot read as older."""
+    site, since = failover.site, failover.step.end  # Before then it was the standby, whose cache may trail.
     changes = (s for name in ("switch", "failover", "reconcile") for s in history.record.commands(name))
     until = min((step.start for step in changes if step.start > since), default=float("inf"))
     shown: defaultdict[str, list[Call]] = defaultdict(list)

@@ -38,15 +38,34 @@ def check(history: History, ledger: Ledger) -> None:
             ledger.doubt(REPORT, f"the keys were not read after `{step}`")
 
 
+def _stalls(history: History, moment: float) -> dict[str, float]:
+    """The stores that are stalled at that moment, and since when."""
+    stalled = {}
+    for step in history.record.steps:
+        if step.role == "fault" and step.name in ("stall", "unstall") and step.start < moment:
+            stalled[step.args[0]] = step.end if step.name == "stall" else math.inf
+    return {store: since for store, since in stalled.items() if since < math.inf}
+
+
+def _nothing_can_arrive(history: History, failover: Failover, survey: Step) -> set[str]:
+    """The kinds of key whose bodies cannot have landed between the report and the survey."""
+    turns = [s for s in history.record.steps if s.name in ("kill", "start") and s.start < survey.end]
+    last = next(
+        (s for s in reversed(turns) if any(site != failover.site and site in s.args for site in history.sites)), None
+    )
+    if last and last.name == "kill" and last.end < failover.step.start:
+        return {"page", "media"}
+    stalled = {store for store, since in _stalls(history, survey.end).items() if since < failover.step.start}
+    # A page may be dangling for want of its content, or of a file that it lists.
+    return {kind for kind, stores in (("page", {"content", "blobs"}), ("media", {"blobs"})) if stores <= stalled}
+
+
 def _check_stalled_writes(history: History, failover: Failover, ledger: Ledger) -> None:
     """What was written while its store was stalled cannot have arrived, even if a later write now hides the loss.
 
     Content is left out, since a site may render it again from the row.
     """
-    stalled = {}
-    for step in history.record.steps:
-        if step.role == "fault" and step.name in ("stall", "unstall") and step.start < failover.step.end:
-            stalled[step.args[0]] = step.end if step.name == "stall" else math.inf
+    stalled = _stalls(history, failover.step.end)
     rows = stalled.get("rows", math.inf)
     since = {"page": rows, "media": min(rows, stalled.get("blobs", math.inf))}
     known = 0
@@ -66,7 +85,9 @@ def _check_stalled_writes(history: History, failover: Failover, ledger: Ledger) 
 
 def _check_survey(history: History, failover: Failover, survey: Step, ledger: Ledger) -> None:
     later = [report for report in failover.reports if report.start >= survey.end]
-    still_open = {(line.kind, line.key) for line in later[0].findings if line.state == "open"} if later else set()
+    sealed = _nothing_can_arrive(history, failover, survey)
+    lines = later[0].findings if later else []
+    untouched = {(line.kind, line.key) for line in lines if line.state == "open" and line.kind in sealed}
     reported = {key for other in history.failovers if other.epoch <= failover.epoch for key in other.lines}
     surveyed = unread = 0
     alarms = [key for key in failover.lines if key not in history.keys]
@@ -74,7 +95,7 @@ def _check_survey(history: History, failover: Failover, survey: Step, ledger: Le
         reads = [r for r in key_history.reads if r.phase == "survey" and survey.start <= r.sent <= survey.end]
         read = max(reads, key=lambda r: r.sent, default=None)
         line = failover.lines.get(key)
-        if line and _false_alarm(history, failover, key_history, line, read, still_open=key in still_open):
+        if line and _false_alarm(history, failover, key_history, line, read, untouched=key in untouched):
             alarms.append(key)
         if read is None or read.status not in (200, 404, 503):
             unread += any(write.began < failover.step.end for write in key_history.writes.values())
@@ -101,7 +122,7 @@ def _lists_one_of(key_history: KeyHistory, reported: set[Key]) -> bool:
 
 
 def _false_alarm(
-    history: History, failover: Failover, key_history: KeyHistory, line: Finding, read: Call | None, *, still_open: bool
+    history: History, failover: Failover, key_history: KeyHistory, line: Finding, read: Call | None, *, untouched: bool
 ) -> bool:
     version = parse_version(line.version)
     if not any(call.version == version for call in key_history.acknowledged):
@@ -115,8 +136,8 @@ def _false_alarm(
         return False
     if line.finding == "dangling" and any(_mended(history, failover, name, read.end) for name in read.media or ()):
         return False
-    # A repair gives a lost write a new version, so this one was never lost. Missing content may have been repaired.
-    return line.finding in ("lost", "maybe_lost") or (line.finding == "dangling" and still_open)
+    # A repair gives a lost write a new version, so this one was never lost. A missing body may have come since.
+    return line.finding in ("lost", "maybe_lost") or (line.finding == "dangling" and untouched)
 
 
 def _mended(history: History, failover: Failover, file: str, moment: float) -> bool:
