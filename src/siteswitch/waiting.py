@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
 from typing import Any, Generic, TypeVar
 
 from siteswitch import clock
@@ -113,6 +113,20 @@ async def each(items: Iterable[T], work: Callable[[T], Awaitable[object]], at_on
             await work(item)
 
     await together(worker() for _ in range(min(at_once, len(pending))))
+
+
+async def each_streamed(items: AsyncIterator[T], work: Callable[[T], Awaitable[object]], at_once: int) -> None:
+    """Like `each`, for items that are fetched only as fast as they are worked on."""
+    turn = asyncio.Lock()
+
+    async def worker() -> None:
+        while True:
+            async with turn:
+                if (item := await anext(items, None)) is None:
+                    return
+            await work(item)
+
+    await together(worker() for _ in range(at_once))
 
 
 class Batcher(Generic[T, R]):

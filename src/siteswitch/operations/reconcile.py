@@ -1,8 +1,7 @@
 """Repairs every open finding that can be repaired now. A controller runs it at the writing site."""
 
-import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
 from functools import partial
@@ -18,10 +17,10 @@ from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages import Standing
 from siteswitch.site import Site
-from siteswitch.waiting import FAULTS, Tasks, persist, together
+from siteswitch.waiting import FAULTS, Tasks, each_streamed, persist
 
-_PAGE = 1_000
-_PAGES_AT_ONCE = 3
+_PAGE = 400
+_PAGES_AT_ONCE = 6
 
 
 async def reconcile(run: Run, order: cases.Reconcile) -> Ended:
@@ -98,22 +97,23 @@ async def _repair_all(run: Run, repairer: Repairer, *, give_up: bool) -> set[str
 
 
 async def _pass(run: Run, repair: Callable[[list[Finding]], Awaitable[list[Finding]]]) -> set[str]:
-    casebook, turn = run.site.stores.casebook, asyncio.Lock()
     operations: set[str] = set()
-    after, done = None, 0
+    done = 0
 
-    async def work() -> None:
-        nonlocal after, done
-        while True:
-            async with turn:
-                if not (page := await casebook.findings(None, ["open"], after=after, limit=_PAGE)):
-                    return
-                after = page[-1].key, page[-1].operation
-            operations.update(finding.operation for finding in page)
-            with contextlib.suppress(*FAULTS):
-                await casebook.record(await persist(partial(repair, page), 10))
-            done += len(page)
-            run.advance(done)
+    async def work(page: list[Finding]) -> None:
+        nonlocal done
+        operations.update(finding.operation for finding in page)
+        with contextlib.suppress(*FAULTS):
+            await run.site.stores.casebook.record(await persist(partial(repair, page), 10))
+        done += len(page)
+        run.advance(done)
 
-    await together(work() for _ in range(_PAGES_AT_ONCE))
+    await each_streamed(_open_pages(run.site), work, _PAGES_AT_ONCE)
     return operations
+
+
+async def _open_pages(site: Site) -> AsyncIterator[list[Finding]]:
+    after = None
+    while page := await site.stores.casebook.findings(None, ["open"], after=after, limit=_PAGE):
+        yield page
+        after = page[-1].key, page[-1].operation

@@ -43,7 +43,7 @@ class Repairer:
         ended = await self._replay([finding for finding in findings if finding.finding in LOST])
         ended += [replace(f, state="restored") for f in findings if f.finding not in LOST]
         # Whatever the key is left at must be fit to serve, or its finding stays open.
-        remedies = await self._make_whole([finding.key for finding in ended if finding.state != "conflict"])
+        remedies = await self._make_whole({f.key: f.version for f in ended if f.state != "conflict"})
         return [
             replace(finding, state=remedy[0], note=remedy[1]) if remedy and finding.finding not in LOST else finding
             for finding in ended
@@ -164,20 +164,22 @@ class Repairer:
 
     # Dangling rows.
 
-    async def _make_whole(self, keys: list[Key]) -> dict[Key, tuple[FindingState, str]]:
+    async def _make_whole(self, found_at: dict[Key, Version]) -> dict[Key, tuple[FindingState, str]]:
         """What became of the keys that were not whole or are gone."""
-        heads = await self._stores.heads(keys)
+        heads = await self._stores.heads(found_at)
+        # A head written since the finding is the auditors' to look after, like any other write.
+        suspect = [head for key, head in heads.items() if head.version <= found_at[key]]
         remedies: dict[Key, tuple[FindingState, str]] = {
             k: ("removed", "deleted since") for k, h in heads.items() if h.deleted
         }
         lacking: dict[Key, list[Stores]] = {}
-        for stores in self._everywhere:
+        for stores in self._everywhere if suspect else ():
             # The other site is still being sent what is newer than its watermark.
             mark = await stores.marks() if stores is self._peer else None
             for store in stores.bodies:
                 intents = [
                     Intent(head.key, head.version, body=head.body)
-                    for head in heads.values()
+                    for head in suspect
                     if head.body and head.body.store == store and (not mark or head.version <= mark[store])
                 ]
                 for intent in await missing_bodies(stores, store, intents):

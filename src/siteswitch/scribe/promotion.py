@@ -16,7 +16,7 @@ from siteswitch.protocol.versions import Version
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site, cache_name
 from siteswitch.stores.base import Floors
-from siteswitch.waiting import each
+from siteswitch.waiting import each, each_streamed
 
 
 async def settle(site: Site, term: Term, intents: Sequence[Intent]) -> None:
@@ -65,14 +65,12 @@ class Promotion:
         since = max(site.journal.tip.start, min(marks["tombstones"], marks["rows"], marks["cache"], term.state.settled))
         await term.make_safe(term.state.opened)
         ledger = Ledger(since)
-        async for batch in site.journal.replay(ledger, term.state.opened):
-            await self._take(batch)
+        await each_streamed(site.journal.replay(ledger, term.state.opened), self._take, at_once=4)
         term.inherit(ledger.open.values())
         await self._decide([intent for intent, _ in term.open.values()])
         # The losses are safe before any row is undone, and come back through the journal like everyone else's.
         await term.make_safe(end := term.amend())
-        async for batch in site.journal.replay(ledger, end):
-            await self._take(batch)
+        await each_streamed(site.journal.replay(ledger, end), self._take, at_once=4)
         for lane in ("tombstones", "rows", "cache"):
             await stores.advance(lane, since, ledger.read)
         here = term.state.sites[site.name]
