@@ -1,0 +1,46 @@
+# The simulator, and what it found
+
+## Running the harness unchanged
+
+The harness is asyncio throughout, so the simulator replaces the event loop, not the code. Each callback belongs to a process. A frozen
+process's callbacks wait, and a killed one's never run. Cancelling its tasks would have run their `finally` blocks, which a real kill does not.
+For the same reason the garbage collector is off, and each seed runs in a forked process that exits without tidying up.
+
+A seed takes about 5 s of wall time on a busy machine, for about 57 simulated seconds. The profile is flat: the time goes to the harness's own
+heartbeats and polling, with real encoding and real SQLite. Slowing those timers would simulate a different system, so the aim of
+100,000 seeds, about 17 hours on 8 cores, has not been met. About 3,000 were run as the fixes below went in.
+
+## Bugs
+
+Each is now a script in `tests/simulation/test_found_by_seeds.py`, and each script was seen to fail without its fix.
+
+| Harm | Cause |
+| --- | --- |
+| Acknowledged writes lost, and in no report | The new scribe died once its losses were safe. The auditors moved the marks past them, and the second promotion began the report above them. |
+| A planned switch ended with a file missing | An old writer's auditor, whose view of the state was stale, took the new site's writes for its own and skipped them. |
+| The only whole copy of a file removed | A rejoining site collected a revision as superseded, by a lost write that it had not yet set aside. |
+| A failover was "refused", took effect, and never got a report | Its opening had reached one keeper, and a later takeover built on it. |
+| A switch was "aborted", or a failover "refused", and then happened | The scribe was only frozen. |
+| A switch said that nothing was lost, after a failover | It took another operation's move for its own. |
+| Deleted bytes stayed for good | A body was copied back after its sweep; or copied ahead of a row that never came. |
+| A finding stayed open for good | The lost write's own site had deleted it afterwards, and swept the row or the body. |
+| An aborted switch overstated its pause | The check was counted. |
+
+The first fix for bodies copied back went by a watermark that can itself go back, and later seeds failed again. It now asks the rows whether
+anything claims the body.
+
+## Wrong guesses
+
+- Short histories (`journal_records` of 0) had a healthy standby refused as "not copied", since a store's beacon trails its watermark. The
+  configuration now has a floor.
+- Several failures were the simulator's. Its network let a long call wait out its whole timeout on a dead peer, which the real one does not. Its
+  checker demanded that a file be as new as a page's link before that file's write was acknowledged.
+- Two removals of a safeguard first passed unnoticed: the checker took a read that began at the very instant of a delete's acknowledgement to be
+  concurrent with it.
+- Two faults cannot be survived, and were taken out: losing the keeper's disk of a site that writes alone, and restoring both sites' rows to before
+  the journal's start.
+
+## Steering
+
+Line coverage of 120 seeds showed what the storm never reached: two orders racing, dry runs, `status`, and bodies too large for the cache. All
+were added. Still unreached then were a repair's rollback to an older revision, and the rewriting of pages after giving up on a file.
