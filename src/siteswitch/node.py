@@ -37,7 +37,7 @@ def run(config: Config, name: str, data_dir: Path) -> None:
     handler.setFormatter(_JsonLines(name))
     logging.basicConfig(level=logging.INFO, handlers=[handler])
     gc.freeze()
-    gc.set_threshold(10_000, 5, 10)
+    gc.set_threshold(20_000, 20, 50)
     with contextlib.suppress(asyncio.CancelledError):
         uvloop.run(_serve(config, name, data_dir))
 

@@ -40,6 +40,9 @@ async def _report(run: Run) -> Ended:
     state = await persist(run.state, 30)
     await site.journal.changed.until(lambda: not (f := site.journal.state.failover) or f.promoted, OPEN_S)
     pending = site.journal.state.failover
+    if state.writer != site.name:
+        overtaken = "A later failover has overtaken this one, and its report covers both."
+        return Ended("needs_attention", overtaken, "Read `report`.")
     if state.operation != operation.id:
         await site.journal.changed.until(lambda: not site.journal.state.failover, OPEN_S)
         earlier = await site.stores.casebook.operation(state.operation)

@@ -19,8 +19,8 @@ from siteswitch.protocol.messages import Standing
 from siteswitch.site import Site
 from siteswitch.waiting import FAULTS, Tasks, each_streamed, persist
 
-_PAGE = 400
-_PAGES_AT_ONCE = 6
+_PAGE = 1_000
+_PAGES_AT_ONCE = 3
 
 
 async def reconcile(run: Run, order: cases.Reconcile) -> Ended:

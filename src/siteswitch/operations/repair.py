@@ -15,7 +15,7 @@ from siteswitch.auditor.verify import missing_bodies
 from siteswitch.guard.errors import ConditionFailed, GuardError, Overtaken, WrongSite
 from siteswitch.guard.writes import Receipt, Writer
 from siteswitch.payload import Payload
-from siteswitch.protocol.cases import Finding, FindingState
+from siteswitch.protocol.cases import LOST, Failover, Finding, FindingState
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.versions import Version, show
@@ -25,7 +25,6 @@ from siteswitch.waiting import FAULTS, each
 from siteswitch.wholeness import load_body, with_broken_links
 
 _SMALL_BYTES = 256 << 10
-LOST = ("lost", "maybe_lost")
 
 
 def request_for(action: str, version: Version) -> bytes:
@@ -44,11 +43,24 @@ class Repairer:
         ended += [replace(f, state="restored") for f in findings if f.finding not in LOST]
         # Whatever the key is left at must be fit to serve, or its finding stays open.
         remedies = await self._make_whole({f.key: f.version for f in ended if f.state != "conflict"})
+        if not self._peer and self._site.journal.state.sites[self._site.peer_name].standing != "abandoned":
+            ended = await self._found_here(ended)
         return [
             replace(finding, state=remedy[0], note=remedy[1]) if remedy and finding.finding not in LOST else finding
             for finding in ended
             if (remedy := remedies.get(finding.key)) is None or remedy[0] != "open"
         ]
+
+    async def _found_here(self, findings: list[Finding]) -> list[Finding]:
+        """A finding of the other site's stands for what that site lacks, so it stays open until it can be checked."""
+        here = set()
+        for id_ in {finding.operation for finding in findings}:
+            operation = await self._stores.casebook.operation(id_)
+            if self._give_up or (
+                operation and isinstance(operation.order, Failover) and operation.order.to == self._site.name
+            ):
+                here.add(id_)
+        return [finding for finding in findings if finding.operation in here]
 
     # Stranded writes.
 

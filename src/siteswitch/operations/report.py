@@ -15,11 +15,11 @@ from siteswitch import clock
 from siteswitch.auditor.verify import missing_bodies
 from siteswitch.config import BodyStore
 from siteswitch.operations.run import Run
-from siteswitch.protocol.cases import Finding, FindingName, promotion_notes
+from siteswitch.protocol.cases import LOST, Finding, FindingName, promotion_notes
 from siteswitch.protocol.journal import STORES, Failover, Intent, Loss, Store
 from siteswitch.protocol.keys import Key, key_hash
 from siteswitch.protocol.ledger import Ledger
-from siteswitch.protocol.versions import Version, sequence_of
+from siteswitch.protocol.versions import Version, epoch_of, sequence_of
 from siteswitch.site import Site
 from siteswitch.waiting import FAULTS, each, persist, together
 from siteswitch.wholeness import with_broken_links
@@ -41,10 +41,15 @@ class _Window:
         while page := list(islice(keys, _PAGE)):
             yield page
 
-    def loss(self, key: Key) -> Loss | None:
-        """The key's newest loss, unless a write that did arrive has made it moot."""
-        loss, written = self.lost.get(key), self.written.get(key)
-        return loss if loss and (not written or loss.intent.version >= written.covers) else None
+    def add_loss(self, loss: Loss) -> None:
+        known = self.lost.get(loss.intent.key)
+        if not known or known.intent.version < loss.intent.version:
+            self.lost[loss.intent.key] = loss
+
+
+def _is_moot(loss: Loss, held: Version) -> bool:
+    """A later write of its own epoch arrived. One of a later epoch may have been made in ignorance of it."""
+    return held > loss.intent.version and epoch_of(held) == epoch_of(loss.intent.version)
 
 
 async def write_report(run: Run, failover: Failover) -> str:
@@ -89,19 +94,38 @@ async def _read(site: Site, failover: Failover, through: Version, part: int, par
                 if not known or known.version < intent.version:
                     window.written[intent.key] = intent
         for loss in batch.losses:
-            key = loss.intent.key
-            if key_hash(key) % parts == part and (
-                key not in window.lost or window.lost[key].intent.version < loss.intent.version
-            ):
-                window.lost[key] = loss
+            if key_hash(loss.intent.key) % parts == part:
+                window.add_loss(loss)
+    # An earlier failover's report may never have been finished, or may be only at the site that is now lost.
+    for rows in site.stores.rows:
+        after = 0
+        while after < failover.since and (losses := await rows.losses(after, _PAGE, unreleased=True)):
+            after = losses[-1].intent.version
+            for loss in losses:
+                if key_hash(loss.intent.key) % parts == part:
+                    window.add_loss(loss)
     return window
 
 
 async def _findings(site: Site, failover: Failover, window: _Window, keys: list[Key]) -> list[Finding]:
-    stores = site.stores
-    losses = {key: loss for key in keys if (loss := window.loss(key))}
-    newest = {key: losses[key].intent if key in losses else window.written[key] for key in keys}
-    faults: dict[Key, set[Store]] = {key: {"rows"} for key in losses}
+    stores, operation = site.stores, failover.operation
+    heads, known = await stores.heads(keys), await stores.casebook.findings(keys=keys, limit=100 * len(keys))
+    notes = {f.key: f for f in known if f.operation == promotion_notes(operation)}
+    earlier = sorted((f for f in known if f.finding in LOST and f.operation != operation), key=lambda f: f.version)
+    reported = {f.key: f.version for f in earlier}
+    newest = {key: window.written[key] for key in keys if key in window.written}
+    lost: dict[Key, FindingName] = {}
+    for key in keys:
+        held = newest[key].covers if key in newest else heads[key].version if key in heads else 0
+        loss = window.lost.get(key)
+        if loss and loss.intent.version <= reported.get(key, 0):
+            if key in newest and newest[key].version <= loss.intent.version:
+                del newest[key]
+        elif loss and not _is_moot(loss, held):
+            if key not in newest or held <= loss.intent.version:
+                newest[key] = loss.intent
+            lost[key] = "lost" if loss.certain and newest[key] is loss.intent else "maybe_lost"
+    faults: dict[Key, set[Store]] = {key: {"rows"} for key in lost}
 
     async def check_bodies(store: BodyStore) -> None:
         intents = [intent for intent in newest.values() if intent.body and intent.body.store == store]
@@ -109,23 +133,12 @@ async def _findings(site: Site, failover: Failover, window: _Window, keys: list[
             faults.setdefault(intent.key, set()).add(store)
 
     await together(check_bodies(store) for store in stores.bodies)
-    heads = await stores.heads(key for key in keys if key not in faults)
-    current = [head for key, head in heads.items() if head.version == newest[key].version]
+    current = [heads[k] for k, i in newest.items() if k not in faults and k in heads and heads[k].version == i.version]
     faults |= await with_broken_links(stores, current)
-    known = await stores.casebook.findings(keys=keys, limit=100 * len(keys))
-    notes = {f.key: f for f in known if f.operation == promotion_notes(failover.operation)}
-    reported = {
-        (f.key, f.version) for f in known if f.finding in ("lost", "maybe_lost") and f.operation != failover.operation
-    }
     findings = []
     for key, intent in newest.items():
-        at_fault = tuple(store for store in STORES if store in faults.get(key, ()))
-        if key in losses:
-            if (key, intent.version) not in reported:
-                name: FindingName = "lost" if losses[key].certain else "maybe_lost"
-                findings.append(Finding(failover.operation, key, intent.version, name, at_fault))
-        elif at_fault:
-            findings.append(Finding(failover.operation, key, intent.version, "dangling", at_fault))
+        if at_fault := tuple(store for store in STORES if store in faults.get(key, ())):
+            findings.append(Finding(operation, key, intent.version, lost.get(key, "dangling"), at_fault))
         elif (note := notes.get(key)) and (note.version == intent.version or note.finding == "stale"):
-            findings.append(replace(note, operation=failover.operation, version=intent.version))
+            findings.append(replace(note, operation=operation, version=intent.version))
     return findings

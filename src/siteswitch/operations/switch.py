@@ -26,6 +26,7 @@ async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
         await _check_standby(run, state)
         if order.dry_run:
             return await _predict_pause(run, order, observer)
+        operation.resume["after"] = state.operation
         await run.save()
     order = cases.Switch(order.to, min(order.max_pause_s, MAX_PAUSE_S), order.drain_timeout_s)
     patience_s = order.drain_timeout_s + order.max_pause_s
@@ -45,6 +46,8 @@ async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
         operation.write_pause_seconds = clock.now() - fenced_at if fenced else 0
         if after and after.writer == site.name:
             return _moved(run, "Writes have moved.")
+        if lost and after and after.operation != operation.resume.get("after", after.operation):
+            return Ended("unknown", "A later move has overtaken the switch, which may have finished.", "See `history`.")
         if lost and not (after and barred):
             return Ended("unknown", "Contact was lost in the middle of the switch.", "Ask `status`.")
     else:
