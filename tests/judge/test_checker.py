@@ -1,4 +1,4 @@
-"""An honest run, written out by hand, passes. Each kind of violation, planted in it, fails exactly its own promise."""
+"""A scripted, honest run passes. Each kind of violation, planted in it, fails exactly its own promise."""
 
 import pytest
 

@@ -1,0 +1,86 @@
+# Judging the promises from outside
+
+## The problem
+
+The harness writes its own report, so it cannot be the judge of that report. The checker was written from the brief and the
+public interface, before the harness first ran. It sees only what a client or an operator sees. An import rule keeps it so.
+
+## The method
+
+The site is not linearizable and does not claim to be: the standby trails, and a failover loses writes on purpose. A general
+checker would need a model of every allowed loss, and a search. Two facts make a search unnecessary. Each body names its own
+write, and each answer carries a version from one total order. So every promise becomes a floor: the least version that a
+read at a given site and moment may return.
+
+| Floor | Raised by | Lifted by |
+| --- | --- | --- |
+| Deletes | An acknowledged delete, at both sites | Nothing |
+| Freshness | An acknowledged write, at any site that has been the writer in its epoch or a later one. Also any version that was read, once the site has moved. | A line at that version or above, in the report of a failover with no planned switch since the write |
+
+A floor is a sorted list and a binary search. What lay between the write and the read tells which promise a miss breaks.
+
+A repair writes an old body under a new version, which would clear any floor. So deletes are judged by the body's first
+version. If a write was never answered, that version is unknown; but a body that appears under an epoch of a site that it
+was never sent to must be older than that epoch.
+
+Every key is read before the load. That makes the starting state part of the record, and lets many drills share a lab.
+
+## Does it catch anything?
+
+`tests/judge/test_checker.py` scripts an honest run. It plants 39 violations, one at a time, and each must fail exactly
+its own promise, with its key. Sixteen odd but allowed histories must pass.
+
+Scripted records share their author's assumptions, so I also emptied the report in four real records and counted how many
+of its `lost` keys the checker then named.
+
+| Run | By reads alone | Also knowing when a store was stalled |
+| --- | --- | --- |
+| `demo` | 242 of 293 | 291 |
+| `returning-deletes` | 143 of 178 | 174 |
+| `interrupted-rejoin` | 151 of 187 | 186 |
+| `long-partition` (a lag, not a stall) | 35 of 42 | 35 |
+
+Reads alone missed nearly a fifth, because the load overwrites hot keys before anyone can see that they were lost. A write made
+during a stall cannot have arrived, so it must now be listed whatever came after. Of the demo's 203 `dangling` keys it named
+177, and of the 77 `resurrected` keys in the four runs, none: a delete applied in time looks the same reported or not.
+
+Random drills found three bugs in the harness, all about resends:
+
+| Seed | What clients saw | Cause |
+| --- | --- | --- |
+| 202 | An older body written over a newer one | The resend of a lost write was not treated as conditional. |
+| 204 | 412 for the resend of a write that was never lost | Behind a stalled cache, a failover took collected revisions for lost. |
+| 1027, 1064, 1096 | A false `maybe_lost` | A resend in flight was reported, though its first try had arrived. |
+
+`hung-database` found a fourth: a switch would wait out its whole drain timeout on a frozen database.
+
+## Where the checker was wrong
+
+Seven random drills failed on the checker's own mistakes. An offending key of each was traced before a rule changed, and each was judged
+again afterwards; the records of the real bugs still fail.
+
+| Seeds | I had assumed | In fact |
+| --- | --- | --- |
+| 242, 254 | A key whose writes were all acknowledged cannot be `maybe_lost`. | A 307 is a refusal, and that first try may have left an intent. |
+| 291, 294 | A `dangling` page that reads whole was never dangling. | A client had uploaded its missing file again. |
+| 1053, 1102 | The same. | Bytes on the link can land after the report. Now this counts only if the old site is dead or the store stalled. |
+| 1090 | A site that serves a page shows its files at the listed versions. | Not while it is still the standby, whose cache may trail. |
+
+The `no-witness` drill was wrong too: it expected a complete report, but a survivor cannot tell a site that died from one that
+was told to go on alone.
+
+One rule was too lax. It took a switch's pause as the gap between any two acknowledgements. In an overloaded run, deletes went
+on while no page was acknowledged for 67 s, and it called that a pause of 1 s. Each kind of write is now held to the limit.
+
+## The generator
+
+aiohttp silently sends a PUT or DELETE again if a kept-alive connection drops. If that second try could not connect, a write of
+unknown outcome would be recorded as refused. A middleware stops the resend, and a test drops a connection to show it.
+
+Kinds of write are spread evenly rather than drawn, since a chance gap between two deletes would be measured as a pause.
+
+| Measure, on a shared 32-core machine that was busy | Result |
+| --- | --- |
+| Standard load against a stub server (load average 67) | 2.1 cores, in 4 processes |
+| Judging 1.08 million requests, first version (load average 14) | 20.9 s |
+| With deletes indexed and the garbage collector off | 13.9 s, plus 0.8 s to read and 0.8 s to plot |
