@@ -1,0 +1,48 @@
+"""What a report must and must not list when failovers follow each other, or meet resends and stalled caches."""
+
+import asyncio
+
+from siteswitch.protocol.cases import Failover, Rejoin
+from siteswitch_lab.simulation.clients import PAGES
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
+
+PAGE = PAGES[0]
+
+
+def lines(world, site, operation):
+    return [f.finding for f in world.storage.sites[site].findings() if f.key == PAGE and f.operation == operation.id]
+
+
+async def lose_the_only_copy_of_a_report(world, clients, faults, operator):
+    with faults.lagging("rows", 30):
+        assert (await clients.write(clients.new_put(PAGE), "east")).outcome == "acknowledged"
+        await asyncio.sleep(1)
+        world.kill("east-controller-0")  # So east never copies the findings.
+        with faults.isolated("east"):
+            await operator.order(Failover("west"))
+        await operator.order(Rejoin("east"), 15)
+        with faults.stopped("west"):
+            world.start("east-controller-0")
+            await asyncio.sleep(2)
+            assert lines(world, "east", await operator.order(Failover("east"))) == ["lost"]
+
+
+def test_a_loss_whose_report_was_only_at_the_lost_site_is_reported_again():
+    assert run_script(lose_the_only_copy_of_a_report, Layout()).offences == []
+
+
+async def fail_over_with_the_cache_behind_collected_revisions(world, clients, faults, operator):
+    [cache] = world.storage.sites["west"].servers["cache"]
+    world.loop.pause(cache.process)
+    for _ in range(4):
+        await clients.write(clients.new_put(PAGE), "east")
+    await asyncio.sleep(5)
+    with faults.stopped("east"):
+        await operator.order(Failover("west"))
+        assert not any(rows.tables.losses for rows in world.storage.sites["west"].rows)
+    world.loop.resume(cache.process)
+
+
+def test_a_revision_that_was_collected_is_not_taken_for_lost():
+    assert run_script(fail_over_with_the_cache_behind_collected_revisions, Layout(revisions=1)).offences == []
