@@ -41,8 +41,19 @@ class Endpoints(Generic[Client]):
 
     async def call(self, request: Callable[[Client], Awaitable[Answer]], sent_bytes: int = 0) -> Answer:
         """The first answer from any node. A large request gets time to be sent before it counts as slow."""
-        loop = asyncio.get_running_loop()
         sending_seconds = sent_bytes / SLOW_BYTES_PER_SECOND
+        if len(self._nodes) > 1:
+            return await self._race(request, sending_seconds)
+        try:  # With no other node to turn to, a task for the request would only cost time.
+            async with asyncio.timeout(DEADLINE_SECONDS + sending_seconds):
+                return await request(self._nodes[0].client)
+        except TimeoutError as error:
+            raise failed(self._store, TimeoutError("no answer")) from error
+        except self._errors as error:
+            raise failed(self._store, error) from error
+
+    async def _race(self, request: Callable[[Client], Awaitable[Answer]], sending_seconds: float) -> Answer:
+        loop = asyncio.get_running_loop()
         now = loop.time()
         deadline = now + DEADLINE_SECONDS + sending_seconds
         untried = sorted(self._nodes, key=lambda node: (node.shunned_until < now, random.random()))
