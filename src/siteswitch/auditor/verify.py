@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Iterable, Sequence
 from typing import Literal
 
-from siteswitch import clock
+from siteswitch import clock, metrics
 from siteswitch.calls import Unreachable
 from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import DAMAGE, Finding
@@ -112,6 +112,7 @@ async def ensure(
                 raise Unreachable(f"{len(intents)} writes lack their {store}, and {site.peer_name} is fenced")
             peer = None if standing == "abandoned" else site.peer
             await (_fetch_rows(site, peer, intents) if store == "rows" else _fetch_bodies(site, peer, store, intents))
+            metrics.COPIED.labels(store).inc(len(intents))
             return
         if intents:
             await asyncio.sleep(poll_s)

@@ -9,7 +9,7 @@ import logging
 from collections import deque
 from typing import Any, Literal
 
-from siteswitch import clock
+from siteswitch import clock, metrics
 from siteswitch.calls import Network, Unreachable
 from siteswitch.config import Config
 from siteswitch.journal.chain import Chain
@@ -102,7 +102,8 @@ class Keeper:
 
     def _sync(self, waiters: asyncio.Future[None]) -> None:
         try:
-            self._chain.sync()
+            with metrics.SYNC_SECONDS.time():
+                self._chain.sync()
         except Exception as error:
             self._failed.set_exception(error)
         else:

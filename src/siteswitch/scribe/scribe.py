@@ -85,7 +85,10 @@ class Scribe:
 
     def _enter(self, term: Term, failed_caches: set[str] | None = None) -> Office:
         self._leave()
-        log.info("opened epoch %d (%s)", term.state.epoch, term.state.cause)
+        state = term.state
+        log.info(
+            "opened epoch %d (%s)", state.epoch, state.cause, extra={"epoch": state.epoch, "operation": state.operation}
+        )
         self._office = Office(self._site, term, self._changed, failed_caches or set())
         return self._office
 

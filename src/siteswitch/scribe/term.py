@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from siteswitch import clock
+from siteswitch import clock, metrics
 from siteswitch.calls import Unreachable
 from siteswitch.protocol import quorum
 from siteswitch.protocol.journal import Entry, Fate, Intent, Loss, Records, State
@@ -108,6 +108,7 @@ class Term:
             self._records.intents.append(numbered)
             self.open[self._next] = numbered, now
             self._next += 1
+        metrics.INTENTS.inc(self._next - first)
         self._flush_soon()
         return first
 
@@ -202,7 +203,7 @@ class Term:
             if reply.held > self.safe and (safe := quorum.safe_version(places, voters, self.held)) > self.safe:
                 self.safe = safe
                 while self._unsafe and self._unsafe[0][0].version <= safe:
-                    self._unsafe.popleft()
+                    metrics.SAFE_SECONDS.observe(clock.now() - self._unsafe.popleft()[1])
                 self.changed.notify()
                 if not self._unsafe:
                     self._send(self._journal.keepers, [])
