@@ -27,7 +27,7 @@ Every key is read before the load. That makes the starting state part of the rec
 
 ## Does it catch anything?
 
-`tests/judge/test_checker.py` scripts an honest run. It plants 39 violations, one at a time, and each must fail exactly
+`tests/judge/test_checker.py` scripts an honest run. It plants 40 violations, one at a time, and each must fail exactly
 its own promise, with its key. Sixteen odd but allowed histories must pass.
 
 Scripted records share their author's assumptions, so I also emptied the report in four real records and counted how many
@@ -52,6 +52,9 @@ Random drills found three bugs in the harness, all about resends:
 | 204 | 412 for the resend of a write that was never lost | Behind a stalled cache, a failover took collected revisions for lost. |
 | 1027, 1064, 1096 | A false `maybe_lost` | A resend in flight was reported, though its first try had arrived. |
 
+`stranded-resends` was written to provoke these. On the harness from before the fixes, its one run failed with 33 offences,
+the first of them seed 204's kind.
+
 `hung-database` found a fourth: a switch would wait out its whole drain timeout on a frozen database.
 
 ## Where the checker was wrong
@@ -65,6 +68,10 @@ again afterwards; the records of the real bugs still fail.
 | 291, 294 | A `dangling` page that reads whole was never dangling. | A client had uploaded its missing file again. |
 | 1053, 1102 | The same. | Bytes on the link can land after the report. Now this counts only if the old site is dead or the store stalled. |
 | 1090 | A site that serves a page shows its files at the listed versions. | Not while it is still the standby, whose cache may trail. |
+
+Two of those fixes went too far at first. One left listed files unchecked until the report was finished, not just until
+writes opened. The other let a refusal at any time excuse a key's line; now it must be the old site's, in that epoch.
+The tighter rule also found the false `maybe_lost` of seed 1027 in the record of seed 294.
 
 The `no-witness` drill was wrong too: it expected a complete report, but a survivor cannot tell a site that died from one that
 was told to go on alone.

@@ -339,6 +339,14 @@ PLANTED = {
         {"before_failover": lambda run: run.list(run.write("victim"), "dangling", "restored")},
         {"few_false_alarms": VICTIM},
     ),
+    "a false alarm about a key that was refused only in another epoch": (
+        {
+            "before_switch": lambda run: (run.write("victim", status=412), run.write("victim")),
+            "before_failover": lambda run: run.lines.append(("page", "victim", "3-9999", "maybe_lost", "removed")),
+            "after_failover": lambda run: run.write("victim", redirects=1),
+        },
+        {"few_false_alarms": VICTIM},
+    ),
     "a lost write is never restored": ({"before_failover": lose_and_list}, {"sites_agree": VICTIM}),
     "a repair overwrites a newer write": (
         {"before_failover": lose_and_list, "after_failover": lambda run: run.write("victim"), "after_repair": restore},
@@ -415,7 +423,7 @@ def slow_old_acknowledgement(run):
 
 
 def report_a_redirected_try(run):
-    run.write("victim", redirects=1)
+    run.write("victim", redirects=2)
     run.lines.append(("page", "victim", show_version(run.version()), "maybe_lost", "removed"))
 
 

@@ -120,6 +120,11 @@ class History:
         }
         self.failovers = self._failovers()
         self.writer_of = cache(self._writer_of)
+        self.last_sent_before_epoch = cache(self._last_sent_before_epoch)
+
+    def _last_sent_before_epoch(self, epoch: int) -> float:
+        """A moment at which that epoch was not yet open."""
+        return max((c.sent for c in self.first_acknowledgements if epoch_of(c.version) < epoch), default=-math.inf)
 
     def _add(self, call: Call) -> None:
         key = (call.kind, call.key)

@@ -52,7 +52,8 @@ def _wrong(key_history: KeyHistory, read: Call, owners: dict[int, int]) -> str:
 
 def _check_listed_files(history: History, failover: Failover, ledger: Ledger) -> None:
     """A site that served a page holds its files, so until the next repair or move they cannot read as older."""
-    site, since = failover.site, failover.step.end  # Before then it was the standby, whose cache may trail.
+    # From when it is first seen to write. Before then it was the standby, whose cache may trail.
+    site, since = failover.site, history.claims[failover.epoch][failover.site]
     changes = (s for name in ("switch", "failover", "reconcile") for s in history.record.commands(name))
     until = min((step.start for step in changes if step.start > since), default=float("inf"))
     shown: defaultdict[str, list[Call]] = defaultdict(list)

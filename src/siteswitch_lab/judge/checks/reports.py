@@ -7,7 +7,7 @@ arrived, with no line to say so, and lines that the clients' record shows to be 
 import math
 
 from siteswitch_lab.judge.history import Failover, History, KeyHistory
-from siteswitch_lab.judge.record import Call, Finding, Key, Step, epoch_of, parse_version, show_version
+from siteswitch_lab.judge.record import NO_ANSWER, Call, Finding, Key, Step, epoch_of, parse_version, show_version
 from siteswitch_lab.judge.verdicts import INTERFACE, PRECISE, REPORT, Ledger
 
 MAX_REPORT_SECONDS = 300
@@ -126,18 +126,27 @@ def _false_alarm(
 ) -> bool:
     version = parse_version(line.version)
     if not any(call.version == version for call in key_history.acknowledged):
-        # Unanswered and refused writes do not count, nor do a repair's own. A redirect is a refusal too.
+        # Writes that the old site refused or left unanswered do not count, nor do an earlier repair's own.
+        since = history.last_sent_before_epoch(epoch_of(version))
         calls = (call for write in key_history.writes.values() for call in write.calls)
-        return (
-            all(call.acknowledged and not call.redirects for call in calls)
-            and sum(key_history.key in f.lines for f in history.failovers) == 1
-        )
+        repaired = any(key_history.key in other.lines for other in history.failovers if other.epoch < failover.epoch)
+        return not repaired and not any(_left_an_intent(call, failover, since) for call in calls)
     if read is None or read.status != 200 or read.version != version:
         return False
     if line.finding == "dangling" and any(_mended(history, failover, name, read.end) for name in read.media or ()):
         return False
     # A repair gives a lost write a new version, so this one was never lost. A missing body may have come since.
     return line.finding in ("lost", "maybe_lost") or (line.finding == "dangling" and untouched)
+
+
+def _left_an_intent(call: Call, failover: Failover, since: float) -> bool:
+    """Could the old site have begun this call after `since`, and not acknowledged it? A redirect is a refusal too."""
+    if call.site == failover.site:
+        turned_away = call.redirects >= 1
+    else:
+        turned_away = call.redirects >= 2 or (call.status >= NO_ANSWER and not call.acknowledged)
+    # A frozen server may still take up a request that its client has given up on.
+    return turned_away and call.start < failover.step.end and (call.end > since or call.status == NO_ANSWER)
 
 
 def _mended(history: History, failover: Failover, file: str, moment: float) -> bool:
