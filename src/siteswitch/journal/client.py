@@ -142,19 +142,22 @@ class Journal:
 
     async def read(self, call: m.Read) -> m.Page:
         """From the nearest keeper that answers. One that fails goes to the back of the line for a while."""
+        collected = None
         for keeper in sorted(self.keepers, key=lambda name: clock.now() - self._failed_at.get(name, -99) < 5):
             try:
                 page = await self.network.call(keeper, call, call.wait_s + 1.5)
             except Unreachable:
                 page = None
             if page and call.after < page.start:
-                raise Collected(f"the journal starts at {show(page.start)}, after {show(call.after)}")
+                # Keepers collect at their own pace, so another may still have it.
+                collected = Collected(f"the journal starts at {show(page.start)}, after {show(call.after)}")
+                continue
             if page:
                 if keeper not in self._near and page.entries and page.entries[-1].version < page.safe:
                     await asyncio.sleep(_FAR_PACE_S)  # A site that is catching up must not swamp the others' keepers.
                 return page
             self._failed_at[keeper] = clock.now()
-        raise Unreachable("no keeper can be read")
+        raise collected or Unreachable("no keeper can be read")
 
     async def follow(self, ledger: Ledger, *, pace_s: float = 0, unsafe: bool = False) -> AsyncIterator[Batch]:
         """Feed the ledger for ever. A batch comes at least every half second, and may be empty."""

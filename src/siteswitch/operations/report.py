@@ -87,7 +87,9 @@ async def write_report(run: Run, failover: Failover) -> str:
 
 async def _read(site: Site, failover: Failover, through: Version, part: int, parts: int) -> _Window:
     window = _Window()
-    async for batch in site.journal.replay(Ledger(failover.since), through):
+    # What every keeper has collected since was verified here.
+    start = min((tip.start for tip in site.journal.tips.values()), default=0)
+    async for batch in site.journal.replay(Ledger(max(failover.since, start)), through):
         for intent in batch.committed:
             if intent.version < failover.opened and (parts == 1 or key_hash(intent.key) % parts == part):
                 known = window.written.get(intent.key)

@@ -37,11 +37,14 @@ class StraysAudit:
             await scope.run.state()
             await self._leave([object_ for object_ in unborn if object_[1] > scope.site.journal.tip.last])
 
-        # The near site goes first, since nearly every body is named at both.
+        # The body's own site goes first, since nearly every body is named there.
         strays = [object_ for object_ in objects if object_[1] <= scope.horizon]
-        for site, stores in scope.sites.items():
+        for site, stores in sorted(scope.sites.items(), key=lambda item: item[0] != self._site):
             claims = await self._claims(stores, strays)
             spared = ("named", "leaving") if site == self._site else ("named",)
+            if site != self._site and scope.acting:
+                # A full copy brings only the newest rows. Without its own, an older body would outlive a delete.
+                await self._stores.copy_in(await stores.revisions(o for o in strays if claims[o] == "named"))
             strays = [object_ for object_ in strays if claims[object_] not in spared]
         present: list[ObjectId] = []
 
