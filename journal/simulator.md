@@ -7,8 +7,8 @@ process's callbacks wait, and a killed one's never run. Cancelling its tasks wou
 For the same reason the garbage collector is off, and each seed runs in a forked process that exits without tidying up.
 
 A seed takes about 5 s of wall time on a busy machine, for about 57 simulated seconds. The profile is flat: the time goes to the harness's own
-heartbeats and polling, with real encoding and real SQLite. Slowing those timers would simulate a different system, so the aim of
-100,000 seeds, about 17 hours on 8 cores, has not been met. About 3,000 were run as the fixes below went in.
+heartbeats and polling, with real encoding and real SQLite. Slowing those timers would simulate a different system, so 100,000
+seeds would take about 17 hours on 8 cores, and need many machines. About 2,400 on one machine found the first nine kinds of bug below.
 
 ## Bugs
 
@@ -24,6 +24,9 @@ Each is now a script in `tests/simulation/test_found_by_seeds.py`, and each scri
 | A switch said that nothing was lost, after a failover | It took another operation's move for its own. |
 | Deleted bytes stayed for good | A body was copied back after its sweep; or copied ahead of a row that never came. |
 | A finding stayed open for good | The lost write's own site had deleted it afterwards, and swept the row or the body. |
+| No scribe ever took office again | An epoch was built on an entry that only one keeper held, and that keeper lost its disk. |
+| A report was never written, so no rejoin could start | The nearest keeper had collected its first entries, though others had not. |
+| Deleted bytes outlived an audit | A full copy brings only the newest rows, so nothing at that site named the older bodies. |
 | An aborted switch overstated its pause | The check was counted. |
 
 The first fix for bodies copied back went by a watermark that can itself go back, and later seeds failed again. It now asks the rows whether

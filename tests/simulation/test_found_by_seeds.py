@@ -2,15 +2,18 @@
 
 import asyncio
 from dataclasses import replace
+from functools import partial
 
 from siteswitch.calls import Unreachable
-from siteswitch.protocol.cases import Failover, Switch
+from siteswitch.protocol.cases import Audit, Failover, Reconcile, Switch
+from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.keys import Condition
-from siteswitch.protocol.messages import Peek, Standing
+from siteswitch.protocol.messages import Append, Peek, Read, Seize, Standing
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.stores.rows import Tables
 
 FILE = FILES[0]
 
@@ -210,6 +213,79 @@ async def refuse(_):
 
 def test_an_old_site_collects_nothing_under_a_lost_write_that_it_has_not_set_aside():
     assert run_script(rejoin_with_the_tombstones_lane_slow, Layout(revisions=1)).offences == []
+
+
+async def wipe_the_only_keeper_of_an_epochs_base(world, clients, faults, operator):
+    def wipe():
+        world.kill("east-keeper-0")
+        world.disks["east-keeper-0"] = world.new_disk()
+        world.start("east-keeper-0")
+
+    with faults.isolated("east"):
+        await asyncio.sleep(1.5)
+        world.kill("east-scribe-0")
+        world.kill("east-keeper-0")
+    # The keeper comes back deaf to `Read`, so that no peer can fetch its entries before the election builds on them.
+    call = world.network.call
+
+    async def unless_reading(node, message, timeout_s):
+        if node == "east-keeper-0" and isinstance(message, Read):
+            raise Unreachable(node)
+        if isinstance(message, Append) and world.network.call is unless_reading:
+            assert message.entries[0].previous > world.disks["west-keeper-0"].last().version
+            world.network.call = call
+            wipe()
+        return await call(node, message, timeout_s)
+
+    world.network.call = unless_reading
+    world.start("east-keeper-0")
+    await asyncio.sleep(2)
+    world.start("east-scribe-0")
+    await asyncio.sleep(10)
+
+
+def test_an_epoch_whose_base_no_keeper_holds_is_opened_again():
+    assert run_script(wipe_the_only_keeper_of_an_epochs_base, Layout()).offences == []
+
+
+async def fail_over_once_the_nearest_keeper_has_collected_more(world, clients, faults, operator):
+    await asyncio.sleep(5)
+
+    def collect():
+        chain = world.services["west-keeper-0"]._chain
+        chain._log.collect(chain.state.failover.since + 3)
+        chain._find_ends()
+
+    world.kill("west-controller-0")
+    await world.ask("west-web-0", world.network.call("west-scribe-0", Seize("lost", (), None), 2), 3)
+    await asyncio.sleep(3)
+    collect()
+    world.start("west-controller-0")
+
+
+def test_a_report_is_written_though_one_keeper_has_collected_its_start():
+    assert run_script(fail_over_once_the_nearest_keeper_has_collected_more, Layout()).offences == []
+
+
+async def delete_a_file_after_a_full_copy(world, clients, faults, operator):
+    faults.loses_data = True
+    await write(clients)
+    await write(clients)
+    await asyncio.sleep(20)
+    [rows] = world.storage.sites["west"].rows
+    rows.restore(Tables(marks={lane: [0] for lane in LANES}))
+    await asyncio.sleep(5)
+    await operator.order(Audit())
+    await write(clients, deleted=True)
+    operator.order = partial(unless_auditing, operator.order)
+
+
+async def unless_auditing(order, what):
+    return await order(Reconcile() if isinstance(what, Audit) else what)
+
+
+def test_an_audit_names_again_the_older_bodies_that_a_full_copy_left_without_rows():
+    assert run_script(delete_a_file_after_a_full_copy, Layout(journal_records=150)).offences == []
 
 
 async def freeze_the_old_scribe_at_the_fence(world, clients, faults, operator):

@@ -23,8 +23,9 @@ class Stuck(Exception):
 async def recover(world: World, operator: Operator, clients: Clients, stores_lost_data: bool) -> None:
     await asyncio.sleep(_SETTLE_SECONDS)
     await _insist(operator, lambda: cases.Rejoin(operator.standby), ("done", "needs_attention")[: 1 + stores_lost_data])
-    # Only an audit can find the body of an unfinished write whose intent never left a site that was alone.
-    if stores_lost_data or ((state := world.state()) and state.voids):
+    # Only an audit can find the body of a refused or unfinished write whose intent its site can no longer read.
+    copied = any(path.startswith(("log: checking all", "log: copying shard")) for path in world.events.reached)
+    if stores_lost_data or copied or ((state := world.state()) and state.voids):
         await _insist(operator, cases.Audit, ("done", "needs_attention"))
         await _insist(operator, lambda: cases.Reconcile(give_up_on=operator.standby if stores_lost_data else None))
     findings = world.storage.sites[operator.writer].findings()
