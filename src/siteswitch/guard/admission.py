@@ -1,6 +1,8 @@
 """Gets intents into the journal through whichever of this site's scribes is in office."""
 
 import asyncio
+import itertools
+import secrets
 from collections.abc import Sequence
 
 from siteswitch import clock
@@ -22,6 +24,7 @@ _HOLD_S = 15.0
 class Admission:
     def __init__(self, site: Site, lease: Lease) -> None:
         self._site, self._holder = site, lease.holder
+        self._name, self._attempts = secrets.token_hex(8), itertools.count()
         self._scribes = list(site.config.places[site.name].scribes)
         # Apart, since a delete that may have reached the journal must not be sent again, and a put may.
         self._puts = Batcher(site.tasks, self._admit, at_once=500, linger_s=0.002)
@@ -55,8 +58,9 @@ class Admission:
         while clock.now() - started < patience_s:
             held = False
             for scribe in self._candidates():
+                attempt = f"{self._name} {next(self._attempts)}" if intents and intents[0].deleted else ""
                 try:
-                    reply = await site.network.call(scribe, Intend(intents), _CALL_S)
+                    reply = await site.network.call(scribe, Intend(intents, attempt), _CALL_S)
                     answer = reply.answer
                 except Unreachable as error:
                     answer = "not_me" if isinstance(error, NotDelivered) else "unknown"

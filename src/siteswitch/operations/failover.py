@@ -63,6 +63,11 @@ async def _report(run: Run) -> Ended:
         await persist(lambda: site.journal.amend(m.Reported(site.name, operation.id)), 60)
     lines = sum((await run.count([operation.id], by="finding")).values())
     next_step = f"Read `report`, and run `rejoin --site {site.peer_name}` when it is back."
+    earlier_open = [
+        f for f in await site.stores.casebook.findings(None, ["open"], limit=1000) if f.operation != operation.id
+    ]
+    for id_ in dict.fromkeys(finding.operation for finding in earlier_open):
+        next_step += f" Findings of {id_} are still open too: see `report --operation {id_}`."
     if not operation.complete:
         return Ended("needs_attention", f"The report is incomplete: {operation.resume.get('doubt')}.", next_step)
     return Ended("done", f"Writes have moved. The report is complete, and lists {counted(lines, 'key')}.", next_step)

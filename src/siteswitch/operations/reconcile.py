@@ -28,7 +28,10 @@ async def reconcile(run: Run, order: cases.Reconcile) -> Ended:
     if not run.operation.steps:
         run.step("check")
     state = await as_writer(run)
-    if order.give_up_on == site.peer_name and state.sites[site.peer_name].standing != "member" and not order.dry_run:
+    if order.give_up_on == site.name:
+        next_step = f"If {site.peer_name}'s data is gone, name that site."
+        return Ended("refused", f"{site.name} is the writer, so it cannot be given up on.", next_step)
+    if order.give_up_on and state.sites[site.peer_name].standing != "member" and not order.dry_run:
         await site.journal.amend(Standing(site.peer_name, "abandoned", state.operation))
     peer = await usable_peer(run)
     operations = {state.operation} if state.operation else set()
@@ -37,7 +40,9 @@ async def reconcile(run: Run, order: cases.Reconcile) -> Ended:
         run.operation.counts = {"open": left}
         source = "both sites" if peer else f"{site.name} alone"
         ending = " What cannot be restored would be given up for good." if order.give_up_on else ""
-        return Ended("done", f"{counted(left, 'open finding')} would be repaired from {source}.{ending}")
+        if not peer:
+            ending += f" Lost writes, and files that never arrived, are only at {site.peer_name}."
+        return Ended("done", f"It would try to repair {counted(left, 'open finding')} from {source}.{ending}")
     with repair_writer(site) as writer:
         repairer = Repairer(site, writer, peer, give_up=bool(order.give_up_on))
         try:

@@ -160,7 +160,7 @@ class Holder:
         """Whether a delete that the stores may lack removes this version of the key."""
         verdict: Literal["live", "undecided"] = "live"
         for delete in self._by_key.get(key, ()):
-            if version <= delete.covers and delete.version > self.floor:
+            if max(version, self.floor) < delete.version:
                 fate = self.fates.get(delete.version)
                 if fate == Fate.COMMITTED:
                     return "deleted"

@@ -127,6 +127,8 @@ class Intend(Call[Admission]):
     """Returns once the intents are safe. With none, it asks whether this site takes writes."""
 
     intents: list[Intent]
+    attempt: str = ""
+    """Names this call, so that a copy of it gets the same answer. A stray copy of a delete could be applied."""
 
 
 class Settle(Call[None]):

@@ -11,16 +11,19 @@ from functools import partial
 
 from siteswitch import clock
 from siteswitch.auditor.verify import apply_tombstones, ensure, evictions_of, objects_of
+from siteswitch.config import BodyStore
 from siteswitch.protocol.journal import Intent, Lane
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages import StandAside
 from siteswitch.protocol.versions import Version
+from siteswitch.scribe.prefetch import Prefetch
 from siteswitch.site import Site, cache_name
 from siteswitch.waiting import Signal, Tasks, persist, repeat, together
 
 _POLL_S = 0.004
 _MAX_BEHIND = 10_000
 _MAX_BATCHES = 64
+_PREFETCH_BEHIND = 1_000
 _ASIDE_S = 0.3
 _ASIDE_TIMES = 60
 
@@ -31,6 +34,7 @@ class Drain:
         self._changed = Signal()
         self._pending: dict[int, Batch] = {}
         self._ledger = Ledger(0)
+        self._prefetch = Prefetch(site, tasks)
         self._slowest_s: dict[str, float] = {}
         self.failed_caches: set[str] = set()
         self.waiting_for: dict[str, int] = {}
@@ -72,6 +76,9 @@ class Drain:
             if batch.committed or batch.losses:
                 self._pending[id(batch)] = batch
                 self._tasks.spawn(self._verify(batch))
+            self._prefetch.forget(batch.refused)
+            if self._ledger.read >= self._site.journal.tip.last and self.behind < _PREFETCH_BEHIND:
+                self._prefetch.expect(self._ledger.open.values())
             self._changed.notify()
             await self._changed.until(lambda: self.behind < _MAX_BEHIND and len(self._pending) < _MAX_BATCHES, 3600)
 
@@ -79,10 +86,7 @@ class Drain:
         await together(
             [
                 self._wait_for("rows", partial(self._rows, batch)),
-                *(
-                    self._wait_for(store, partial(ensure, self._site, store, self._above(store, batch), _POLL_S))
-                    for store in self._site.stores.bodies
-                ),
+                *(self._wait_for(store, partial(self._bodies, store, batch)) for store in self._site.stores.bodies),
             ]
         )
         del self._pending[id(batch)]
@@ -97,6 +101,11 @@ class Drain:
 
     def _above(self, lane: Lane, batch: Batch) -> list[Intent]:
         return [intent for intent in batch.committed if intent.version > self._marks[lane]]
+
+    async def _bodies(self, store: BodyStore, batch: Batch) -> None:
+        if store == "blobs":
+            await self._prefetch.store(batch.committed)
+        await ensure(self._site, store, self._above(store, batch), _POLL_S)
 
     async def _rows(self, batch: Batch) -> None:
         stores = self._site.stores

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+from collections import OrderedDict
 from collections.abc import Callable, Coroutine
 from typing import Any
 
@@ -22,6 +23,7 @@ log = logging.getLogger(__name__)
 _SILENT_S = 1.2
 _STAGGER_S = 0.3
 _MOVES_KEPT = 32
+_ATTEMPTS_KEPT = 5_000
 
 
 async def _forestall(move: Move) -> None:
@@ -36,6 +38,7 @@ class Scribe:
         self._changed = Signal()
         self._opening = asyncio.Lock()
         """Held while this scribe opens an epoch, or is giving one up."""
+        self._attempts: OrderedDict[str, asyncio.Task[m.Admission]] = OrderedDict()
         self._moves: dict[str, Move] = {}
         self._heir: Move | None = None
         self._yielding = False
@@ -51,8 +54,8 @@ class Scribe:
 
     async def handle(self, call: m.Call[Any]) -> Any:
         match call:
-            case m.Intend():
-                return await self._admit(call)
+            case m.Intend(_, attempt):
+                return await (self._admit_once(call) if attempt else self._admit(call))
             case m.Settle(fates):
                 return self._office.term.decide(fates) if self._office else None
             case m.Amend():
@@ -70,6 +73,13 @@ class Scribe:
                     move.cancelled |= cancel
                 return move and move.progress
         raise Unreachable(f"a scribe does not take {type(call).__name__}")
+
+    async def _admit_once(self, call: m.Intend) -> m.Admission:
+        if call.attempt not in self._attempts:
+            self._attempts[call.attempt] = self._site.tasks.spawn(self._admit(call))
+            if len(self._attempts) > _ATTEMPTS_KEPT:
+                self._attempts.popitem(last=False)
+        return await asyncio.shield(self._attempts[call.attempt])
 
     async def _admit(self, call: m.Intend) -> m.Admission:
         def holding() -> bool:
@@ -118,6 +128,10 @@ class Scribe:
             following = {keeper for keeper, held in term.held.items() if held >= term.safe - 10_000 and keeper in tips}
             if term.state.voters != tuple(places) and quorum.is_quorum(places, tuple(places), following):
                 return Mandate(widen=True)
+            # No keeper can take an opening whose base is gone with the only disk that held it.
+            unheld = all(tip.last < term.state.opened for tip in tips.values())
+            if term.stalled and unheld and not term.safe and self._journal.decisive(tips):
+                return Mandate()
             # A keeper that promised a failed election follows nobody until a later epoch opens.
             return Mandate() if clock.now() - term.superseded_at > 2 * _SILENT_S else None
         if not self._journal.decisive(tips):
