@@ -32,3 +32,7 @@ do anyway. We had bounded the keeper's memory and taken that for bounding its wo
 
 The same run showed rows and content catching up at only about twice the rate of the writes. A lane waited for the
 store's own replication as long as that made any progress at all. What is over a minute old is now copied at once.
+
+The second run, with both changes, acknowledged 2.29 million writes with no gap over half a second. With the load still
+on, rows caught up 166 s after the standby's return, content after 196 s and files after 241 s. No harness process passed
+200 MiB. The checker found no offence, and called the first promise inconclusive since the writer never moved.

@@ -35,3 +35,16 @@ run on a busy machine, no page write succeeded for 67 s. The guard now refuses a
 "Fence when the backlog is small" cannot tell a stalled store from an idle one. The heir instead times *rounds*: how long
 it takes to hold everything that was committed when the round began. It fences after a quick round, or when rounds have
 stopped shrinking and fit the pause. A stalled store never finishes a round, so the switch aborts unfenced.
+
+## Fetching ahead
+
+A file's fate reaches the heir 40 ms after its commit, and fetching it then takes another 80. But the heir has known its
+name since the intent. It now asks for each open intent's file every 30 ms and holds the answer in memory, so the file is
+usually there when its fate is. At 500 writes a second, six switches on each of three 8-core machines, in both orders:
+
+| | Median pause on each machine |
+| --- | --- |
+| Fetch after the fate | 0.32, 0.39, 0.32 s |
+| Fetch ahead | 0.32, 0.24, 0.26 s |
+
+It costs the old site's blob store up to eight requests a file for the second or so of a drain.

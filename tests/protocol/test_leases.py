@@ -128,10 +128,11 @@ def test_no_reader_with_a_lease_shows_what_an_acknowledged_delete_removed():
 
 @settings(derandomize=True, deadline=None)
 @given(st.integers(1, 20), st.integers(0, 9))
-def test_a_delete_hides_only_the_versions_that_it_covers(offset, expected):
+def test_a_delete_hides_every_version_below_its_own_whatever_it_expected(offset, expected):
+    """As its tombstone will, should it commit on a database that has forgotten a later write."""
     delete = Intent(("page", "a"), ORIGIN + 10, deleted=True, expected=expected and ORIGIN + expected)
     notices, holder = Notices(ORIGIN), Holder(PLACES, "west")
     notices.add(Entry(ORIGIN + 11, ORIGIN, 0, 0, deletes=(delete,), urgent=True))
     holder.accept("w", notices.lease(True, ORIGIN, ORIGIN, ORIGIN + 11, STATE), 0)
-    assert holder.judge(delete.key, ORIGIN + offset) == ("undecided" if offset <= (expected or 10) else "live")
+    assert holder.judge(delete.key, ORIGIN + offset) == ("undecided" if offset < 10 else "live")
     assert holder.judge(("page", "b"), ORIGIN + offset) == "live"

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from siteswitch.protocol.cases import Failover, Rejoin
+from siteswitch.protocol.cases import Failover, Reconcile, Rejoin
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -46,3 +46,16 @@ async def fail_over_with_the_cache_behind_collected_revisions(world, clients, fa
 
 def test_a_revision_that_was_collected_is_not_taken_for_lost():
     assert run_script(fail_over_with_the_cache_behind_collected_revisions, Layout(revisions=1)).offences == []
+
+
+async def give_up_on_the_wrong_site(world, clients, faults, operator):
+    with faults.lagging("rows", 30):
+        await clients.write(clients.new_put(PAGE), "east")
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+            assert (await operator.order(Reconcile(give_up_on="west"))).outcome == "refused"
+            assert [f.state for f in world.storage.sites["west"].findings() if f.key == PAGE] == ["open"]
+
+
+def test_giving_up_on_the_writer_is_refused_and_loses_nothing():
+    assert run_script(give_up_on_the_wrong_site, Layout()).offences == []

@@ -40,10 +40,11 @@ def run(controllers: Controllers, type_: str, order: Json) -> Json:
 def _follow(controllers: Controllers, id_: str, type_: str, order: Json) -> Json:
     progress = _Progress(quiet=order.get("dry_run", False))
     operation: Json | None = None
-    accepted, heard = False, time.monotonic()
+    accepted, repeated, heard = False, False, time.monotonic()
     while operation is None or operation["outcome"] is None:
         try:
             if operation is None:
+                repeated |= controllers.order_sent
                 operation = controllers.post(f"/api/{type_}", id_, order, _ANSWER_S)
             else:
                 path = f"/api/operations/{operation['operation']}"
@@ -60,6 +61,9 @@ def _follow(controllers: Controllers, id_: str, type_: str, order: Json) -> Json
             if isinstance(failure, NotFound):
                 operation = None
             time.sleep(0.2)
+    if repeated and operation["outcome"] == "refused" and not order.get("dry_run"):
+        # The controller that took the first copy of the order may have carried it out without leaving a record.
+        raise NoContact(f"the first did not answer, and another refused: {operation['reason']}")
     return operation
 
 
