@@ -41,8 +41,9 @@ class Repairer:
         """The findings that have ended, in their new states."""
         ended = await self._replay([finding for finding in findings if finding.finding in LOST])
         ended += [replace(f, state="restored") for f in findings if f.finding not in LOST]
+        by_version = sorted(ended, key=lambda finding: finding.version)  # A key may have several.
         # Whatever the key is left at must be fit to serve, or its finding stays open.
-        remedies = await self._make_whole({f.key: f.version for f in ended if f.state != "conflict"})
+        remedies = await self._make_whole({f.key: f.version for f in by_version if f.state != "conflict"})
         if not self._peer and self._site.journal.state.sites[self._site.peer_name].standing != "abandoned":
             ended = await self._found_here(ended)
         return [
