@@ -2,13 +2,15 @@
 
 from functools import partial
 
-from siteswitch.operations.moves import OPEN_S, await_scribe, check_whole, expect_epoch, follow
+from siteswitch.operations.moves import OPEN_S, await_scribe, bodies_answer, check_whole, expect_epoch, follow
 from siteswitch.operations.report import write_report
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status import Observer
 from siteswitch.protocol import cases, quorum
 from siteswitch.protocol import messages as m
 from siteswitch.waiting import persist
+
+_ALIVE_S = 0.5
 
 
 async def failover(run: Run, order: cases.Failover, observer: Observer) -> Ended:
@@ -88,6 +90,10 @@ async def _check_failover(run: Run, order: cases.Failover) -> None:
     expect_epoch(journal.state, order.expect_epoch)
     if journal.state.writer != site.name:
         await check_whole(run)
+        writer_is_alive = min(tip.silent_s for tip in tips.values()) < _ALIVE_S
+        if writer_is_alive and not await bodies_answer(run):
+            why = f"One of {site.name}'s stores does not answer, and {site.peer_name} is still taking writes."
+            raise Ended("refused", why, "Run `check`.")
 
 
 async def _predict_loss(run: Run, observer: Observer) -> Ended:

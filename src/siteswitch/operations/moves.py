@@ -40,6 +40,16 @@ async def check_whole(run: Run) -> None:
         raise Ended("refused", f"{site.name} has not applied the deletes yet.", "Try again in a moment.")
 
 
+async def bodies_answer(run: Run) -> bool:
+    try:
+        async with asyncio.timeout(3):
+            for bodies in run.site.stores.bodies.values():
+                await bodies.beacon()
+    except FAULTS:
+        return False
+    return True
+
+
 async def _choose_scribe(run: Run) -> str | None:
     """The one that already has this move; else, unless resuming, the one in office or the first that answers."""
     site = run.site

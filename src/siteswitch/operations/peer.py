@@ -44,6 +44,8 @@ async def await_peer(run: Run, version: Version, lanes: tuple[Lane, ...] = _DURA
             raise Unreachable(f"{site.peer_name} is not catching up on {' and '.join(behind)}")
         if journal.state.writer != site.name:
             raise Unreachable("the writer has changed")
+        if journal.tip.last >= version and journal.state.sites[site.peer_name].standing in ("fenced", "abandoned"):
+            raise Unreachable(f"{site.peer_name} has been fenced again")
         reached = sequence_of(min(behind.values()))
         first = min(first or reached, reached)
         run.advance(reached - first, sequence_of(version) - first)

@@ -1,17 +1,15 @@
 """A planned switch, as a controller runs it at the site that is to write: check, hand it to a scribe, and follow."""
 
-import asyncio
 from functools import partial
 
 from siteswitch import clock
 from siteswitch.calls import Unreachable
-from siteswitch.operations.moves import MAX_PAUSE_S, await_scribe, check_whole, expect_epoch, follow
+from siteswitch.operations.moves import MAX_PAUSE_S, await_scribe, bodies_answer, check_whole, expect_epoch, follow
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status import Observer
 from siteswitch.protocol import cases
 from siteswitch.protocol import messages as m
 from siteswitch.protocol.journal import State
-from siteswitch.waiting import FAULTS
 
 
 async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
@@ -103,12 +101,11 @@ async def _check_standby(run: Run, state: State) -> None:
     await check_whole(run)
     try:
         await site.network.call(state.scribe, m.Inquire(""), 2.0)
-        async with asyncio.timeout(3):
-            for bodies in site.stores.bodies.values():
-                await bodies.beacon()
-    except FAULTS as error:
-        at_fault = f"{state.writer}'s scribe" if isinstance(error, Unreachable) else f"One of {site.name}'s stores"
-        raise Ended("refused", f"{at_fault} does not answer.", f"If {state.writer} is lost, use `failover`.") from error
+    except Unreachable as error:
+        next_step = f"If {state.writer} is lost, use `failover`."
+        raise Ended("refused", f"{state.writer}'s scribe does not answer.", next_step) from error
+    if not await bodies_answer(run):
+        raise Ended("refused", f"One of {site.name}'s stores does not answer.", "Run `check`.")
 
 
 async def _predict_pause(run: Run, order: cases.Switch, observer: Observer) -> Ended:

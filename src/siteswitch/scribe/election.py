@@ -63,6 +63,9 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
     doubt = _doubt(site, seen, tips, forced)
     if doubt and not forced and seen.writer == site.name and not mandate.failover:
         raise Unreachable("the keepers of both sites must answer, since one may have written alone")
+    if doubt and site.peer_name not in mandate.down and not forced:
+        unsure = f"{site.peer_name} may have been told to go on alone, unknown to the places that answer"
+        raise Refusal(f"{unsure}. Make sure that it is stopped, then add --confirm-down {site.peer_name}")
     promised = [tip.promised for tip in tips.values()]
     epoch = quorum.blind_epoch(promised, site.config.sites.index(site.name)) if doubt else quorum.next_epoch(promised)
 
