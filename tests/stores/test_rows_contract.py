@@ -230,6 +230,14 @@ async def test_a_void_range_is_lost_now_and_later(rows):
     assert set(await rows.stranded([A, B])) == {revision(A, 2), revision(B, 3)}
 
 
+async def test_a_void_range_spares_deletes(rows):
+    await rows.copy_in([revision(A, 1), revision(B, 2), tombstone(A, 3)])
+    await rows.void(v(2), v(5))
+    await rows.copy_in([tombstone(B, 4)])
+    assert await rows.losses(0, 10) == []
+    assert (max(await versions(rows, A)), max(await versions(rows, B))) == (v(3), v(4))
+
+
 async def test_releasing_drops_a_stranded_write_now_or_later_and_discards_its_body(rows):
     await rows.strand([loss(A, 1), loss(A, 2), loss(A, 3)])
     await rows.copy_in([revision(A, 1), revision(A, 3)])

@@ -112,7 +112,10 @@ class Rows(Protocol):
         """The remembered requests, in byte order."""
 
     async def void(self, above: Version, below: Version) -> None:
-        """Treat each revision strictly between these versions, here now or arriving later, as a certain loss."""
+        """Treat each write strictly between these versions, here now or arriving later, as a certain loss.
+
+        Tombstones stand: a client may have been told of the delete.
+        """
 
     async def losses(self, after: Version, limit: int, *, unreleased: bool = False) -> list[Loss]:
         """In version order. They are kept for good."""

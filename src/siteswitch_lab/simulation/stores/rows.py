@@ -148,7 +148,8 @@ class MemoryRows:
     async def void(self, above: Version, below: Version) -> None:
         self.tables.voids.append((above, below))
         for revision in [revision for version, revision in self.tables.revisions.items() if above < version < below]:
-            self._add(revision)
+            if not revision.deleted:
+                self._add(revision)
 
     async def losses(self, after: Version, limit: int, *, unreleased: bool = False) -> list[Loss]:
         skipped = self.tables.released if unreleased else ()
@@ -310,7 +311,7 @@ class MemoryRows:
 
     def _add(self, revision: Revision, *, early: bool = False) -> None:
         tables, version = self.tables, revision.version
-        if self._is_void(version):
+        if self._is_void(version) and not revision.deleted:
             self._lose(Loss(Intent(revision.key, version, revision.deleted, revision.body), certain=True))
         if version in tables.losses:
             if not early and version not in tables.released:

@@ -50,7 +50,7 @@ DECLARE
 BEGIN
     SELECT (SELECT count(*) FROM revisions WHERE version = r.version) > own_copies AS duplicate,
            (SELECT released FROM losses WHERE version = r.version) AS released,
-           EXISTS (SELECT FROM voids WHERE above < r.version AND r.version < below) AS voided,
+           NOT r.deleted AND EXISTS (SELECT FROM voids WHERE above < r.version AND r.version < below) AS voided,
            (SELECT h FROM heads h WHERE key = r.key) AS head
     INTO seen;
     IF seen.duplicate THEN

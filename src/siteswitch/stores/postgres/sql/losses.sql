@@ -40,8 +40,8 @@ BEGIN
     INSERT INTO voids VALUES (low, high) ON CONFLICT DO NOTHING;
     INSERT INTO losses
     SELECT version, key, deleted, store, size, digest, NULL, 0, 0, true, false
-    FROM revisions WHERE low < version AND version < high;
-    PERFORM set_aside(ARRAY(SELECT version FROM revisions WHERE low < version AND version < high));
+    FROM revisions WHERE low < version AND version < high AND NOT deleted;
+    PERFORM set_aside(ARRAY(SELECT version FROM revisions WHERE low < version AND version < high AND NOT deleted));
 END $$;
 
 CREATE FUNCTION release_losses(versions bigint[]) RETURNS void LANGUAGE plpgsql AS $$
