@@ -424,9 +424,13 @@ async def test_a_missing_schema_another_format_and_other_slices_are_errors(make,
 async def test_problems_name_unsafe_settings(east, west):
     await replicates(west, east)
     await east.sql("ALTER SYSTEM SET max_slot_wal_keep_size = '1GB'", "SELECT pg_reload_conf()")
-    assert await east.rows.problems() == []
+
+    async def names(expected):  # A reload is a signal, which each connection acts on in its own time.
+        return [found.problem.split()[0] for found in await east.rows.problems()] == expected
+
+    assert await until(lambda: names([]))
     await east.sql("ALTER SYSTEM SET fsync = off", "SELECT pg_reload_conf()", "ALTER SUBSCRIPTION siteswitch DISABLE")
-    assert [found.problem.split()[0] for found in await east.rows.problems()] == ["fsync", "Rows"]
+    assert await until(lambda: names(["fsync", "Rows"]))
 
 
 async def test_plans_made_on_empty_tables_read_few_rows_from_full_ones(make, east):
