@@ -300,3 +300,19 @@ async def freeze_the_old_scribe_at_the_fence(world, clients, faults, operator):
 
 def test_an_aborted_switch_does_not_count_its_check_as_a_pause():
     assert run_script(freeze_the_old_scribe_at_the_fence, Layout(round_trip_seconds=0.25)).offences == []
+
+
+async def resend_a_delete_to_a_site_that_writes_alone(world, clients, faults, operator):
+    await write(clients)
+    delete = replace(clients.new_put(FILE), deleted=True, idempotent=True)
+    await clients.write(delete, "east")
+    with faults.stopped("west", "witness"):
+        await operator.order(Failover("east", confirm_down=("west", "witness")))
+        await asyncio.sleep(2)
+        assert (await clients.write(delete, "east", resend=True)).outcome == "unknown"
+    await asyncio.sleep(15)
+    assert (await clients.write(delete, "east", resend=True)).outcome == "acknowledged"
+
+
+def test_a_site_confirms_no_resent_delete_until_a_second_place_is_back():
+    assert run_script(resend_a_delete_to_a_site_that_writes_alone, Layout()).offences == []

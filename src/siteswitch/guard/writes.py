@@ -154,6 +154,8 @@ class Writer:
             if self._evictions:
                 await self._evictions[self._stores.cache_index(key)].submit((key, version))
             if write.revision.deleted:
+                if (state := self._holder.state) and len(state.voters) < 2:  # The delete may be known here alone.
+                    raise OutcomeUnknown("This site writes alone, and confirms no delete until a second place is back.")
                 await self._await_readers(version)
         except Unreachable as error:
             raise OutcomeUnknown("The write was committed, but some readers may not know of it yet.") from error
