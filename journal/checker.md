@@ -57,6 +57,12 @@ the first of them seed 204's kind.
 
 `hung-database` found a fourth: a switch would wait out its whole drain timeout on a frozen database.
 
+| Commit | Seeds | Moves | Passed | The rest |
+| --- | --- | --- | --- | --- |
+| `763ef3a` | 240, from 1000 | About 1,560 | 234 | Three for one bug in the harness, three for mistakes of the checker |
+| `daea072` | 220, from 2000 | 1,446 | 219 | Seed 2027 reported one key `lost` that was not. It has not been traced. |
+| `d1f43e8` | 208, from 3000 | 1,365 | 208 | |
+
 ## Where the checker was wrong
 
 Seven random drills failed on the checker's own mistakes. An offending key of each was traced before a rule changed, and each was judged

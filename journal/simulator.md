@@ -32,6 +32,35 @@ Each is now a script in `tests/simulation/test_found_by_seeds.py`, and each scri
 The first fix for bodies copied back went by a watermark that can itself go back, and later seeds failed again. It now asks the rows whether
 anything claims the body.
 
+## Large runs
+
+| Commit | Seeds that ran | Failed |
+| --- | --- | --- |
+| `76530f8` | 77,500 | 253 |
+| `daea072` | 97,500 | 135, and 4 more in batches that were stopped |
+| `d1f43e8` | 19,500 | 18, and 1 more in a batch that was stopped |
+| `cc9e027` | 9,200 | 5, and 3 more in batches that were stopped |
+
+Two kinds of returning delete showed only at this scale.
+
+- **A void range took tombstones with it** (19451, 35231, 44939 and 65200 at `daea072`). A forced failover voids the versions that
+  it cannot vouch for. When the site's own keeper was behind its database, those included acknowledged deletes. A delete may
+  always be applied, so the range now spares them. The stores' contract suite holds this.
+- **A site that wrote alone confirmed a resent delete** (110684 at `d1f43e8`). It refuses new deletes, but the resend was answered
+  from the database, and the first try had reached no second place. The other two places came back, formed a majority, and
+  served the key. Such a resend now stays unknown until a second place is back. Two scripts failed to recreate the seed's
+  timing, so the test checks only the answer to the resend.
+
+Still open, all at `daea072`:
+
+| Seeds | What is known |
+| --- | --- |
+| 12417, 53430, 59486 | A site was told to go on alone just as its keeper came back with an old disk. It then read keys that it had acknowledged as absent. The likely cause is the void range, which trusts that keeper over the database. |
+| 33058, 67536, 85724 | A site went on alone after missing a failover, and served keys deleted since. It cannot know of them. |
+| 7219, 18574, 50929, 53098 | A deleted key was read. 18574 and 53098 had stores that lost data. In 50929 the read began at the instant of the acknowledgement. Not explained. |
+| 56390, 89726 | A write or its body was missing after a planned switch. In 89726 a frozen scribe's delete was acknowledged 10 s after the switch. Not explained. |
+| 68366 | The checker saw two writers in one epoch. It may be the checker's mistake, but that has not been shown. |
+
 ## Wrong guesses
 
 - Short histories (`journal_records` of 0) had a healthy standby refused as "not copied", since a store's beacon trails its watermark. The
