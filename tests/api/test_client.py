@@ -75,6 +75,7 @@ def test_an_operation_is_followed_through_another_controller(pair):
 
 
 def test_an_interrupted_command_names_the_operation_that_goes_on(pair):
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell's background job would pass on ignoring it.
     process = started(pair)
     process.send_signal(signal.SIGINT)
     result = json.loads(process.communicate()[0])
