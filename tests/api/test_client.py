@@ -75,7 +75,6 @@ def test_an_operation_is_followed_through_another_controller(pair):
 
 
 def test_an_interrupted_command_names_the_operation_that_goes_on(pair):
-    signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell's background job would pass on ignoring it.
     process = started(pair)
     process.send_signal(signal.SIGINT)
     result = json.loads(process.communicate()[0])
@@ -169,3 +168,8 @@ def test_a_conflict_is_listed_shown_exactly_and_resolved(pair):
     assert pair.run("conflicts", "--json", "show", "page", "other")[0] == 3
     assert pair.run("conflicts", "resolve", "--keep", "current", "--", "page", "-dash")[0] == 0
     assert pair.east.orders()[0].key == ("page", "-dash")
+
+
+@pytest.fixture(autouse=True)
+def interruptible():
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell's background job would pass on ignoring it.
