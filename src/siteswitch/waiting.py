@@ -15,6 +15,7 @@ R = TypeVar("R")
 
 FAULTS = (StoreError, Unreachable, TimeoutError)
 """What other machines do to us, as opposed to bugs."""
+_LARGE_AT_ONCE = 4
 
 
 class Signal:
@@ -115,6 +116,15 @@ async def each(items: Iterable[T], work: Callable[[T], Awaitable[R]], at_once: i
 
     await together(worker() for _ in range(min(at_once, len(pending))))
     return [answers[index] for index in range(len(pending))]
+
+
+async def each_by_size(
+    items: Iterable[T], size: Callable[[T], int], work: Callable[[T], Awaitable[object]], at_once: int, small: int
+) -> None:
+    """`each`, for moving bodies. Those of over `small` bytes come last and few at a time, to spare memory and link."""
+    pending = list(items)
+    await each((item for item in pending if size(item) <= small), work, at_once)
+    await each((item for item in pending if size(item) > small), work, _LARGE_AT_ONCE)
 
 
 def batches(items: Sequence[T], size: int) -> list[Sequence[T]]:

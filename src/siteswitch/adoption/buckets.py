@@ -1,13 +1,14 @@
 """Adopts buckets: each object is copied into the harness's blob store, and left where it is."""
 
 from functools import partial
+from operator import itemgetter
 from typing import Any
 
 from siteswitch.adoption.job import Job, Refusal, patiently
 from siteswitch.guard.originals import Bucket, Originals, is_reachable
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Head
 from siteswitch.stores.base import StoreError
-from siteswitch.waiting import each
+from siteswitch.waiting import each, each_by_size
 from siteswitch.wholeness import load_body
 
 _SMALL_BYTES = 1 << 20
@@ -67,8 +68,7 @@ async def _copy(job: Job, originals: Originals, kind: str) -> bool:
         too_long += [item["path"] for item in page if len(item["path"].encode()) > MAX_NAME_BYTES]
         heads = await patiently(partial(job.site.stores.heads, [(kind, item["path"]) for item in page]))
         if new := [item for item in page if (kind, item["path"]) not in heads and item["path"] not in too_long]:
-            await each([item for item in new if item["size"] <= _SMALL_BYTES], copy, at_once=128)
-            await each([item for item in new if item["size"] > _SMALL_BYTES], copy, at_once=4)
+            await each_by_size(new, itemgetter("size"), copy, 128, _SMALL_BYTES)
             await job.await_standby(sent)
             sent = job.site.journal.tip.last
         tally["objects"] += len(page)

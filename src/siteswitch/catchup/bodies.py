@@ -6,17 +6,21 @@ from siteswitch.catchup.tombstones import undeleted
 from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import DAMAGE, Finding
 from siteswitch.protocol.journal import Intent
-from siteswitch.protocol.keys import Body
+from siteswitch.protocol.keys import Body, Head, Revision
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.stores.base import Garbage, ObjectId, Rows
 from siteswitch.stores.sharded import Stores
-from siteswitch.waiting import each
+from siteswitch.waiting import each_by_size
 from siteswitch.wholeness import in_runs, load_body
 
 _AT_ONCE = {"content": 256, "blobs": 96}
 """Small bodies in flight. More would only queue in the blob store, ahead of the application's own uploads."""
 _SMALL_BYTES = 64 << 10
+
+
+def body_size(write: Intent | Revision | Head | None) -> int:
+    return write.body.size if write and write.body else 0
 
 
 async def uncollected(site: Site, intents: Sequence[Intent]) -> list[Intent]:
@@ -65,8 +69,7 @@ async def fetch_bodies(
             if not peer or not await copy_body(peer, site.stores, object_, intent.body, replace=replace):
                 lacking.append(intent)
 
-    await each([i for i in intents if i.body and i.body.size <= _SMALL_BYTES], fetch, at_once=_AT_ONCE[store])
-    await each([i for i in intents if i.body and i.body.size > _SMALL_BYTES], fetch, at_once=4)
+    await each_by_size((i for i in intents if i.body), body_size, fetch, _AT_ONCE[store], _SMALL_BYTES)
     await undeleted(site.stores, intents)  # If a delete has overtaken the copy, its bytes need not wait for a repeat.
     if lacking := await missing_bodies(site.stores, store, lacking):
         here, there = [await stores.heads(i.key for i in lacking) for stores in (site.stores, peer or site.stores)]

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from siteswitch.catchup.bodies import missing_bodies
+from siteswitch.catchup.bodies import body_size, missing_bodies
 from siteswitch.guard.errors import ConditionFailed, GuardError, Overtaken, WrongSite
 from siteswitch.guard.writes import Receipt, Writer
 from siteswitch.payload import Payload
@@ -23,7 +23,7 @@ from siteswitch.protocol.versions import Version, show
 from siteswitch.site import Site
 from siteswitch.stores.base import Garbage
 from siteswitch.stores.sharded import Stores
-from siteswitch.waiting import FAULTS, each
+from siteswitch.waiting import FAULTS, each, each_by_size
 from siteswitch.wholeness import broken_links, load_body, with_broken_links
 
 _SMALL_BYTES = 256 << 10
@@ -105,12 +105,7 @@ class Repairer:
                 if result := await self._settle(finding, revision, requests, heads.get(finding.key), since):
                     ended.append(replace(finding, state=result[0], note=result[1]))
 
-        def small(finding: Finding) -> bool:
-            revision = newest(finding)
-            return not (revision and revision.body and revision.body.size > _SMALL_BYTES)
-
-        await each(filter(small, findings), one, at_once=500)
-        await each((finding for finding in findings if not small(finding)), one, at_once=4)
+        await each_by_size(findings, lambda finding: body_size(newest(finding)), one, 500, _SMALL_BYTES)
         return ended
 
     async def _requests(self, stranded: dict[Key, dict[Version, Revision]]) -> dict[Version, Intent]:
@@ -238,8 +233,7 @@ class Repairer:
         for key in await self._put_back([r for r in revisions if lacking[r.key] == [self._stores]]):
             del remedies[key]
         left = [revision for revision in revisions if revision.key in remedies]
-        await each([r for r in left if r.body and r.body.size <= _SMALL_BYTES], restore, at_once=256)
-        await each([r for r in left if r.body and r.body.size > _SMALL_BYTES], restore, at_once=4)
+        await each_by_size((revision for revision in left if revision.body), body_size, restore, 256, _SMALL_BYTES)
         # A delete may have removed the bytes while they were being put back.
         now = await self._stores.heads(lacking)
         for revision in revisions:
