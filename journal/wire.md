@@ -2,7 +2,7 @@
 
 ## Problem
 
-`network.py` is a hand-written call layer, in a project that prefers well-kept libraries. It was written first and justified later: a
+`network/` is a hand-written call layer, in a project that prefers well-kept libraries. It was written first and justified later: a
 review asked why it exists, and found no answer. So we measured the two libraries that could replace it.
 
 ## Options

@@ -10,9 +10,11 @@ import pytest
 import trustme
 import uvloop
 
-from siteswitch import network
-from siteswitch.calls import NotDelivered, Restarting, Unreachable
 from siteswitch.config import Config, ConfigError, Node, Place, RowsConfig, Secret, Tls
+from siteswitch.network import caller, frames
+from siteswitch.network.answerer import serve
+from siteswitch.network.caller import TlsNetwork
+from siteswitch.network.calls import NotDelivered, Restarting, Unreachable
 from siteswitch.protocol.messages import AwaitCleared, Inherit, Ping, Progress, Renew, Seize, Sync
 from siteswitch.stores.base import StoreError
 
@@ -77,11 +79,11 @@ class Link:
 async def pair(tls, handler, caller_tls=None, link=None):
     """Yields a function that calls `handler` through the network."""
     node = dialled = free_node()
-    async with network.serve(config_for(node, tls), node, handler):
+    async with serve(config_for(node, tls), node, handler):
         if link:
             relay = await asyncio.start_server(functools.partial(link.relay, node.address), "127.0.0.1", 0)
             dialled = Node(address=f"127.0.0.1:{relay.sockets[0].getsockname()[1]}")
-        net = network.TlsNetwork(config_for(dialled, caller_tls or tls))
+        net = TlsNetwork(config_for(dialled, caller_tls or tls))
         yield lambda message, timeout_s=PATIENCE_S: net.call("peer", message, timeout_s)
         await net.close()
         if link:
@@ -118,14 +120,14 @@ async def test_calls_start_in_order_and_each_gets_its_own_reply(tls):
 @on_uvloop
 async def test_while_a_server_leaves_each_call_is_answered_or_known_not_to_have_run(tls):
     handler, node, calls = Recorder(), free_node(), {}
-    net = network.TlsNetwork(config_for(node, tls))
+    net = TlsNetwork(config_for(node, tls))
 
     async def keep_calling():
         for number in range(300):
             calls[number] = asyncio.ensure_future(net.call("peer", AwaitCleared(number, 0.05), PATIENCE_S))
             await asyncio.sleep(0 if number % 10 else 0.005)
 
-    async with network.serve(config_for(node, tls), node, handler) as leave:
+    async with serve(config_for(node, tls), node, handler) as leave:
         calling = asyncio.create_task(keep_calling())
         while len(handler.calls) < 20:
             await asyncio.sleep(0)
@@ -163,12 +165,12 @@ async def test_a_call_that_times_out_may_have_run_and_its_late_reply_is_dropped(
 @on_uvloop
 async def test_a_refused_connection_delivers_nothing_and_is_tried_again(tls):
     node, handler = free_node(), Recorder()
-    net = network.TlsNetwork(config := config_for(node, tls))
+    net = TlsNetwork(config := config_for(node, tls))
     for _ in range(2):
         with pytest.raises(NotDelivered, match="ConnectionRefused"):
             await net.call("peer", Ping(), PATIENCE_S)
-    async with network.serve(config, node, handler):
-        await asyncio.sleep(2 * network.RECONNECT_S)
+    async with serve(config, node, handler):
+        await asyncio.sleep(2 * caller.RECONNECT_S)
         await net.call("peer", Sync(), PATIENCE_S)
         await net.close()
     assert handler.calls == [Sync()]
@@ -217,13 +219,13 @@ async def test_a_silent_link_is_dropped_even_if_every_call_gives_up_first(tls):
 
 @on_uvloop
 async def test_an_unused_link_that_died_is_replaced_before_a_call_needs_it(tls, monkeypatch):
-    monkeypatch.setattr(network, "TICK_S", 0.1)
+    monkeypatch.setattr(caller, "TICK_S", 0.1)
     link = Link()
     async with pair(tls, Recorder(), link=link) as call:
         await call(Sync())
         link.dropping = True
-        for _ in range(2 * (network.IDLE_TICKS + network.DEAD_TICKS)):
-            await asyncio.sleep(network.TICK_S)
+        for _ in range(2 * (caller.IDLE_TICKS + caller.DEAD_TICKS)):
+            await asyncio.sleep(caller.TICK_S)
         link.dropping = False
         monkeypatch.undo()
         assert await call(Sync()) is None
@@ -233,7 +235,7 @@ async def test_an_unused_link_that_died_is_replaced_before_a_call_needs_it(tls, 
 @on_uvloop
 async def test_a_long_call_on_a_healthy_link_survives(tls):
     async with pair(tls, Recorder()) as call:
-        assert await call(AwaitCleared(0, 1.5 * network.DEAD_TICKS * network.TICK_S)) is True
+        assert await call(AwaitCleared(0, 1.5 * caller.DEAD_TICKS * caller.TICK_S)) is True
 
 
 @on_uvloop
@@ -273,7 +275,7 @@ async def test_a_message_of_the_wrong_shape_fails_alone(tls):
 
 @on_uvloop
 async def test_an_oversized_call_or_reply_fails_alone(tls):
-    huge = "x" * network.MAX_FRAME_BYTES
+    huge = "x" * frames.MAX_FRAME_BYTES
 
     async def handler(call):
         return [huge] if isinstance(call, Ping) else None
@@ -310,7 +312,7 @@ async def test_a_certificate_from_another_authority_gets_nothing(tls, authority,
     assert handler.calls == []
 
 
-@pytest.mark.parametrize(("certified", "wire"), [(False, network.WIRE), (True, "siteswitch/999")])
+@pytest.mark.parametrize(("certified", "wire"), [(False, frames.WIRE), (True, "siteswitch/999")])
 @on_uvloop
 async def test_a_caller_with_no_certificate_or_another_wire_gets_nothing(tls, caplog, certified, wire):
     context = ssl.create_default_context(cafile=tls.ca_file)
@@ -318,7 +320,7 @@ async def test_a_caller_with_no_certificate_or_another_wire_gets_nothing(tls, ca
     if certified:
         context.load_cert_chain(tls.cert_file)
     node, received = free_node(), b""
-    async with network.serve(config_for(node, tls), node, Recorder()):
+    async with serve(config_for(node, tls), node, Recorder()):
         with suppress(OSError, RuntimeError):
             reader, writer = await asyncio.open_connection(
                 *node.address.split(":"), ssl=context, server_hostname="siteswitch"
@@ -326,9 +328,9 @@ async def test_a_caller_with_no_certificate_or_another_wire_gets_nothing(tls, ca
             writer.write(bytes(13))  # An empty call, which a member would be told is malformed.
             received = await reader.read(1)
     assert received == b""
-    assert (f"does not speak {network.WIRE}" in caplog.text) == certified
+    assert (f"does not speak {frames.WIRE}" in caplog.text) == certified
 
 
 def test_a_node_needs_a_certificate(tls):
     with pytest.raises(ConfigError, match="cert_file"):
-        network.TlsNetwork(config_for(free_node(), Tls(ca_file=tls.ca_file)))
+        TlsNetwork(config_for(free_node(), Tls(ca_file=tls.ca_file)))

@@ -19,8 +19,9 @@ import uvloop
 from aiohttp import web
 from msgspec import msgpack
 
-from siteswitch import network
 from siteswitch.config import Config, Node, Place, RowsConfig, Secret, Tls
+from siteswitch.network.answerer import serve
+from siteswitch.network.caller import TlsNetwork
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.messages import Admission, Intend
 
@@ -41,8 +42,8 @@ async def own(tls, port):
     node, rows = Node(address=f"127.0.0.1:{port}"), [RowsConfig(primary="", password=Secret(""))]
     places = {"east": Place(keepers={"peer": node}, rows=rows), "west": Place(keepers={}, rows=rows)}
     config = Config(format=1, first_writer="east", places=places, kinds={}, tls=tls)
-    async with network.serve(config, node, answer):
-        caller = network.TlsNetwork(config)
+    async with serve(config, node, answer):
+        caller = TlsNetwork(config)
         yield lambda: caller.call("peer", CALL, 30)
         await caller.close()
 

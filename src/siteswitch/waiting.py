@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Itera
 from typing import Any, Generic, TypeVar
 
 from siteswitch import clock
-from siteswitch.calls import Unreachable
+from siteswitch.network.calls import Unreachable
 from siteswitch.stores.base import StoreError
 
 log = logging.getLogger(__name__)

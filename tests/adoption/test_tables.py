@@ -9,7 +9,7 @@ import pytest
 
 from siteswitch import guard
 from siteswitch.controller.inspect import check
-from siteswitch.wiring import open_site
+from siteswitch.site.wiring import open_site
 
 SCHEMA = """
     CREATE TYPE mood AS ENUM ('calm', 'cross');

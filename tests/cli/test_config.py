@@ -6,9 +6,10 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from siteswitch import config, wiring
+from siteswitch import config
 from siteswitch.cli.look import check
 from siteswitch.cli.outcome import Failure
+from siteswitch.site import wiring
 
 TEMPLATE = files("siteswitch.cli").joinpath("template.toml").read_text()
 

@@ -10,7 +10,7 @@ import pytest
 
 from siteswitch.auditor import patrol
 from siteswitch.payload import Payload
-from siteswitch.wiring import open_site
+from siteswitch.site.wiring import open_site
 
 pytestmark = pytest.mark.timeout(400)
 

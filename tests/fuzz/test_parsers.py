@@ -21,9 +21,10 @@ from hypothesis import strategies as st
 from lorewiki.parsing import parse_edit
 from lorewiki.render import render
 from lorewiki.views import wants_json
-from siteswitch import config, escaping, network
+from siteswitch import config, escaping
 from siteswitch.guard.http import Problem, headers
-from siteswitch.https import Stranger, Tokens
+from siteswitch.network.frames import Framed, frame
+from siteswitch.network.https import Stranger, Tokens
 from siteswitch.protocol import versions
 from siteswitch.stores import object_names
 from siteswitch.stores.postgres import columns
@@ -150,7 +151,7 @@ def configuration(data):
         assert loaded.first_writer in loaded.sites
 
 
-class Frames(network._Framed):
+class Frames(Framed):
     def __init__(self, pieces):
         super().__init__()
         self.frames = []
@@ -158,10 +159,10 @@ class Frames(network._Framed):
             self.data_received(piece)
 
     def frame_received(self, kind, number, body):
-        self.frames.append(network._frame(kind, number, body))
+        self.frames.append(frame(kind, number, body))
 
 
-@parser(network._frame(0, 1, b"call") + network._frame(3) + network._frame(1, 2, b"reply"))
+@parser(frame(0, 1, b"call") + frame(3) + frame(1, 2, b"reply"))
 def frames(data):
     async def split(size):
         return Frames(data[start : start + size] for start in range(0, len(data), size)).frames

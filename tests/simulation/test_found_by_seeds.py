@@ -7,7 +7,7 @@ from functools import partial
 
 import pytest
 
-from siteswitch.calls import Unreachable
+from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import Audit, Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.keys import Condition

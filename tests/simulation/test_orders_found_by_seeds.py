@@ -7,7 +7,7 @@ from functools import partial
 
 import pytest
 
-from siteswitch.calls import Unreachable
+from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import Failover, Reconcile, Switch
 from siteswitch.protocol.messages import Inquire, Intend, Peek, Seize
 from siteswitch.stores.base import StoreError

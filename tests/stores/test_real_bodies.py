@@ -13,8 +13,8 @@ from siteswitch.stores.base import StoreError
 from siteswitch.stores.cassandra import CassandraBodies
 from siteswitch.stores.object_names import name_of
 from siteswitch.stores.s3 import S3Bodies
+from siteswitch.stores.wholeness import in_runs
 from siteswitch.waiting import each, persist
-from siteswitch.wholeness import in_runs
 
 
 @asynccontextmanager

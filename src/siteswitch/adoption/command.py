@@ -9,9 +9,9 @@ from siteswitch.adoption.job import Job, Refusal, patiently
 from siteswitch.config import Config
 from siteswitch.operations.reconcile import repair_writer
 from siteswitch.protocol.transactions import TABLE, table_of
+from siteswitch.site.wiring import open_site
 from siteswitch.stores.postgres.tables import Tables
 from siteswitch.waiting import together
-from siteswitch.wiring import open_site
 
 _PAGE = 1_000
 

@@ -6,9 +6,9 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from siteswitch import clock
-from siteswitch.calls import Unreachable
 from siteswitch.guard.errors import InvalidRequest, OutcomeUnknown, Unavailable
 from siteswitch.guard.writes import Writer
+from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import whole_through
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site

@@ -12,8 +12,8 @@ from functools import partial
 
 from siteswitch.adoption.checks import chosen_tables
 from siteswitch.adoption.job import Job, Refusal, patiently
-from siteswitch.calls import Unreachable
 from siteswitch.guard.transactions import Transactions, check_name
+from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import LOST
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.transactions import TABLE, table_of

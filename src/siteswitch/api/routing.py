@@ -14,7 +14,7 @@ from aiohttp.typedefs import Handler
 
 from siteswitch.config import Config
 from siteswitch.controller.desk import Desk
-from siteswitch.https import Stranger, Tokens
+from siteswitch.network.https import Stranger, Tokens
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Key
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, parse

@@ -14,7 +14,7 @@ from siteswitch.api import findings, metrics, openapi, operations
 from siteswitch.api.routing import Gate, Refusal, json_response
 from siteswitch.config import Config, Node, split_address
 from siteswitch.controller.desk import Desk
-from siteswitch.https import server_tls
+from siteswitch.network.https import server_tls
 from siteswitch.waiting import FAULTS
 
 log = logging.getLogger(__name__)

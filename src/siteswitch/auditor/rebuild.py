@@ -9,8 +9,8 @@ from collections.abc import AsyncIterator
 from functools import partial
 
 from siteswitch.auditor.rebuild_bodies import rebuild_bodies
-from siteswitch.calls import Unreachable
 from siteswitch.catchup.rows import copy_rows
+from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Intent, Lane
 from siteswitch.protocol.keys import Head, Revision
 from siteswitch.protocol.messages import Distrust

@@ -11,8 +11,8 @@ from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.stores.base import Garbage, ObjectId, Rows
 from siteswitch.stores.sharded import Stores
+from siteswitch.stores.wholeness import in_runs, load_body
 from siteswitch.waiting import each_by_size
-from siteswitch.wholeness import in_runs, load_body
 
 _AT_ONCE = {"content": 256, "blobs": 96}
 """Small bodies in flight. More would only queue in the blob store, ahead of the application's own uploads."""

@@ -6,10 +6,10 @@ from collections.abc import Sequence
 from typing import Literal
 
 from siteswitch import clock, metrics
-from siteswitch.calls import Unreachable
 from siteswitch.catchup.bodies import fetch_bodies, flawed_bodies, uncollected
 from siteswitch.catchup.rows import fetch_rows, missing_rows
 from siteswitch.catchup.tombstones import undeleted
+from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Intent
 from siteswitch.site import Site
 

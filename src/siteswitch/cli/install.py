@@ -33,7 +33,7 @@ def init(session: Session) -> None:
 def serve(session: Session, name: str, data_dir: Path) -> None:
     """Run the keeper, scribe, auditor, controller or relay called NAME."""
     session.config.find(name)
-    from siteswitch.node import run
+    from siteswitch.node.process import run
 
     run(session.config, name, data_dir)
 

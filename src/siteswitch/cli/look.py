@@ -81,7 +81,7 @@ def _check_from_here(session: Session, silence: NoContact) -> Json:
     import asyncio
 
     from siteswitch.controller import inspect
-    from siteswitch.wiring import open_site
+    from siteswitch.site.wiring import open_site
 
     async def ask() -> list[Problem]:
         async with open_site(session.config, session.via or session.config.first_writer) as site:

@@ -9,9 +9,9 @@ from typing import Any
 
 from siteswitch import clock
 from siteswitch.auditor.strays import sift
-from siteswitch.calls import NotDelivered, Unreachable
 from siteswitch.controller import hooks, inspect
 from siteswitch.controller.release import release_settled
+from siteswitch.network.calls import NotDelivered, Unreachable
 from siteswitch.operations import conflicts
 from siteswitch.operations.audit import audit
 from siteswitch.operations.colleagues import CHANGES, Colleagues

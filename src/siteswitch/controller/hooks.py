@@ -13,8 +13,8 @@ import aiohttp
 import msgspec
 
 from siteswitch import clock
-from siteswitch.calls import Unreachable
 from siteswitch.config import ConfigError, Hook
+from siteswitch.network.calls import Unreachable
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import cases
 from siteswitch.protocol.cases import HookResult, Moment

@@ -14,8 +14,8 @@ from siteswitch.protocol.messages import Peek
 from siteswitch.protocol.versions import show
 from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores
+from siteswitch.stores.wholeness import is_whole, with_broken_links
 from siteswitch.waiting import FAULTS, together
-from siteswitch.wholeness import is_whole, with_broken_links
 
 _TIMEOUT_S = 4.0
 

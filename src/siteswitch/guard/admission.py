@@ -6,9 +6,9 @@ import secrets
 from collections.abc import Sequence
 
 from siteswitch import clock
-from siteswitch.calls import NotDelivered, Restarting, Unreachable
 from siteswitch.guard.errors import OutcomeUnknown, Unavailable, WrongSite
 from siteswitch.guard.lease import Lease
+from siteswitch.network.calls import NotDelivered, Restarting, Unreachable
 from siteswitch.protocol import messages
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.messages import Intend, Settle

@@ -22,8 +22,8 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Body, Condition, Key, Revision, Write
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
+from siteswitch.site.wiring import open_site
 from siteswitch.stores.base import StoreError
-from siteswitch.wiring import open_site
 
 MAX_DATA_BYTES = 4 << 20
 MAX_LINKS = 1_000

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from hashlib import sha256
 
 from siteswitch import clock
-from siteswitch.calls import Unreachable
+from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Entry
 from siteswitch.protocol.leases import Holder
 from siteswitch.protocol.messages import AwaitReaders, Renew

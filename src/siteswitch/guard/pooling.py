@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any, TypeVar, cast
 
-from siteswitch.calls import NotDelivered, Unreachable
+from siteswitch.network.calls import NotDelivered, Unreachable
 from siteswitch.protocol import messages as m
 from siteswitch.protocol.keys import Head, Key, Revision, Verdict, Write
 from siteswitch.protocol.versions import Version

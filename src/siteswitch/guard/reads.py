@@ -20,8 +20,8 @@ from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.stores.base import Cache, Floors, Rows, StoreError
 from siteswitch.stores.sharded import cache_name
+from siteswitch.stores.wholeness import broken_links, is_whole, load_body
 from siteswitch.waiting import Batcher, each
-from siteswitch.wholeness import broken_links, is_whole, load_body
 
 _CACHED_BYTES = {"content": 256 << 10, "blobs": 64 << 10}
 _CACHED_DATA_BYTES = 256 << 10

@@ -12,9 +12,9 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from siteswitch import clock
-from siteswitch.calls import Unreachable
 from siteswitch.guard.errors import InvalidRequest, OutcomeUnknown, Unavailable
 from siteswitch.guard.writes import FENCED_S, Writer
+from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.keys import MAX_NAME_BYTES
 from siteswitch.protocol.messages import Read

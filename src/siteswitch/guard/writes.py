@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from prometheus_client import Histogram
 
 from siteswitch import clock
-from siteswitch.calls import Unreachable
 from siteswitch.guard.admission import Admission
 from siteswitch.guard.errors import ConditionFailed, NotFound, OutcomeUnknown, Overtaken, Refused, Unavailable
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.shedding import StoreQueue
+from siteswitch.network.calls import Unreachable
 from siteswitch.payload import Payload
 from siteswitch.protocol.journal import STORES, UNCONFIRMED, Fate, Intent
 from siteswitch.protocol.keys import Key, Link, Result, Verdict, Write

@@ -7,8 +7,8 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from siteswitch import clock
-from siteswitch.calls import Network, Unreachable
 from siteswitch.config import Config
+from siteswitch.network.calls import Network, Unreachable
 from siteswitch.protocol import messages as m
 from siteswitch.protocol import quorum
 from siteswitch.protocol.journal import Entry, State

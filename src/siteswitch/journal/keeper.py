@@ -10,11 +10,11 @@ from collections import deque
 from typing import Any, Literal
 
 from siteswitch import clock, metrics
-from siteswitch.calls import Network, NotRunning, Unreachable
 from siteswitch.config import Config
 from siteswitch.journal.chain import Chain
 from siteswitch.journal.client import Journal
 from siteswitch.journal.log import Log
+from siteswitch.network.calls import Network, NotRunning, Unreachable
 from siteswitch.protocol import messages as m
 from siteswitch.protocol import quorum
 from siteswitch.protocol.contact import Contact

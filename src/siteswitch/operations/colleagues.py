@@ -4,7 +4,7 @@ import asyncio
 from functools import partial
 
 from siteswitch import clock
-from siteswitch.calls import NotDelivered, Unreachable
+from siteswitch.network.calls import NotDelivered, Unreachable
 from siteswitch.protocol import messages as m
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site

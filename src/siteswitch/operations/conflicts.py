@@ -17,8 +17,8 @@ from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
 from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores
+from siteswitch.stores.wholeness import load_body
 from siteswitch.waiting import FAULTS
-from siteswitch.wholeness import load_body
 
 Sides = tuple[Version, Payload, Payload | Literal["missing"] | None]
 """A conflict's version and bytes, and the key's current bytes: None if it is deleted, `missing` if it is dangling."""

@@ -10,7 +10,7 @@ import contextlib
 from collections.abc import Callable
 
 from siteswitch import clock
-from siteswitch.calls import NotDelivered, Unreachable
+from siteswitch.network.calls import NotDelivered, Unreachable
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import cases
 from siteswitch.protocol import messages as m

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from siteswitch import clock
-from siteswitch.calls import Unreachable
+from siteswitch.network.calls import Unreachable
 from siteswitch.operations.run import Run
 from siteswitch.protocol.journal import Lane, whole_through
 from siteswitch.protocol.versions import Version, sequence_of

@@ -23,8 +23,8 @@ from siteswitch.protocol.versions import Version, show
 from siteswitch.site import Site
 from siteswitch.stores.base import Garbage
 from siteswitch.stores.sharded import Stores
+from siteswitch.stores.wholeness import broken_links, load_body, with_broken_links
 from siteswitch.waiting import FAULTS, each, each_by_size
-from siteswitch.wholeness import broken_links, load_body, with_broken_links
 
 _SMALL_BYTES = 256 << 10
 _SETTLED = ("restored", "removed")

@@ -11,10 +11,10 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from siteswitch.calls import Unreachable
 from siteswitch.guard.errors import ConditionFailed, Unavailable
 from siteswitch.guard.transactions import Transactions
 from siteswitch.guard.writes import Writer
+from siteswitch.network.calls import Unreachable
 from siteswitch.operations.repair import Repairer, request_for
 from siteswitch.protocol.cases import LOST, Finding, FindingState
 from siteswitch.protocol.journal import Fate, Intent

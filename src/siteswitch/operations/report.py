@@ -24,8 +24,8 @@ from siteswitch.protocol.messages import Lose
 from siteswitch.protocol.transactions import transaction_of
 from siteswitch.protocol.versions import Version, epoch_of, sequence_of, show
 from siteswitch.site import Site
+from siteswitch.stores.wholeness import with_broken_links
 from siteswitch.waiting import FAULTS, batches, each, persist, together
-from siteswitch.wholeness import with_broken_links
 
 _VERSIONS_PER_PASS = 220_000
 """Bounds memory: a longer window is read several times, for a share of the keys each time."""

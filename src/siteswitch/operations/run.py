@@ -10,7 +10,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from siteswitch import clock
-from siteswitch.calls import Unreachable
+from siteswitch.network.calls import Unreachable
 from siteswitch.operations.colleagues import Colleagues
 from siteswitch.protocol.cases import Operation, Outcome, Step
 from siteswitch.protocol.journal import State

@@ -4,7 +4,7 @@ import asyncio
 from functools import partial
 
 from siteswitch import clock
-from siteswitch.calls import Unreachable
+from siteswitch.network.calls import Unreachable
 from siteswitch.operations.moves import MAX_PAUSE_S, await_scribe, bodies_answer, check_whole, expect_epoch, follow
 from siteswitch.operations.run import Ended, Run, counted, notable
 from siteswitch.operations.status import Observer

@@ -5,8 +5,8 @@ import secrets
 from typing import Any
 
 from siteswitch import clock
-from siteswitch.calls import Unreachable
 from siteswitch.guard.lease import KeeperLink
+from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import messages as m
 from siteswitch.protocol.journal import Entry
 from siteswitch.protocol.leases import Holder, Sublessor

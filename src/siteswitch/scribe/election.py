@@ -1,6 +1,6 @@
 """Opening an epoch by asking for promises, which seals every earlier one. `protocol/election.py` has the rules."""
 
-from siteswitch.calls import Unreachable
+from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import messages as m
 from siteswitch.protocol import quorum
 from siteswitch.protocol.election import Ballot, Candidate, Mandate, Refusal, Undecided

@@ -12,7 +12,7 @@ import logging
 from msgspec.structs import replace
 
 from siteswitch import clock
-from siteswitch.calls import Unreachable
+from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import cases
 from siteswitch.protocol import messages as m
 from siteswitch.protocol.cases import Switch

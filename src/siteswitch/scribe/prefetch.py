@@ -11,8 +11,8 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
+from siteswitch.stores.wholeness import load_body
 from siteswitch.waiting import Tasks, together
-from siteswitch.wholeness import load_body
 
 _SMALL_BYTES = 256 << 10
 _HELD = 64

@@ -10,7 +10,7 @@ from functools import partial
 from typing import Any
 
 from siteswitch import clock
-from siteswitch.calls import Unreachable
+from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import messages as m
 from siteswitch.protocol import quorum
 from siteswitch.protocol.election import Mandate, Refusal

@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from siteswitch import clock, metrics
-from siteswitch.calls import Unreachable
+from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import quorum
 from siteswitch.protocol.journal import Entry, Fate, Intent, Loss, Records, State
 from siteswitch.protocol.messages import Append

@@ -12,7 +12,7 @@ import uvloop
 
 from siteswitch import config
 from siteswitch.guard.lease import Lease
-from siteswitch.network import TlsNetwork
+from siteswitch.network.caller import TlsNetwork
 from siteswitch.site import Site
 from siteswitch.stores.connect import connect
 from siteswitch_lab import configs

@@ -13,7 +13,7 @@ from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.messages import Intend, Settle
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
-from siteswitch.wiring import open_site
+from siteswitch.site.wiring import open_site
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, percentiles_ms
 from siteswitch_lab.judge.bodies import PAGE_BYTES
 from siteswitch_lab.judge.options import Finite

@@ -8,7 +8,7 @@ from typing import Any, TypeVar, cast
 
 from msgspec import msgpack
 
-from siteswitch.calls import Handler, NotRunning, Unreachable
+from siteswitch.network.calls import Handler, NotRunning, Unreachable
 from siteswitch.protocol.messages import Call, reply_type
 from siteswitch_lab.simulation.events import Events
 from siteswitch_lab.simulation.loop import Process, VirtualLoop

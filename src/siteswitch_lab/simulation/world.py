@@ -7,9 +7,9 @@ from typing import Any, TypeVar
 
 from siteswitch.guard import Guard
 from siteswitch.journal.keeper import Keeper
+from siteswitch.node.services import SERVICES, Service
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.versions import Version, epoch_of
-from siteswitch.services import SERVICES, Service
 from siteswitch.site import Site
 from siteswitch_lab.simulation.disks import Disk
 from siteswitch_lab.simulation.events import Events

@@ -18,7 +18,7 @@ from siteswitch.guard.http import bodies
 from siteswitch.guard.http.headers import etag, parse_name, write_terms
 from siteswitch.guard.http.problems import Problem
 from siteswitch.guard.http.server import READS, WRITES, Front, allow, run
-from siteswitch.https import Stranger, Tokens, server_tls
+from siteswitch.network.https import Stranger, Tokens, server_tls
 
 _DATA_LENGTH, _LINKS_LENGTH = "Siteswitch-Data-Length", "Siteswitch-Links-Length"
 _MAX_LINKS_BYTES = 2 << 20

@@ -16,8 +16,8 @@ from siteswitch.protocol.journal import Intent, Loss, Store
 from siteswitch.protocol.keys import Head, Key, Revision
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.stores.base import ObjectId
+from siteswitch.stores.wholeness import in_runs
 from siteswitch.waiting import each, together
-from siteswitch.wholeness import in_runs
 
 _DIGESTED_BYTES_PER_S = 5e6
 

@@ -1,4 +1,4 @@
-"""How harness processes reach each other. `network` does it over TLS, and the simulator in memory."""
+"""A call to another node, and what its caller may conclude when no reply comes."""
 
 from collections.abc import Awaitable, Callable
 from typing import Any, Protocol

@@ -5,7 +5,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 
 from siteswitch.config import Config, ConfigError
 from siteswitch.config.exposure import exposures
-from siteswitch.network import TlsNetwork
+from siteswitch.network.caller import TlsNetwork
 from siteswitch.site import Site
 from siteswitch.stores.connect import connect
 

@@ -12,14 +12,16 @@ from pathlib import Path
 import msgspec
 import uvloop
 
-from siteswitch import api, network
+from siteswitch import api
 from siteswitch.config import Config, Node
 from siteswitch.controller.controller import Controller
 from siteswitch.journal.keeper import Keeper
 from siteswitch.journal.log import Log
+from siteswitch.network import answerer
+from siteswitch.network.caller import TlsNetwork
+from siteswitch.node.services import SERVICES, Service
 from siteswitch.scribe.scribe import Scribe
-from siteswitch.services import SERVICES, Service
-from siteswitch.wiring import open_site
+from siteswitch.site.wiring import open_site
 
 
 class _JsonLines(logging.Formatter):
@@ -53,7 +55,7 @@ async def _serve(config: Config, name: str, data_dir: Path) -> None:
             await _host(config, node, SERVICES[role](site, name))
         return
     data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
-    links = network.TlsNetwork(config)
+    links = TlsNetwork(config)
     while True:
         try:
             with contextlib.closing(Log(data_dir / "journal.sqlite")) as disk:
@@ -65,7 +67,7 @@ async def _serve(config: Config, name: str, data_dir: Path) -> None:
 
 async def _host(config: Config, node: Node, service: Keeper | Service) -> None:
     desk = service if isinstance(service, Controller) else None
-    async with network.serve(config, node, service.handle) as leave, api.serve(config, node, desk):
+    async with answerer.serve(config, node, service.handle) as leave, api.serve(config, node, desk):
         if isinstance(service, Scribe):
             # Only a scribe has no stand-in for a call in progress: a delete that it drops has an unknown outcome.
             _before_stopping(leave, service.resign)

@@ -3,13 +3,13 @@
 from dataclasses import dataclass
 from functools import cached_property
 
-from siteswitch.calls import Network
 from siteswitch.config import Config
 from siteswitch.journal.client import Journal
-from siteswitch.pacing import Pacer
+from siteswitch.network.calls import Network
 from siteswitch.protocol.journal import Lane
 from siteswitch.protocol.messages import Distrust
 from siteswitch.protocol.versions import Version
+from siteswitch.site.pacing import Pacer
 from siteswitch.stores.connect import SiteStores
 from siteswitch.stores.sharded import Stores
 from siteswitch.waiting import Tasks

@@ -1,0 +1,145 @@
+"""The answering end. It starts a task for each call, in the order that they were made.
+
+A server that stops in good order first tells each caller the number of the last call that it has begun.
+"""
+
+import asyncio
+import logging
+import ssl
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
+from typing import Union
+
+from msgspec import msgpack
+
+from siteswitch.config import Config, Node, split_address
+from siteswitch.network.calls import Handler, Unreachable
+from siteswitch.network.frames import (
+    FAILURE,
+    LEAVING,
+    MAX_OPEN_CALLS,
+    PING,
+    PONG,
+    REPLY,
+    TICK_S,
+    Framed,
+    encode,
+    tls_context,
+)
+from siteswitch.protocol.messages import CALLS
+from siteswitch.stores.base import StoreError
+
+LEAVE_S = 2.5
+
+_decode_call = msgpack.Decoder(Union[CALLS]).decode  # noqa: UP007 - built from a tuple
+
+log = logging.getLogger(__name__)
+
+
+class _Answerer(Framed):
+    """A handler runs to its end even if its caller has gone."""
+
+    def __init__(
+        self, handler: Handler, peers: set["_Answerer"], tasks: set[asyncio.Task[None]], serving: Callable[[], bool]
+    ) -> None:
+        super().__init__()
+        self._serving = serving
+        self._handler, self._peers, self._tasks = handler, peers, tasks
+        self._next_pong_at = 0.0
+        self._last_begun = 0
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._peers.add(self)
+        super().connection_made(transport)
+        if not self._serving():  # Its handshake outlasted the server.
+            self.announce_leaving()
+            self.hang_up()
+
+    def announce_leaving(self) -> None:
+        self.queue(LEAVING, 0, b"%d" % self._last_begun)
+        self._flush()
+
+    def hang_up(self) -> None:
+        """Unlike `close`, it lets what has been written arrive."""
+        self._flush()
+        if self.transport:
+            self.transport.close()
+
+    def close(self, reason: str) -> None:
+        self._peers.discard(self)
+        super().close(reason)
+
+    def data_received(self, data: bytes) -> None:
+        super().data_received(data)
+        # A ping would wait behind a large call on a slow link, so answer it before it arrives.
+        if self._inbox and self.loop.time() >= self._next_pong_at:
+            self._next_pong_at = self.loop.time() + TICK_S
+            self.queue(PONG)
+
+    def frame_received(self, kind: int, number: int, body: bytearray) -> None:
+        if kind == PING:
+            self.queue(PONG)
+        elif not self._serving():
+            self.queue(FAILURE, number, b"it is stopping")
+        elif len(self._tasks) >= MAX_OPEN_CALLS:
+            self.queue(FAILURE, number, b"it is overloaded")
+        else:
+            self._last_begun = number
+            task = self.loop.create_task(self._answer(number, body))
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
+
+    async def _answer(self, number: int, body: bytearray) -> None:
+        try:
+            reply = encode(await self._handler(_decode_call(body)))
+            if not self.closed:
+                if refusal := self.why_no_room(reply):
+                    raise Unreachable(refusal)
+                self.queue(REPLY, number, reply)
+        except Exception as error:
+            if not isinstance(error, Unreachable | StoreError):
+                log.exception("A call failed")
+            self.queue(FAILURE, number, repr(error)[:1000].encode(errors="replace"))
+
+
+@asynccontextmanager
+async def serve(config: Config, node: Node, handler: Handler) -> AsyncIterator[Callable[[], Awaitable[None]]]:
+    """Answer calls at the node's address, from peers whose certificate the configured authority signed.
+
+    It yields a function that turns new calls away and waits a little for the others to be answered.
+    """
+    peers: set[_Answerer] = set()
+    tasks: set[asyncio.Task[None]] = set()
+    serving = True
+    server = await asyncio.get_running_loop().create_server(
+        lambda: _Answerer(handler, peers, tasks, lambda: serving),
+        *split_address(node.address),
+        ssl=tls_context(config.tls, ssl.Purpose.CLIENT_AUTH),
+        ssl_handshake_timeout=10,
+        backlog=2048,
+    )
+
+    async def leave() -> None:
+        nonlocal serving
+        serving = False
+        server.close()
+        for peer in list(peers):
+            peer.announce_leaving()
+        if tasks:
+            await asyncio.wait(tasks, timeout=LEAVE_S)
+        for peer in list(peers):
+            peer.hang_up()
+        deadline = asyncio.get_running_loop().time() + TICK_S
+        while peers and asyncio.get_running_loop().time() < deadline:
+            await asyncio.sleep(0.01)
+
+    try:
+        yield leave
+    finally:
+        serving = False
+        server.close()
+        for peer in list(peers):
+            peer.close("this process is stopping")
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)

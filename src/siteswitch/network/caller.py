@@ -1,0 +1,153 @@
+"""The calling end. A call is never resent, and one that fails with `NotDelivered` never ran.
+
+A caller keeps one connection to each peer. Calls are written in the order made; replies come back in any order.
+"""
+
+import asyncio
+import functools
+import ssl
+from typing import Any, TypeVar, cast
+
+from msgspec import MsgspecError, msgpack
+
+from siteswitch.config import Config, split_address
+from siteswitch.network.calls import NotDelivered, NotRunning, Restarting, Unreachable
+from siteswitch.network.frames import (
+    CALL,
+    FAILURE,
+    LEAVING,
+    MAX_OPEN_CALLS,
+    PING,
+    REPLY,
+    TICK_S,
+    Framed,
+    encode,
+    tls_context,
+)
+from siteswitch.protocol.messages import Call, reply_type
+
+RECONNECT_S = 0.05
+RESTART_S = 15.0
+PING_TICKS = 2
+DEAD_TICKS = 7
+IDLE_TICKS = 10
+"""An unused connection is tried this often, or the first call after its peer lost power would fail."""
+
+R = TypeVar("R")
+
+
+@functools.cache
+def _reply_decoder(call_class: type[Call[Any]]) -> msgpack.Decoder[Any]:
+    return msgpack.Decoder(reply_type(call_class))
+
+
+class _Caller(Framed):
+    def __init__(self, node: str, address: str, context: ssl.SSLContext, expected_until: float) -> None:
+        super().__init__()
+        self.node = node
+        self.reason = ""
+        self.undelivered = NotDelivered
+        self.leaving = False
+        self.expected_until = expected_until
+        self.retry_at = self.loop.time() + RECONNECT_S
+        self._open: dict[int, asyncio.Future[bytearray]] = {}
+        self._last_number = 0
+        self._owed = False  # Something was asked, and nothing has been heard since.
+        self._silent_ticks = self._idle_ticks = 0
+        self._watchdog = self.loop.call_later(TICK_S, self._tick)
+        self.connecting = self.loop.create_task(self._connect(address, context))
+
+    async def _connect(self, address: str, context: ssl.SSLContext) -> None:
+        try:
+            await self.loop.create_connection(
+                lambda: self, *split_address(address), ssl=context, server_hostname="siteswitch"
+            )
+        except OSError as error:
+            self.undelivered = NotRunning if isinstance(error, ConnectionError) else NotDelivered
+            if self.loop.time() < self.expected_until:
+                self.undelivered = Restarting
+            self.close(f"no connection to {address} ({error!r})")
+
+    async def call(self, message: Call[R], timeout_s: float) -> R:
+        body = encode(message)
+        if refusal := "too many calls are open" if len(self._open) >= MAX_OPEN_CALLS else self.why_no_room(body):
+            raise NotDelivered(f"{self.node}: {refusal}")
+        number = self._last_number = self._last_number + 1
+        answer = self._open[number] = self.loop.create_future()
+        self._owed = True
+        self.queue(CALL, number, body)
+        timer = self.loop.call_later(timeout_s, self._fail, number, "no answer in time")
+        try:
+            return cast(R, _reply_decoder(type(message)).decode(await answer))
+        except MsgspecError as error:
+            raise Unreachable(f"{self.node}: its reply cannot be read ({error})") from error
+        finally:
+            timer.cancel()
+            if self._open.pop(number, None):
+                self.withdraw(number)
+
+    def _fail(self, number: int, reason: str, *, ignored: bool = False) -> None:
+        error = self.undelivered if self.withdraw(number) or ignored else Unreachable
+        answer = self._open.pop(number, None)
+        if answer and not answer.done():
+            answer.set_exception(error(f"{self.node}: {reason}"))
+
+    def data_received(self, data: bytes) -> None:
+        self._owed, self._silent_ticks, self._idle_ticks = False, 0, 0
+        super().data_received(data)
+
+    def frame_received(self, kind: int, number: int, body: bytearray) -> None:
+        if kind == FAILURE:
+            self._fail(number, body.decode(errors="replace"))
+        elif kind == REPLY and (answer := self._open.pop(number, None)) and not answer.done():
+            answer.set_result(body)
+        elif kind == LEAVING:
+            self.leaving, self.undelivered, self.reason = True, Restarting, "it is stopping"
+            self.expected_until = self.loop.time() + RESTART_S
+            for later in [later for later in self._open if later > int(body)]:
+                self._fail(later, self.reason, ignored=True)
+
+    def _tick(self) -> None:
+        self._watchdog = self.loop.call_later(TICK_S, self._tick)
+        self._idle_ticks += 1
+        if self._owed or self._open or self._idle_ticks >= IDLE_TICKS:
+            self._owed = True
+            self._silent_ticks += 1
+            if self._silent_ticks == PING_TICKS:
+                self.queue(PING)
+            elif self._silent_ticks >= DEAD_TICKS:
+                self.close("it has gone silent")
+
+    def close(self, reason: str) -> None:
+        if not self.closed:
+            super().close(reason)
+            self.reason = reason
+            self._watchdog.cancel()
+            self.connecting.cancel()
+            for number in list(self._open):
+                self._fail(number, reason)
+
+
+class TlsNetwork:
+    def __init__(self, config: Config) -> None:
+        self._config = config
+        self._context = tls_context(config.tls, ssl.Purpose.SERVER_AUTH)
+        self._peers: dict[str, _Caller] = {}
+        self._closed = False
+
+    async def call(self, node: str, message: Call[R], timeout_s: float) -> R:
+        peer = self._peers.get(node)
+        if peer is None or peer.closed or peer.leaving:
+            if self._closed or (peer and peer.loop.time() < peer.retry_at):
+                # Yield once, so that a caller which retries in a loop cannot starve the process.
+                await asyncio.sleep(0)
+                raise peer.undelivered(f"{node}: {peer.reason}") if peer else NotDelivered("this process is stopping")
+            address, expected_until = self._config.find(node)[2].address, peer.expected_until if peer else 0
+            peer = self._peers[node] = _Caller(node, address, self._context, expected_until)
+        return await peer.call(message, timeout_s)
+
+    async def close(self) -> None:
+        self._closed = True
+        for peer in self._peers.values():
+            peer.close("this process is stopping")
+        await asyncio.gather(*(peer.connecting for peer in self._peers.values()), return_exceptions=True)
