@@ -18,7 +18,7 @@ from siteswitch.api.routing import Call, Input, Refusal, Routes, stream, version
 from siteswitch.operations.conflicts import Sides
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Finding, FindingName, FindingState
-from siteswitch.protocol.keys import Key
+from siteswitch.protocol.keys import MAX_NAME_BYTES, Key
 from siteswitch.protocol.versions import show
 
 _BATCH = 5000
@@ -68,7 +68,7 @@ class Filter(Input):
     operation: OperationId
     finding: FindingName | None = None
     state: FindingState | None = None
-    search: Annotated[str, Meta(max_length=255)] = ""
+    search: Annotated[str, Meta(max_length=MAX_NAME_BYTES)] = ""
 
     async def read(self, call: Call, after: Cursor | None, limit: int) -> tuple[list[Finding], list[Finding]]:
         """The next lines, and those of them that are wanted."""

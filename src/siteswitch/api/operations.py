@@ -16,7 +16,7 @@ from siteswitch.protocol import cases
 ID_PATTERN = r"^[A-Za-z0-9._-]{1,64}\Z"
 OperationId = Annotated[str, Meta(pattern=ID_PATTERN.replace(r"\Z", "$"))]
 _MAX_WHY = 1000
-_MAX_SECONDS = 86_400
+_MOST = {"max_pause_s": cases.MAX_WAIT_S, "drain_timeout_s": cases.MAX_WAIT_S, "keys_per_s": 10**9}
 _WATCH_S = 5
 
 routes = Routes()
@@ -139,7 +139,7 @@ def _validate(order: cases.AnyOrder, config: Config) -> None:
             raise Refusal(400, f"`{name}` must be a site: {' or '.join(config.sites)}.")
     if not set(field("confirm_down", ())) <= set(config.places):
         raise Refusal(400, f"`confirm_down` may name only places: {', '.join(config.places)}.")
-    for name, most in (("max_pause_s", _MAX_SECONDS), ("drain_timeout_s", _MAX_SECONDS), ("keys_per_s", 10**9)):
+    for name, most in _MOST.items():
         if not 0 < field(name, 1) <= most:
             raise Refusal(400, f"`{name}` must be above 0 and at most {most:,}.")
     if not 0 <= (field("expect_epoch", None) or 0) < 1 << 31:

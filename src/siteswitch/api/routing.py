@@ -116,8 +116,8 @@ async def _read(request: web.Request, input_: type[msgspec.Struct]) -> msgspec.S
         raise Refusal(400, f"The request cannot be read: {error}. /openapi.json describes it.") from error
 
 
-def json_response(value: object, status: int = 200, content_type: str = "application/json") -> web.Response:
-    return web.Response(body=msgspec.json.encode(value), status=status, content_type=content_type)
+def json_response(value: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
 
 
 async def stream(request: web.Request, content_type: str, chunks: AsyncIterator[bytes]) -> web.StreamResponse:

@@ -3,7 +3,6 @@
 import logging
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from http import HTTPStatus
 from importlib.resources import files
 
 import msgspec
@@ -11,10 +10,10 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from siteswitch.api import findings, metrics, openapi, operations
-from siteswitch.api.routing import Gate, Refusal, json_response
+from siteswitch.api.routing import Gate, Refusal
 from siteswitch.config import Config, Node, split_address
 from siteswitch.controller.desk import Desk
-from siteswitch.network.https import server_tls
+from siteswitch.network.https import problem_response, server_tls
 from siteswitch.waiting import FAULTS
 
 log = logging.getLogger(__name__)
@@ -93,7 +92,4 @@ async def _problems(request: web.Request, handler: Handler) -> web.StreamRespons
         status, detail = 500, "The controller failed. Its log has the details."
     if status == 401:
         headers["WWW-Authenticate"] = "Bearer"
-    problem = {"type": "about:blank", "title": HTTPStatus(status).phrase, "status": status, "detail": detail}
-    response = json_response(problem, status, "application/problem+json")
-    response.headers.update(headers)
-    return response
+    return problem_response(status, detail, headers, type="about:blank")

@@ -1,11 +1,10 @@
 """The command that brings existing tables and buckets under the harness."""
 
-import sys
 import time
 
 import click
 
-from siteswitch.cli.outcome import Failure, Json, note
+from siteswitch.cli.outcome import Failure, Json, need_terminal, note
 from siteswitch.cli.session import Session, examples, with_session
 
 
@@ -69,8 +68,7 @@ _ENDINGS = {
 
 def _confirm(session: Session, question: str) -> None:
     if not session.yes:
-        if not sys.stdin or not sys.stdin.isatty():
-            raise Failure("refused", "There is no terminal to confirm on. Nothing changed. Add --yes.")
+        need_terminal("Add --yes.")
         if not click.confirm(question, err=True):
             raise Failure("refused", "Nothing changed.")
 

@@ -1,32 +1,28 @@
-"""Reaches the controllers, any of which may be dead or frozen.
+"""Chooses among the controllers, any of which may be dead or frozen.
 
 A request goes only down a connection whose TLS handshake has finished. A frozen controller cannot finish one, so it
 costs a moment's wait, and is never left holding an order to carry out when it wakes.
 """
 
 import json
-import socket
 import ssl
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from http.client import HTTPConnection, HTTPException, HTTPResponse
+from http.client import HTTPException
 from queue import Empty, SimpleQueue
 from threading import Event, Thread
 from typing import TypeVar
-from urllib.parse import urlencode
 
-from siteswitch.cli.outcome import USAGE_EXIT, Failure, Json
+from siteswitch.cli.connection import Connection, target
+from siteswitch.cli.outcome import Failure, Json
 from siteswitch.config import Config, ConfigError
 
-_CONNECT_S = 4
 _HEDGE_S = 0.3
 """How long a controller's handshake has to itself before the next controller is tried as well."""
 _STATUS_S = 8
 _STATUS_GRACE_S = 0.15
 _OTHER_SITE_GRACE_S = 2
-_LONGEST_TARGET = 8000
-"""A controller reads no longer request, and its refusal would pass for a fault."""
 _LOST = (OSError, HTTPException)
 
 _T = TypeVar("_T")
@@ -35,10 +31,6 @@ _T = TypeVar("_T")
 class NoContact(Failure):
     def __init__(self, seen: str) -> None:
         super().__init__("unknown", f"No controller could answer ({seen}).")
-
-
-class NotFound(Failure):
-    pass
 
 
 @dataclass(frozen=True)
@@ -63,7 +55,7 @@ class Controllers:
         except OSError as error:
             raise ConfigError(f"`tls.ca_file` ({config.tls.ca_file}) cannot be used: {error}") from error
         self._places = len(config.places)
-        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._token = token
         self.orders_sent = 0
         """How many copies of the present order may have reached a controller."""
 
@@ -74,7 +66,7 @@ class Controllers:
         """Ask all at once and trust the best informed. Later requests go first to the writer's site."""
 
         def ask(controller: Controller, _: Event) -> Json:
-            return _json(self._send(self._connect(controller), "/api/status", _STATUS_S))
+            return self._connect(controller).ask("/api/status", _STATUS_S)
 
         def rank(status: Json) -> tuple[int, int, bool]:
             return status["epoch"] or 0, len(status["places_answering"]), status["seen_from"] == status["writer"]
@@ -107,19 +99,19 @@ class Controllers:
         return best
 
     def get(self, path: str, timeout_s: float = 30, **query: object) -> Json:
-        return self._first(lambda connection: _json(self._send(connection, _target(path, query), timeout_s)))
+        return self._first(lambda connection: connection.ask(target(path, query), timeout_s))
 
     def post(self, path: str, id_: str, order: Json, timeout_s: float) -> Json:
-        def send(connection: HTTPConnection) -> Json:
+        def send(connection: Connection) -> Json:
             self.orders_sent += 1
             headers = {"Idempotency-Key": id_, "Prefer": "respond-async", "Content-Type": "application/json"}
             headers["Siteswitch-Attempt"] = str(self.orders_sent)
-            return _json(self._send(connection, path, timeout_s, json.dumps(order), headers))
+            return connection.ask(path, timeout_s, json.dumps(order), headers)
 
         return self._first(send)
 
     def download(self, path: str, **query: object) -> Iterator[bytes]:
-        response = self._first(lambda connection: self._send(connection, _target(path, query), 120))
+        response = self._first(lambda connection: connection.send(target(path, query), 120))
         try:
             while chunk := response.read(1 << 16):
                 yield chunk
@@ -127,10 +119,10 @@ class Controllers:
             reason = f"Contact was lost part-way ({type(error).__name__}), so the output is incomplete. Run it again."
             raise Failure("unknown", reason) from error
 
-    def _first(self, exchange: Callable[[HTTPConnection], _T]) -> _T:
+    def _first(self, exchange: Callable[[Connection], _T]) -> _T:
         """Try the controllers, one request at a time, until one answers. It is asked first from then on."""
 
-        def connect(controller: Controller, settled: Event) -> HTTPConnection:
+        def connect(controller: Controller, settled: Event) -> Connection:
             if settled.wait(_HEDGE_S * waiting.index(controller)):
                 raise ConnectionAbortedError
             return self._connect(controller)
@@ -171,56 +163,9 @@ class Controllers:
             Thread(target=run, args=[controller], daemon=True).start()
         return answers, settled
 
-    def _connect(self, controller: Controller) -> HTTPConnection:
-        connection = HTTPConnection(controller.address)
-        plain = socket.create_connection((connection.host, connection.port), _CONNECT_S)
-        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
-        connection.sock = self._tls.wrap_socket(plain, server_hostname="siteswitch")
-        return connection
-
-    def _send(
-        self,
-        connection: HTTPConnection,
-        target: str,
-        timeout_s: float,
-        body: str | None = None,
-        headers: dict[str, str] | None = None,
-    ) -> HTTPResponse:
-        connection.sock.settimeout(timeout_s)
-        all_headers = {**self._headers, **(headers or {}), "Connection": "close"}
-        connection.request("GET" if body is None else "POST", target, body, all_headers)
-        response = connection.getresponse()
-        if response.headers.get_content_type() == "application/problem+json":
-            raise _trouble(response.status, _json(response)["detail"])
-        if response.status not in (200, 202, 409, 504):
-            raise HTTPException(f"HTTP {response.status} {response.reason}")
-        return response
+    def _connect(self, controller: Controller) -> Connection:
+        return Connection(controller.address, self._tls, self._token)
 
 
 def _no_contact(troubles: dict[Controller, Exception]) -> NoContact:
     return NoContact("; ".join(f"{each.name} at {each.address}: {error}" for each, error in troubles.items()))
-
-
-def _trouble(status: int, detail: str) -> Exception:
-    if status >= 500:
-        return HTTPException(detail)
-    if status == 404:
-        return NotFound("refused", detail)
-    if status == 401:
-        detail = "The controller accepts no such token. Nothing changed. Set SITESWITCH_TOKEN, or `token` in the file."
-    return Failure("refused", detail, USAGE_EXIT if status in (400, 413) else None)
-
-
-def _target(path: str, query: dict[str, object]) -> str:
-    target = f"{path}?{urlencode({name: value for name, value in query.items() if value is not None})}"
-    if len(target) > _LONGEST_TARGET:
-        raise Failure("refused", "An argument is too long. A key has at most 255 bytes.", USAGE_EXIT)
-    return target
-
-
-def _json(response: HTTPResponse) -> Json:
-    try:
-        answer: Json = json.load(response)
-    except ValueError as error:
-        raise HTTPException("its answer is not JSON") from error
-    return answer

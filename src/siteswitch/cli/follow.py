@@ -11,7 +11,8 @@ import click
 
 from siteswitch import escaping
 from siteswitch.cli import wording
-from siteswitch.cli.client import Controllers, NoContact, NotFound
+from siteswitch.cli.client import Controllers, NoContact
+from siteswitch.cli.connection import NotFound
 from siteswitch.cli.outcome import Failure, Json
 
 _POLL_S = 1

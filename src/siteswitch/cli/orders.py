@@ -6,11 +6,12 @@ from typing import Any
 import click
 
 from siteswitch.cli import follow, wording
-from siteswitch.cli.outcome import Failure, Json, note
+from siteswitch.cli.outcome import Failure, Json, need_terminal, note
 from siteswitch.cli.session import Session, complete_site, examples, with_session
+from siteswitch.protocol.cases import MAX_WAIT_S
 
 _RESULT_FIELDS = ("operation", "epoch", "writer", "write_pause_seconds", "complete")
-_SECONDS = click.FloatRange(0, 86_400, min_open=True)
+_SECONDS = click.FloatRange(0, MAX_WAIT_S, min_open=True)
 
 why_option = click.option("--why", default="", metavar="TEXT", help="The reason, which history records.")
 _dry_run = click.option("--dry-run", is_flag=True, help="Run the real checks, predict the cost, and change nothing.")
@@ -37,8 +38,7 @@ def give(session: Session, type_: str, order: Json, confirm: str | None = None) 
 
 
 def _confirmed(session: Session, type_: str, order: Json, site: str) -> Json:
-    if not sys.stdin or not sys.stdin.isatty():
-        raise Failure("refused", "There is no terminal to confirm on. Nothing changed. Add --yes, or try --dry-run.")
+    need_terminal("Add --yes, or try --dry-run.")
     rehearsal = follow.run(session.controllers, type_, order | {"dry_run": True})
     if rehearsal["outcome"] not in ("done", "needs_attention"):
         session.finish(rehearsal, wording.operation)

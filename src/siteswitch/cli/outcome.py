@@ -1,5 +1,6 @@
 """How a command ends, and the two streams that it writes to: results on standard output, all else on standard error."""
 
+import sys
 from typing import Any
 
 import click
@@ -20,6 +21,11 @@ class Failure(Exception):
         self.outcome = outcome
         self.exit_code = EXIT_CODES[outcome] if exit_code is None else exit_code
         self.fields: Json = {}
+
+
+def need_terminal(instead: str) -> None:
+    if not sys.stdin or not sys.stdin.isatty():
+        raise Failure("refused", f"There is no terminal to confirm on. Nothing changed. {instead}")
 
 
 def print_json(result: Json) -> None:

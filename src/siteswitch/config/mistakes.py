@@ -15,6 +15,10 @@ import msgspec
 Convert = Callable[[Any, Any], Any]
 
 
+class ConfigError(Exception):
+    """The configuration cannot be used. The message names the key and the fix."""
+
+
 def suggest(given: object, choices: Iterable[str]) -> str:
     names = list(choices)
     close = difflib.get_close_matches(str(given).lower(), names, n=1)

@@ -2,25 +2,21 @@
 
 import asyncio
 import contextlib
-import logging
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from typing import Any
 
-from siteswitch import clock
 from siteswitch.auditor.strays import sift
 from siteswitch.controller import hooks, inspect
+from siteswitch.controller.dispatch import perform
+from siteswitch.controller.orphans import Orphans
 from siteswitch.controller.release import release_settled
 from siteswitch.network.calls import NotDelivered, Unreachable
 from siteswitch.operations import conflicts
-from siteswitch.operations.audit import audit
 from siteswitch.operations.colleagues import CHANGES, Colleagues
-from siteswitch.operations.failover import failover
-from siteswitch.operations.reconcile import reconcile
-from siteswitch.operations.rejoin import rejoin
 from siteswitch.operations.run import Ended, Run, notable
 from siteswitch.operations.status import Observer
-from siteswitch.operations.switch import abort, switch
 from siteswitch.protocol import cases
 from siteswitch.protocol import messages as m
 from siteswitch.protocol.cases import AnyOrder, Finding, FindingState, Operation, Problem, Status
@@ -30,11 +26,8 @@ from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
 from siteswitch.waiting import FAULTS, persist, repeat
 
-log = logging.getLogger(__name__)
 _RUNS_KEPT = 200
 _CLAIM_S = 5.0
-_TAKEOVER_REVISIONS = 1_000_000
-"""Puts a new owner's record so far ahead that the old owner, should it wake, can save nothing."""
 
 
 class Controller:
@@ -45,7 +38,7 @@ class Controller:
         self._observer = Observer(site, self._colleagues)
         self._runs: dict[str, Run] = {}
         self._repairing = asyncio.Lock()
-        self._orphaned_at: dict[str, float] = {}
+        self._orphans = Orphans(site, name, self._colleagues, self._runs, self._launch)
 
     async def run(self) -> None:
         site = self._site
@@ -54,7 +47,7 @@ class Controller:
             self._observer.start()
             self._colleagues.start()
             site.tasks.spawn(repeat("releasing stranded writes", self._release_if_leading, 2))
-            await repeat("looking for orphaned operations", self._adopt, 0.3)
+            await repeat("looking for orphaned operations", self._orphans.take_over, 0.3)
         finally:
             site.tasks.cancel()
 
@@ -169,7 +162,8 @@ class Controller:
                 await run.claim()
         except FAULTS:
             return Ended("refused", f"{self.site}'s database does not answer.", "Run `check`.")
-        work = self._site.tasks.spawn(hooks.around(run, self._perform))
+        carry_out = partial(perform, observer=self._observer, repairing=self._repairing)
+        work = self._site.tasks.spawn(hooks.around(run, carry_out))
         try:
             while not (await asyncio.wait([work], timeout=0.25))[0]:
                 with contextlib.suppress(*FAULTS):
@@ -177,35 +171,6 @@ class Controller:
         finally:
             work.cancel()
         return work.result()
-
-    async def _perform(self, run: Run) -> Ended:
-        order, observer = run.operation.order, self._observer
-        try:
-            match order:
-                case cases.Switch():
-                    return await switch(run, order, observer)
-                case cases.Failover():
-                    return await failover(run, order, observer)
-                case cases.Abort():
-                    return await abort(run)
-                case cases.Audit():
-                    return await audit(run, order)
-                case cases.Resolve():
-                    return await conflicts.resolve(run, order)
-            async with contextlib.nullcontext() if order.dry_run else self._repairing:
-                if isinstance(order, cases.Rejoin):
-                    return await rejoin(run, order)
-                return await reconcile(run, order)
-        except Ended as ending:
-            return ending
-        except Exception as error:
-            if not isinstance(error, FAULTS):
-                log.exception("an operation failed", extra={"operation": run.operation.id})
-            begun = run.operation.begun
-            next_step = "Run `check`, then the same command again: it carries on from where it stopped."
-            return Ended(
-                "needs_attention" if begun else "refused", f"It could not go on: {error or repr(error)}.", next_step
-            )
 
     async def _keep(self, save: Callable[[], Awaitable[None]]) -> None:
         """Record how an operation ended. Its answer waits only briefly for that."""
@@ -215,31 +180,6 @@ class Controller:
                 await persist(save, 3600)
 
         await asyncio.wait([self._site.tasks.spawn(insist())], timeout=1)
-
-    async def _adopt(self) -> None:
-        """Carry on what another controller of this site, or an earlier life of this one, has left unfinished."""
-        here, now = self._site.config.places[self.site].controllers, clock.now()
-        unfinished = [op for op in await notable(self._site) if op.outcome is None and op.controller in here]
-        with contextlib.suppress(Unreachable):
-            state = self._site.journal.state
-            if (pending := state.failover) and state.writer == self.site:
-                report = await self._casebook.operation(pending.operation)
-                report = report or Operation(pending.operation, cases.Failover(self.site), "", time.time(), self._name)
-                report.outcome, report.steps = None, report.steps or [cases.Step("seal")]
-                unfinished = [report, *(op for op in unfinished if op.id != report.id)]
-        orphans = {}
-        for operation in unfinished:
-            run, owner = self._runs.get(operation.id), operation.controller
-            running = self._colleagues.runs(owner, operation.id)
-            if not running and not (run and run.operation.outcome is None):
-                orphans[operation.id] = since = self._orphaned_at.get(operation.id, now)
-                if now - since > 1 + 0.5 * list(here).index(self._name):
-                    operation.controller, operation.steps = self._name, operation.steps or [cases.Step(cases.CHECK)]
-                    operation.revision = (operation.revision // _TAKEOVER_REVISIONS + 1) * _TAKEOVER_REVISIONS
-                    if await self._casebook.save(operation):
-                        log.warning("taking over from %s", owner, extra={"operation": operation.id})
-                        self._launch(Run(self._site, operation, self._colleagues))
-        self._orphaned_at = orphans
 
     async def _release_if_leading(self) -> None:
         if self._colleagues.leads() and not self._repairing.locked():

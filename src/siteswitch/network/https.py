@@ -1,7 +1,11 @@
-"""What every HTTP server of the harness needs: its certificate, and its callers' tokens."""
+"""What every HTTP server of the harness needs: its certificate, its callers' tokens, and one form of error."""
 
 import hmac
 import ssl
+from http import HTTPStatus
+
+import msgspec
+from aiohttp import web
 
 from siteswitch.config import ConfigError, Secret, Tls
 
@@ -15,6 +19,13 @@ def server_tls(tls: Tls) -> ssl.SSLContext:
     except OSError as error:
         raise ConfigError(f"The files named in `tls` cannot be used: {error}") from error
     return context
+
+
+def problem_response(status: int, detail: str, headers: dict[str, str], **fields: str) -> web.Response:
+    """RFC 9457."""
+    body = msgspec.json.encode({"title": HTTPStatus(status).phrase, "status": status, "detail": detail, **fields})
+    headers = {"Content-Type": "application/problem+json", "Cache-Control": "no-store", **headers}
+    return web.Response(status=status, body=body, headers=headers)
 
 
 class Stranger(Exception):

@@ -12,6 +12,8 @@ FindingName = Literal["lost", "maybe_lost", "stale", "dangling", "resurrected", 
 FindingState = Literal["open", "restored", "conflict", "removed", "given_up"]
 Outcome = Literal["done", "refused", "aborted", "needs_attention", "unknown"]
 
+MAX_WAIT_S = 86_400
+"""The longest time that an order may allow for anything."""
 LOST: tuple[FindingName, ...] = ("lost", "maybe_lost")
 DAMAGE = "damage"
 """The `operation` of findings that auditors make in passing: a committed write of which no site has a good copy."""

@@ -1,8 +1,5 @@
 """Errors as `application/problem+json`. The status tells a client whether its write may have happened."""
 
-from http import HTTPStatus
-
-import msgspec
 from aiohttp import web
 
 from siteswitch.guard import (
@@ -14,6 +11,7 @@ from siteswitch.guard import (
     Overtaken,
     Unavailable,
 )
+from siteswitch.network.https import problem_response
 
 _ENDINGS: dict[type[GuardError], tuple[int, str]] = {
     InvalidRequest: (400, "The request is out of bounds."),
@@ -33,12 +31,7 @@ class Problem(Exception):
         self.fields = fields
 
     def response(self) -> web.Response:
-        body = {"title": HTTPStatus(self.status).phrase, "status": self.status, "detail": str(self), **self.fields}
-        return web.Response(
-            status=self.status,
-            body=msgspec.json.encode(body),
-            headers={"Content-Type": "application/problem+json", "Cache-Control": "no-store", **self.headers},
-        )
+        return problem_response(self.status, str(self), self.headers, **self.fields)
 
 
 def problem_of(error: GuardError) -> Problem:

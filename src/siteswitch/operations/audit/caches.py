@@ -15,7 +15,7 @@ class CacheAudit:
         self._evicted_through = min(scope.marks[site].get("cache", 0), scope.horizon)
 
     async def run(self) -> None:
-        await self._scope.walk(self._name, self._read, self._check)
+        await self._scope.walker.walk(self._name, self._read, self._check)
 
     async def _read(self, cursor: str) -> tuple[str, int, list[Key]]:
         cursor, keys = await self._cache.keys(cursor)

@@ -37,18 +37,18 @@ class RowsAudit:
         self._id = scope.run.operation.id
 
     async def run(self) -> None:
-        await self._scope.walk(f"rows {self._shard}", self._read, self._check, paced_as="rows")
+        await self._scope.walker.walk(f"rows {self._shard}", self._read, self._check, paced_as="rows")
 
     async def _read(self, cursor: str) -> tuple[str, int, _Page]:
         """One range of keys, as far as every site's page reaches."""
-        after, size = tuple(json.loads(cursor)) if cursor else None, self._scope.page_size
+        after, size = tuple(json.loads(cursor)) if cursor else None, self._scope.walker.page_size
         scans = await together(rows.scan(after, size) for rows in self._rows.values())
         through = min((scan[-1].key for scan in scans if len(scan) == size), default=None)
         heads = [{head.key: head for head in scan if not through or head.key <= through} for scan in scans]
         return json.dumps(through) if through else "", max(map(len, heads)), _Page(after, through, heads)
 
     async def _check(self, page: _Page) -> None:
-        ours, theirs, size = page.heads[0], page.heads[-1], self._scope.page_size
+        ours, theirs, size = page.heads[0], page.heads[-1], self._scope.walker.page_size
         unlike = [key for key, head in ours.items() if theirs.get(key) != head] + list(theirs.keys() - ours.keys())
         differing = {key for key in unlike if self._differ([ours.get(key), theirs.get(key)])}
         after, more = page.after, True

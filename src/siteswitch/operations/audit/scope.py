@@ -1,27 +1,18 @@
-"""What the parts of an audit share: which sites and versions it may judge, its pace, its cursors and its findings."""
+"""What the parts of an audit share: which sites and versions it may judge, and where its findings go."""
 
-import asyncio
 import contextlib
-from collections import Counter, deque
-from collections.abc import Awaitable, Callable, Sequence
-from functools import partial
+from collections import Counter
+from collections.abc import Sequence
 from typing import TypeVar
 
-from siteswitch import clock
+from siteswitch.operations.audit.walker import Walker
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import State, whole_through
 from siteswitch.protocol.messages import Call
-from siteswitch.waiting import FAULTS, persist
+from siteswitch.waiting import FAULTS
 
 Answer = TypeVar("Answer")
-Page = TypeVar("Page")
-
-_KEYS_IN_PAGES = 5000
-"""In one page of every shard. A page costs a round trip to the other site."""
-_PAGES_AT_ONCE = 3
-_RETRY_S = 30
-_FINISHED = "finished"
 
 
 def _membership(state: State) -> object:
@@ -40,10 +31,8 @@ class Scope:
         self.horizon = min(map(whole_through, self.marks.values()))
         """Every write up to here had been settled and verified when the audit began. Later ones are not judged."""
         self.predicted: Counter[str] = Counter()
-        self.page_size = int(min(max(keys_per_s, 1), max(1000, _KEYS_IN_PAGES // len(self.site.stores.rows))))
+        self.walker = Walker(run, keys_per_s, self.confirm)
         self._membership = _membership(state)
-        self._keys_per_s = keys_per_s
-        self._next_page_at: dict[str, float] = {}
 
     def confirm(self) -> None:
         """A failover, or rows that went back in time, would make what the audit saw before it a false guide."""
@@ -71,43 +60,3 @@ class Scope:
             with contextlib.suppress(*FAULTS):
                 return await self.site.network.call(controller, call, timeout_s)
         return await self.site.network.call(last, call, timeout_s)
-
-    async def walk(
-        self,
-        name: str,
-        read: Callable[[str], Awaitable[tuple[str, int, Page]]],
-        check: Callable[[Page], Awaitable[None]],
-        paced_as: str = "",
-    ) -> None:
-        """Check every page, a few at a time, starting where the operation's record says that it had got to.
-
-        `read` takes a cursor, at first empty, and gives the next (empty at the end), the number of keys and the page.
-        Each walk may go at the audit's rate, but those that are paced as one share it.
-        """
-        resume, name = self.run.operation.resume, f"audit {name}"
-        stored = resume.get(name, "at ")
-        if stored == _FINISHED:
-            return
-        cursor, more = stored.removeprefix("at "), True
-        checks: deque[tuple[str, int, asyncio.Task[None]]] = deque()
-        try:
-            while more or checks:
-                if more and len(checks) < _PAGES_AT_ONCE and not (checks and checks[0][2].done()):
-                    self.confirm()
-                    cursor, keys, page = await persist(partial(read, cursor), _RETRY_S)
-                    checks.append((cursor, keys, asyncio.create_task(persist(partial(check, page), _RETRY_S))))
-                    more = bool(cursor)
-                    await self._pace(paced_as or name, keys)
-                else:
-                    reached, keys, checked = checks.popleft()
-                    await checked
-                    resume[name] = f"at {reached}" if reached else _FINISHED
-                    self.run.advance(self.run.operation.steps[-1].done + keys)
-        finally:
-            for _, _, unfinished in checks:
-                unfinished.cancel()
-
-    async def _pace(self, name: str, keys: int) -> None:
-        now = clock.now()
-        self._next_page_at[name] = max(self._next_page_at.get(name, now), now - 1) + keys / self._keys_per_s
-        await asyncio.sleep(self._next_page_at[name] - now)

@@ -23,13 +23,13 @@ class StraysAudit:
         self._id = scope.run.operation.id
 
     async def run(self) -> None:
-        await self._scope.walk(f"{self._store} {self._site}", self._read, self._check)
+        await self._scope.walker.walk(f"{self._store} {self._site}", self._read, self._check)
 
     async def _read(self, cursor: str) -> tuple[str, int, Sequence[ObjectId | str]]:
         scope = self._scope
         if self._site == scope.site.name:
-            return await sift(self._stores, self._store, cursor, scope.page_size)
-        return await scope.ask_peer(Sift(self._store, cursor, scope.page_size), _SIFT_S)
+            return await sift(self._stores, self._store, cursor, scope.walker.page_size)
+        return await scope.ask_peer(Sift(self._store, cursor, scope.walker.page_size), _SIFT_S)
 
     async def _check(self, page: Sequence[ObjectId | str]) -> None:
         scope = self._scope

@@ -1,0 +1,226 @@
+"""Every table and key of the configuration file.
+
+A node's name is its identity. Its address is only how the reader of this file reaches it, so machines in different
+places may have files that differ in addresses and in nothing else.
+"""
+
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct, field
+
+from siteswitch.config.mistakes import ConfigError, suggest
+from siteswitch.config.secrets import Secret
+
+Role = Literal["keeper", "scribe", "auditor", "controller", "relay"]
+BodyStore = Literal["content", "blobs"]
+Address = Annotated[str, Meta(pattern=r"^[^\s/@]+:\d{1,5}$", description='"HOST:PORT"')]
+RowsUrl = Annotated[
+    str,
+    Meta(
+        pattern=r"^[\w+]+://(?![^/@]*:[^/@]*@)\S+$",
+        description='a URL such as "postgresql://USER@HOST:5432/DATABASE", with the password in `password` instead',
+    ),
+]
+Endpoint = Annotated[str, Meta(pattern=r"^\w+://\S+$", description='a URL such as "https://s3.example.org"')]
+
+
+class Section(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    pass
+
+
+class Node(Section, frozen=True):
+    address: Address
+    """Where other harness processes call it."""
+    http: Address | None = None
+    """Where it serves /metrics and, on a controller, the API and the console."""
+
+
+class Store(Section, frozen=True, kw_only=True):
+    adapter: str | None = None
+    """The name of another package's adapter, to use in place of the built-in one."""
+    options: dict[str, Any] = field(default_factory=dict)
+    """That adapter's own settings."""
+
+
+class RowsConfig(Store, frozen=True):
+    """One shard. Each value is a libpq URL without a password; `primary` may list every node that can lead."""
+
+    primary: RowsUrl
+    password: Secret
+    replica: RowsUrl | None = None
+
+
+class ContentConfig(Store, frozen=True):
+    hosts: list[Address]
+    datacenter: str
+    keyspace: str
+    user: str
+    password: Secret
+    ca_file: Path | None = None
+    """Turns TLS on. It must have signed each host's certificate, for the host's IP address."""
+
+
+class BlobsConfig(Store, frozen=True):
+    endpoints: list[Endpoint]
+    bucket: str
+    region: str
+    access_key: Secret
+    secret_key: Secret
+    ca_file: Path | None = None
+    """Trusted for `https` endpoints, besides the system's authorities."""
+
+
+class CacheConfig(Store, frozen=True):
+    nodes: list[Address]
+    password: Secret
+    ca_file: Path | None = None
+    """Turns TLS on. It must have signed each node's certificate."""
+    database: Annotated[int, Meta(ge=0)] = 0
+    """The harness empties it at times, so nothing else may use it."""
+
+
+class Place(Section, frozen=True):
+    """A site has everything here. The witness has only keepers."""
+
+    keepers: dict[str, Node]
+    url: str = ""
+    """The website's address at this site, for redirects."""
+    scribes: dict[str, Node] = field(default_factory=dict)
+    auditors: dict[str, Node] = field(default_factory=dict)
+    controllers: dict[str, Node] = field(default_factory=dict)
+    relays: dict[str, Node] = field(default_factory=dict)
+    """With any, the site's guards take their read leases through these instead of from the keepers."""
+    rows: list[RowsConfig] = field(default_factory=list)
+    content: ContentConfig | None = None
+    blobs: BlobsConfig | None = None
+    cache: CacheConfig | None = None
+
+    def nodes(self) -> dict[Role, dict[str, Node]]:
+        return {
+            "keeper": self.keepers,
+            "scribe": self.scribes,
+            "auditor": self.auditors,
+            "controller": self.controllers,
+            "relay": self.relays,
+        }
+
+
+class Kind(Section, frozen=True):
+    body: BodyStore | None = None
+    """The store that holds this kind's bodies."""
+    render: str | None = None
+    """`module:function` that makes a body again from its row's data, bytes to bytes."""
+
+
+class Tls(Section, frozen=True):
+    ca_file: Path
+    cert_file: Path | None = None
+    """With `key_file`, a node's proof that it belongs. It names the host `siteswitch`. Operators need neither."""
+    key_file: Path | None = None
+
+
+class Token(Section, frozen=True):
+    role: Literal["viewer", "operator"]
+    secret: Secret
+
+
+class Hook(Section, frozen=True):
+    when: list[Literal["before", "after", "abort"]]
+    operations: list[Literal["switch", "failover", "rejoin", "reconcile", "resolve", "audit", "abort"]] = field(
+        default_factory=lambda: ["switch", "failover"]
+    )
+    command: list[str] = field(default_factory=list)
+    """A program and its arguments. It gets the event on standard input."""
+    url: Secret | None = None
+    """Where to POST the event."""
+    timeout_s: Annotated[float, Meta(gt=0, le=60)] = 10
+
+    def __post_init__(self) -> None:
+        if bool(self.command) == bool(self.url):
+            raise ValueError("give either `command` or `url`")
+
+
+class Retention(Section, frozen=True):
+    revisions: Annotated[int, Meta(ge=1, le=2**31 - 1)] = 3
+    """Revisions kept for each key, the current one included."""
+    journal_records: Annotated[int, Meta(ge=100_000, le=10**12)] = 1_000_000
+    """Records kept after both sites have verified them, so that a restored store can catch up without a full copy."""
+
+
+class Bucket(Section, frozen=True):
+    site: str
+    """Where it is. It is reached with the endpoints and keys of that site's `blobs`."""
+    bucket: str
+    prefix: str = ""
+    """A folder. It is not part of a key's name."""
+
+
+class Adopt(Section, frozen=True):
+    tables: list[str] = field(default_factory=list)
+    """Names or patterns, such as `shop_*`. Outside the schema `public`, write `SCHEMA.NAME`."""
+    buckets: dict[str, Bucket] = field(default_factory=dict)
+    """By the kind that their objects become."""
+
+
+class Config(Section, frozen=True):
+    format: Literal[1]
+    first_writer: str
+    places: dict[str, Place]
+    kinds: dict[str, Kind]
+    tls: Tls
+    tokens: dict[str, Token] = field(default_factory=dict)
+    """Who may use the controllers, by the name that history records."""
+    token: Secret | None = None
+    """What the commands present to the controllers."""
+    clients: dict[str, Secret] = field(default_factory=dict)
+    """The tokens of the applications that may use the guard over HTTP."""
+    slices: Annotated[int, Meta(ge=1, le=1024)] = 2
+    """How many parts each shard's keys are split into for the auditors. Fixed once the stores hold data."""
+    private_network: bool = False
+    """The operator's word that nobody else can see the traffic to the stores, so that they need no TLS."""
+    retention: Retention = Retention()
+    adopt: Adopt = field(default_factory=Adopt)
+    hooks: dict[str, Hook] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        if len(self.sites) != 2 or len(self.places) > 3:
+            raise ValueError("`places` needs exactly two sites (places with `rows`) and at most one witness")
+        if self.first_writer not in self.sites:
+            raise ValueError(f"`first_writer` must be one of {', '.join(self.sites)}")
+        if len({len(self.places[site].rows) for site in self.sites}) != 1:
+            raise ValueError("both sites need the same number of `rows` shards")
+
+    @property
+    def sites(self) -> list[str]:
+        return sorted(name for name, place in self.places.items() if place.rows)
+
+    def site(self, name: str) -> Place:
+        if name not in self.sites:
+            raise ConfigError(f"There is no site {name!r}. The sites are {' and '.join(self.sites)}.")
+        return self.places[name]
+
+    def peer_of(self, site: str) -> str:
+        return next(name for name in self.sites if name != site)
+
+    def keepers(self) -> dict[str, tuple[str, ...]]:
+        """The keepers' names, by place."""
+        return {name: tuple(place.keepers) for name, place in self.places.items()}
+
+    def find(self, name: str) -> tuple[str, Role, Node]:
+        """The place, role and addresses of a node."""
+        for place_name, place in self.places.items():
+            for role, nodes in place.nodes().items():
+                if name in nodes:
+                    return place_name, role, nodes[name]
+        raise ConfigError(f"No node is named {name!r}. {suggest(name, self.node_names())}")
+
+    def node_names(self) -> list[str]:
+        return [name for place in self.places.values() for nodes in place.nodes().values() for name in nodes]
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not (host and port.isdecimal() and int(port) < 1 << 16):
+        raise ConfigError(f"Write the address {address!r} as HOST:PORT.")
+    return host.strip("[]"), int(port)

@@ -1,0 +1,49 @@
+"""Which operation carries out which order, and how it ends when it cannot go on."""
+
+import asyncio
+import contextlib
+import logging
+
+from siteswitch.operations import conflicts
+from siteswitch.operations.audit import audit
+from siteswitch.operations.failover import failover
+from siteswitch.operations.reconcile import reconcile
+from siteswitch.operations.rejoin import rejoin
+from siteswitch.operations.run import Ended, Run
+from siteswitch.operations.status import Observer
+from siteswitch.operations.switch import abort, switch
+from siteswitch.protocol import cases
+from siteswitch.waiting import FAULTS
+
+log = logging.getLogger(__name__)
+
+
+async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ended:
+    """Repairs take turns, by holding `repairing`."""
+    order = run.operation.order
+    try:
+        match order:
+            case cases.Switch():
+                return await switch(run, order, observer)
+            case cases.Failover():
+                return await failover(run, order, observer)
+            case cases.Abort():
+                return await abort(run)
+            case cases.Audit():
+                return await audit(run, order)
+            case cases.Resolve():
+                return await conflicts.resolve(run, order)
+        async with contextlib.nullcontext() if order.dry_run else repairing:
+            if isinstance(order, cases.Rejoin):
+                return await rejoin(run, order)
+            return await reconcile(run, order)
+    except Ended as ending:
+        return ending
+    except Exception as error:
+        if not isinstance(error, FAULTS):
+            log.exception("an operation failed", extra={"operation": run.operation.id})
+        begun = run.operation.begun
+        next_step = "Run `check`, then the same command again: it carries on from where it stopped."
+        return Ended(
+            "needs_attention" if begun else "refused", f"It could not go on: {error or repr(error)}.", next_step
+        )
