@@ -45,3 +45,19 @@ Only the third was built, so the first two are argued and not measured.
 on an overloaded machine: each is a write of its own, and is then copied to the standby. It has not been profiled.
 
 With the machine quieter, the same 5,000 small files took 16 s, or about 300 a second, with no change to the code. Most of that gap had been the load.
+
+## A transaction kept without the one that it built on
+
+A failover undid everything after the first transaction that was *known* lost. Reading suggested that one of unknown outcome needs the same,
+and real stores showed it. A guard commits a transfer from 70 to 71 and dies before it tells the scribe. A second transfer, from 71 to 72, has
+its fate, so an auditor copies it. After the failover the three balances were 100, 100 and 101, and the report named row 70 alone.
+
+| Option | Verdict |
+| --- | --- |
+| Copy no transaction while an earlier one is open | Then a row that is present came in commit order. But a skipped stream, a full copy and a fetch of a newer head each break that order too. Not built. |
+| Undo only those that share a row with it | A foreign key, or a value that was read, is a dependency with no shared row. |
+| **Undo everything after it** | Taken. An intent stays open for at most about 3 s, so that much more may be reported and replayed, though it had arrived. |
+
+The same script found a second fault by reading. `reconcile --give-up-on` groups rows by their stranded revisions, and the first transfer has none,
+so it would have replayed the second alone. A loss does not store its transaction. Adding that needs a migration, so when giving up, any
+row with a lost write that no site holds makes its group a conflict.

@@ -77,6 +77,11 @@ next one is verified. If that peer then takes over after all, the next one is lo
 old site answered "not found" for a key that the writer had. The rejoin now hands back the revision beneath each lost write. It does so only
 after a failover to a site that was no member, or one in doubt, since asking for 60,000 heads across the link would slow every other repair.
 
+A third way leads there, and [the independent check](independent-check.md#what-it-found) met it: the standby's rows are restored from a backup just before
+the failover. The old site had collected on marks that were true when published. In the simulator the rejoined site said "not found" while the
+writer served the older revision, until the replay. A promotion that finds its rows below what was published or required now asks for the same
+handing back. A key that is newer than the backup has no older revision, and is "not found" at both sites until it is replayed.
+
 ## Wrong guesses
 
 - The first version took any timeout as "it may be running again". A call that was on its way as the peer lost power

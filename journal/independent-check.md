@@ -55,8 +55,9 @@ The model had shown it. Its variant `FENCED_STANDBY` had the same election rule 
 assertion was weaker. Reading that change gave the script; no random episode had.
 
 **A rejoining site said "not found" of a page that both sites had held.** This was two reads at `83c132c`, after the standby's rows had been
-restored just before a failover. The key was reported lost, and was restored 6 s later. The manual allows that answer, so the rule was
-relaxed for such keys; that record was not judged again. Probably the old site had collected the revision beneath its lost writes.
+restored just before a failover. The key was reported lost, and was restored 6 s later. The rule was relaxed for such keys, and
+that record was not judged again. The simulator later reproduced it: the old site had collected the revision beneath its lost writes, and
+the writer served that revision meanwhile. [The rejoin now hands it back](going-alone.md#a-site-that-was-given-up-on).
 
 The checker was also wrong in wanting a report line for a page that was written after the failover and listed a dangling file. And at
 first its operator never repeated `reconcile --give-up-on`, which had left a finding open at a site that wrote alone.

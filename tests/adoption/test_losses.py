@@ -144,6 +144,41 @@ async def test_rows_that_arrive_in_any_order_are_kept_and_a_failover_leaves_whol
     assert await balances(app, 20, 21, 24) == [99, 100, 101]
 
 
+async def build_on_a_transaction_that_stays_undecided(app, first, second, third):
+    """Its guard dies just after the commit. The next one's fate is known, so an auditor copies that one alone."""
+    await caught_up(app)
+    app.lab.stall("rows")
+    here, there = (PostgresRows(app.lab.config().places[site].rows[0]) for site in (app.writer, app.standby))
+
+    async def say_nothing(*_):
+        pass
+
+    async with app.guard() as dying, app.guard() as healthy, app.connect() as connection:
+        dying.transactions.settle = say_nothing
+        for opened, statements in ((dying, transfer(first, second)), (healthy, transfer(second, third))):
+            async with opened.transaction(connection):
+                await connection.execute(statements)
+        await there.copy_in([(await here.history(("table:accounts", str(id_))))[0] for id_ in (second, third)])
+        lose_the_writer(app)
+    await asyncio.gather(here.close(), there.close())
+
+
+async def test_a_transaction_is_not_kept_without_an_undecided_one_that_it_built_on(app):
+    await build_on_a_transaction_that_stays_undecided(app, 70, 71, 72)
+    found = await balances(app, 70, 71, 72), {key for _, key in app.report()}
+    bring_it_back(app)
+    await app.agree(*TABLES)
+    assert (found, await balances(app, 70, 71, 72)) == (([100, 100, 100], {"70", "71", "72"}), [99, 100, 101])
+
+
+async def test_giving_up_replays_no_transaction_that_built_on_one_that_is_gone(app):
+    await build_on_a_transaction_that_stays_undecided(app, 73, 74, 75)
+    counts = app.must("reconcile", "--give-up-on", app.standby)["counts"]
+    bring_it_back(app)
+    await app.agree(*TABLES)
+    assert (counts, await balances(app, 73, 74, 75)) == ({"given_up": 1, "conflict": 2}, [100, 100, 100])
+
+
 async def test_a_key_change_that_never_committed_loses_no_row(app):
     await caught_up(app)
     async with app.guard() as opened:

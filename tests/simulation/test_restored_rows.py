@@ -8,13 +8,14 @@ from functools import partial
 import pytest
 
 from siteswitch.guard.admission import Admission
+from siteswitch.protocol.cases import Failover, Rejoin
 from siteswitch.protocol.journal import LANES, Fate
-from siteswitch_lab.simulation.clients import FILES, KEYS
+from siteswitch_lab.simulation.clients import FILES, KEYS, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.stores.rows import Tables
 
-FILE = FILES[0]
+FILE, PAGE = FILES[0], PAGES[0]
 
 
 def lose_fates(patch):
@@ -79,3 +80,32 @@ async def restore_a_second_shard(world, clients, faults, operator):
 
 def test_a_shard_that_is_already_behind_does_not_hide_that_another_went_back():
     assert run_script(restore_a_second_shard, Layout(shards=2, journal_records=150)).offences == []
+
+
+async def fail_over_to_a_restored_standby(noticed, world, clients, faults, operator):
+    faults.loses_data = True
+    [rows] = world.storage.sites["west"].rows
+    await clients.write(clients.new_put(PAGE), "east")
+    await asyncio.sleep(2)
+    backup = copy.deepcopy(rows.tables)
+    await clients.write(clients.new_put(PAGE), "east")
+    await asyncio.sleep(4)  # Both sites have the second revision, and collect the first.
+    with faults.stopped("east"):
+        world.kill("west-auditor-0")
+        rows.restore(backup)
+        if noticed:
+            world.start("west-auditor-0")
+            await asyncio.sleep(3)
+        assert (await operator.order(Failover("west"))).outcome == "done"
+        if not noticed:
+            world.start("west-auditor-0")
+    rejoin, answers = asyncio.create_task(operator.order(Rejoin("east"))), set()
+    while not rejoin.done():
+        answers |= {(site, (await clients.read(PAGE, site)).outcome) for site in ("east", "west")}
+        await asyncio.sleep(0.01)
+    assert not {("east", "absent"), ("west", "absent")} & answers, answers
+
+
+@pytest.mark.parametrize("noticed", [False, True])
+def test_a_rejoining_site_does_not_deny_a_page_whose_lost_write_it_had_taken_for_safe(noticed):
+    assert run_script(partial(fail_over_to_a_restored_standby, noticed), Layout(revisions=1)).offences == []

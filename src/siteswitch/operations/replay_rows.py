@@ -5,7 +5,7 @@ gone over twice: once to gather the writes, and once they have been replayed, to
 """
 
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -23,6 +23,7 @@ from siteswitch.protocol.transactions import MAX_ROWS, Change, connected
 from siteswitch.protocol.versions import Version, show
 from siteswitch.site import Site
 from siteswitch.stores.base import Floors, NotSent
+from siteswitch.stores.losses import pages_of_losses
 from siteswitch.stores.sharded import Stores
 from siteswitch.waiting import FAULTS, batches, each, persist
 
@@ -30,6 +31,8 @@ if TYPE_CHECKING:
     from siteswitch.stores.postgres.tables import Tables
 
 Group = list[Change]
+Span = tuple[Version, int]
+"""A transaction's first version, and how many rows it has."""
 
 _PAGE = 1_000
 _AT_ONCE = 4
@@ -40,7 +43,7 @@ _CHANGED = "a row of its transaction has changed since"
 class _Data(msgspec.Struct):
     """A tombstone that came from the journal has none."""
 
-    transaction: tuple[Version, int] = (0, 0)
+    transaction: Span = (0, 0)
     row: msgspec.Raw = msgspec.Raw()
 
 
@@ -149,16 +152,18 @@ class RowsRepairer(Repairer):
         heads = await self._stores.heads(writes)  # First, or another run's replay could pass for a change.
         replayed = await self._tables.replayed(list(requests.values()))
         waiting: list[Group] = []
-        for members in await self._transactions(keys):
+        stranded = await self._stranded(keys)
+        gone = (keys - writes.keys()) | (await self._partly_gone(keys, stranded) if self._give_up else set())
+        for members in await self._transactions(keys, set(stranded.values())):
             group = [
                 change_for(writes[key][0], writes[key][0].version, requests[key], writes[key][1])
                 for key in sorted(members & writes.keys())
             ]
             self._restored([change for change in group if change.request in replayed])
             group = [change for change in group if change.request not in replayed]
-            if members - writes.keys():
+            if members & gone:
                 if self._give_up:
-                    await self._conflict(group, "a row of its transaction is gone")
+                    await self._conflict(group, "a row of its transaction, or of one that shares a row, is gone")
             elif any(
                 writes[key][2] or (key in heads and heads[key].version >= change.below)
                 for change in group
@@ -169,15 +174,24 @@ class RowsRepairer(Repairer):
                 waiting.append(group)
         await self._write_all(sorted(waiting, key=lambda group: min(change.below for change in group)))
 
-    async def _transactions(self, keys: set[Key]) -> list[set[Key]]:
-        """These keys, grouped by the lost transactions that changed them."""
-        spans: set[tuple[Version, int]] = set()
+    async def _stranded(self, keys: set[Key]) -> dict[Version, Span]:
+        """The transaction of each of these keys' stranded writes."""
+        spans: dict[Version, Span] = {}
 
         async def read(page: Sequence[Key]) -> None:
             for stores in self._everywhere:
-                spans.update([_data(revision).transaction for revision in await stores.stranded(page)])
+                spans.update({r.version: _data(r).transaction for r in await stores.stranded(page)})
 
         await each(list(batches(sorted(keys), _PAGE)), read, _AT_ONCE)
+        return spans
+
+    async def _partly_gone(self, keys: set[Key], stranded: Container[Version]) -> set[Key]:
+        """Those with a lost write that no site has. Nothing says which other rows its transaction changed."""
+        pages = pages_of_losses(self._stores.rows[0], _PAGE, unreleased=True)
+        return keys & {loss.intent.key async for page in pages for loss in page if loss.intent.version not in stranded}
+
+    async def _transactions(self, keys: set[Key], spans: set[Span]) -> list[set[Key]]:
+        """These keys, grouped by the lost transactions that changed them."""
         versions = [range(first, first + size) for first, size in spans if size > 1]
         losses = await self._stores.rows[0].lost([version for span in versions for version in span])
         key_at = {loss.intent.version: loss.intent.key for loss in losses if loss.intent.key in keys}

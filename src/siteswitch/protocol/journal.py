@@ -110,7 +110,7 @@ class SiteState(Struct, frozen=True):
     required: dict[str, Version] = field(default_factory=dict)
     """Higher marks that readers demand of `rows`, or of cache node `cache-N`, after it missed something."""
     overcollected: bool = False
-    """It may have given up on the site that then took over, and so have dropped what its lost writes replaced."""
+    """It may have dropped what its lost writes replaced: the site that took over had been given up on, or restored."""
 
 
 class State(Struct, frozen=True):

@@ -50,9 +50,9 @@ def cut_off(arrived: Iterable[Intent], losses: Collection[Loss]) -> list[Loss]:
     """The writes that must be lost too, so that the tables are left as they once were, less the deleted rows.
 
     Auditors copy rows in any order. Versions are drawn while the rows are locked, so a transaction can only have built
-    on those below it: everything from the first that is known lost must go.
+    on those below it: everything from the first that is lost must go, even if that one may never have committed.
     """
-    first = min((transaction_of(loss.intent) for loss in losses if loss.certain and loss.intent.part), default=None)
+    first = min((transaction_of(loss.intent) for loss in losses if loss.intent.part), default=None)
     lost = {loss.intent.version for loss in losses}
     later = [] if first is None else [i for i in arrived if i.part and not i.deleted and i.version >= first]
     return [Loss(intent, certain=True) for intent in later if intent.version not in lost]

@@ -88,6 +88,9 @@ class Promotion:
         site, term, stores = self._site, self._term, self._site.stores
         lives, marks = await stores.lives(), await stores.proven_marks()
         self._arrived = marks["rows"]
+        published = term.state.sites[site.name]
+        if self._arrived < max(published.marks.get("rows", 0), published.required.get("rows", 0)):
+            term.amend_site(site.peer_name, overcollected=True)  # It trusted marks that these rows have gone back on.
         if marks["cache"] < site.journal.tip.start:
             self._failed_caches = {cache_name(index) for index in range(len(stores.caches))}
         since = max(site.journal.tip.start, min(marks["tombstones"], marks["rows"], marks["cache"], term.state.settled))
@@ -183,7 +186,7 @@ class Promotion:
             guessed = fates[intent.version] == Fate.COMMITTED and transaction_of(intent) not in begun
             if guessed and any(_excludes(intent, other) for other in self._rivals[intent.key]):
                 fates[intent.version] = Fate.PRESUMED
-        self._term.lose([Loss(intent, certain=False) for intent in intents if fates[intent.version] == Fate.UNKNOWN])
+        self._lose([Loss(intent, certain=False) for intent in intents if fates[intent.version] == Fate.UNKNOWN])
         rows = [intent for intent in intents if intent.part and fates[intent.version] == Fate.COMMITTED]
         self._lose([Loss(intent, certain=True) for intent in rows if intent.version not in here and not intent.deleted])
         self._rows += rows
