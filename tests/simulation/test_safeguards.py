@@ -1,7 +1,8 @@
 """Each safeguard is taken out in turn, and the simulator must then catch a broken promise."""
 
 import asyncio
-from contextlib import asynccontextmanager
+import copy
+from contextlib import ExitStack, asynccontextmanager
 from dataclasses import replace
 
 import pytest
@@ -10,10 +11,12 @@ from siteswitch.guard.lease import Lease
 from siteswitch.guard.writes import Writer
 from siteswitch.journal.keeper import Keeper
 from siteswitch.journal.log import Log
-from siteswitch.operations import report
+from siteswitch.operations import rejoin, report
 from siteswitch.payload import Payload
-from siteswitch.protocol.cases import Failover, Switch
-from siteswitch.scribe import drain
+from siteswitch.protocol.cases import Failover, Rejoin, Switch
+from siteswitch.protocol.election import Candidate
+from siteswitch.protocol.keys import Condition
+from siteswitch.scribe import drain, promotion
 from siteswitch.scribe.promotion import Promotion
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -92,6 +95,19 @@ def no_losses_in_the_report(patch):
         return [finding for finding in await findings(*args) if finding.finding == "dangling"]
 
     patch(report, "_findings", only_dangling)
+
+
+def no_wait_for_a_lone_site(patch):
+    doubt = Candidate.doubt
+    patch(Candidate, "doubt", lambda *args: "" if "had both stopped" in (why := doubt(*args)) else why)
+
+
+def no_rivals_for_a_delete(patch):
+    patch(promotion, "_excludes", lambda *_: False)
+
+
+def no_return_of_collected_revisions(patch):
+    patch(rejoin, "_return_collected", nothing)
 
 
 @asynccontextmanager
@@ -206,6 +222,45 @@ async def lose_power_everywhere(world, clients, faults, operator):
             await asyncio.sleep(1)
 
 
+async def restart_two_places_while_the_third_goes_on(world, clients, faults, operator):
+    await put(clients)
+    with ExitStack() as later:
+        with faults.stopped("east", "witness"):
+            await operator.order(Failover("west", confirm_down=("east", "witness")))
+            await clients.write(clients.new_put(PAGE), "west")
+            later.enter_context(faults.isolated("west"))
+        await asyncio.sleep(8)
+        await clients.write(clients.new_put(PAGE), "east")
+
+
+async def resend_two_deletes_of_one_version(world, clients, faults, operator):
+    condition = Condition(one_of=(await put(clients),))
+    deletes = [replace(clients.new_put(PAGE), deleted=True, condition=condition, idempotent=True) for _ in range(2)]
+    with faults.cut([("west", "east"), ("witness", "east")]):
+        tries = asyncio.gather(*(clients.write(one, "east") for one in deletes))
+        await asyncio.sleep(0.2)
+        await operator.order(Failover("west"))
+        await tries
+        for one in deletes:
+            await clients.write(one, "west", resend=True)
+
+
+async def fail_over_to_a_restored_standby(world, clients, faults, operator):
+    faults.loses_data = True
+    [rows] = world.storage.sites["west"].rows
+    await put(clients)
+    backup = copy.deepcopy(rows.tables)
+    for _ in range(5):
+        await put(clients)
+    with faults.stopped("east"):
+        rows.restore(backup)
+        await operator.order(Failover("west"))
+    order = asyncio.create_task(operator.order(Rejoin("east")))
+    while not order.done():
+        await clients.read(PAGE, "east")
+        await asyncio.sleep(0.01)
+
+
 @pytest.mark.parametrize(
     ("remove", "script", "promise"),
     [
@@ -220,6 +275,9 @@ async def lose_power_everywhere(world, clients, faults, operator):
         (no_fsync, lose_power_everywhere, "one_writer"),
         (no_drain, switch_with_rows_behind, "planned_switch"),
         (no_losses_in_the_report, fail_over_with_rows_behind, "complete_report"),
+        (no_wait_for_a_lone_site, restart_two_places_while_the_third_goes_on, "one_writer"),
+        (no_rivals_for_a_delete, resend_two_deletes_of_one_version, "writes_once"),
+        (no_return_of_collected_revisions, fail_over_to_a_restored_standby, "no_wrong_data"),
     ],
 )
 def test_a_promise_holds_with_its_safeguard_and_breaks_without(monkeypatch, remove, script, promise):

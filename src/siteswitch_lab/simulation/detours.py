@@ -87,9 +87,34 @@ async def audit_a_stray_file(world: World, clients: Clients, faults: Faults, ope
     await operator.order(cases.Reconcile(), 25)
 
 
+async def fail_over_around_a_restore(world: World, clients: Clients, faults: Faults, operator: Operator) -> None:
+    """One site's rows have just gone back as the writer is lost."""
+    dice, old, new = world.dice("restore"), operator.writer, operator.standby
+    faults.loses_data = True
+    await asyncio.sleep(3 * dice.random())
+    faults.begin(faults.rows_restored())
+    await asyncio.sleep(8 * dice.random())
+    with faults.stopped(old) if (stopped := dice.random() < 0.7) else faults.isolated(old):
+        await asyncio.sleep(4 * dice.random())
+        await operator.order(cases.Failover(new, confirm_down=(old,) if stopped else ()), 15)
+    await operator.order(cases.Rejoin(operator.standby), 25)
+
+
+async def restart_behind_a_cut(world: World, clients: Clients, faults: Faults, operator: Operator) -> None:
+    """A site goes on alone, perhaps just after it was fenced, and the others return where they cannot reach it."""
+    dice = world.dice("rival")
+    if dice.random() < 0.5:
+        await operator.order(cases.Failover(operator.standby), 15)
+    with contextlib.ExitStack() as later:
+        await operator.go_alone(dice.choice(SITES), later)
+        await asyncio.sleep(10 * dice.random())
+
+
 DETOURS = {
     give_up_on_a_file: 5,
     overtake_a_move: 4,
+    fail_over_around_a_restore: 4,
+    restart_behind_a_cut: 3,
     give_mistaken_orders: 2,
     hang_the_writers_database: 1,
     audit_a_stray_file: 1,

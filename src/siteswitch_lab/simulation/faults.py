@@ -28,7 +28,7 @@ class Faults:
         self._world, self._dice = world, world.dice("faults")
         self._running: list[asyncio.Task[None]] = []
         self._mending_keeper = False
-        self._forgetful_site = self._dice.choice(SITES)
+        self.forgetful_site = self._dice.choice(SITES)
         self.blocking_until = 0.0
         """When the last fault that can stop writes ended, or infinity while there is one."""
         self._blocking = 0
@@ -47,7 +47,7 @@ class Faults:
         self._menu = [fault for fault in ordinary if self._dice.random() < 0.35] + [self._lag]
         self.loses_data = self._dice.random() < 0.2
         if self.loses_data:
-            self._menu += self._dice.sample([self._rows_restored, self._bodies_wiped, self._body_damaged], 2)
+            self._menu += self._dice.sample([self.rows_restored, self._bodies_wiped, self._body_damaged], 2)
 
     async def run(self) -> None:
         mean_gap_seconds = self._dice.choice([0.7, 2, 5])
@@ -250,9 +250,9 @@ class Faults:
         with self.lagging(self._dice.choice(["rows", "rows", "content", "blobs"]), self._dice.choice([0.3, 2, 30])):
             await self._a_while()
 
-    async def _rows_restored(self) -> None:
+    async def rows_restored(self) -> None:
         """Or wiped. Always at one site, since the other must make up for what the journal has collected."""
-        server = self._dice.choice(self._servers(self._forgetful_site, "rows"))
+        server = self._dice.choice(self._servers(self.forgetful_site, "rows"))
         backup = copy.deepcopy(server.store.tables)
         if self._dice.random() < 0.3:
             backup = Tables(marks={lane: [0] * len(marks) for lane, marks in backup.marks.items()})
@@ -265,7 +265,7 @@ class Faults:
     def _is_last_copy(self) -> bool:
         """The other site has been given up on, or the journal has been collected past it."""
         world = self._world
-        other, state = world.config.peer_of(self._forgetful_site), world.state()
+        other, state = world.config.peer_of(self.forgetful_site), world.state()
         firsts = [first for disk in world.disks.values() if (first := next(disk.entries(0), None))]
         start = max((first.previous for first in firsts), default=0)
         marks = [rows.tables.marks[lane] for rows in world.storage.sites[other].rows for lane in ("rows", "tombstones")]

@@ -41,6 +41,7 @@ class Inventory:
 
 @dataclass
 class Command:
+    id: str
     order: AnyOrder
     start: float
     end: float = math.inf
@@ -86,7 +87,7 @@ class Operator:
     async def order(self, order: AnyOrder, patience_seconds: float = _PATIENCE_SECONDS) -> Operation | None:
         """Like the command line, it tries any controller, and repeats itself under one id."""
         world, id_ = self.world, f"op{next(self._ids)}"
-        self.commands.append(command := Command(order, world.loop.now))
+        self.commands.append(command := Command(id_, order, world.loop.now))
         world.events.say(f"operator: {id_} {order}")
         seen: Operation | None = None
         sent = itertools.count()
@@ -168,13 +169,17 @@ class Operator:
             await asyncio.sleep(4 * dice.random())
 
     async def _go_alone(self) -> None:
-        alone = self.writer if self._dice.random() < 0.7 else self.standby
+        await self.go_alone(self.writer if self._dice.random() < 0.7 else self.standby)
+
+    async def go_alone(self, alone: str, cut_off_during: contextlib.ExitStack | None = None) -> None:
         others = tuple(place for place in self.world.config.places if place != alone)
         with self.faults.stopped(*others):
             operation = await self.order(cases.Failover(alone, confirm_down=others))
             if operation and operation.outcome == "refused" and self._has_every_delete(alone):
                 await self.order(cases.Failover(alone, confirm_down=others, accept_missed_deletes=True))
             await asyncio.sleep(4 * self._dice.random())
+            if cut_off_during:
+                cut_off_during.enter_context(self.faults.isolated(alone))
 
     def _has_every_delete(self, name: str) -> bool:
         """A real operator cannot know this, and takes a risk. This one takes it only when it is safe."""

@@ -1,5 +1,6 @@
 """The five promises, judged from what clients and the operator were told, and from what truly committed."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
@@ -57,12 +58,14 @@ class Promises:
         sites = world.storage.sites.values()
         self._lost = {version for site in sites for rows in site.rows for version in rows.tables.losses}
         self._findings = [finding for site in sites for finding in site.findings()]
+        self._voids = state.voids if (state := world.state()) else ()
 
     def offences(self) -> Offences:
         yield from self._one_writer()
         yield from self._refusals_are_final()
         for read in self._record.reads:
             yield from self._true_and_undeleted(read)
+        yield from self._nothing_denied()
         # A store that loses what it had made durable can lose acknowledged writes with no move at all.
         if not self._stores_lost_data:
             for command in self._commands:
@@ -72,6 +75,7 @@ class Promises:
             yield from self._nothing_lost_silently()
             yield from self._no_false_alarm()
             yield from self._once_and_on_condition()
+            yield from self._answers_agree_with_conditions()
 
     def _one_writer(self) -> Offences:
         writers: dict[int, Attempt] = {}
@@ -81,14 +85,20 @@ class Promises:
                 yield "one_writer", f"both sites wrote in one epoch: {_told(first)} and {_told(attempt)}"
         fences = [(attempt.end, epoch) for epoch, attempt in writers.items()]
         fences += [(c.end, c.operation.epoch or 0) for c in self._commands if c.operation and c.inventory]
-        # No seal reaches a site that writes alone. The failover says that its report is incomplete.
-        voids = state.voids if (state := self._world.state()) else ()
-        # Of two sites that have each gone on alone, either may win.
-        fences = [f for f in fences if not any(epoch_of(low) < f[1] < epoch_of(high) for low, high in voids)]
-        for attempt in (a for a in self._first_answers if not any(low < a.version < high for low, high in voids)):
+        # A site that is told to go on without the other cannot know how far that one had counted.
+        told_at = {
+            c.id: c.start for c in self._commands if isinstance(c.order, cases.Failover) and c.order.confirm_down
+        }
+        for attempt in self._first_answers:
+            told = told_at.get(self._world.opened_by.get(epoch_of(attempt.version), ""), -math.inf)
             for moment, epoch in fences:
                 if moment < attempt.start and epoch_of(attempt.version) < epoch:
-                    yield "one_writer", f"{_told(attempt)} began after epoch {epoch} was open, and was acknowledged"
+                    voided = any(epoch_of(low) < epoch < epoch_of(high) for low, high in self._voids)
+                    if told < moment or not (voided or self._is_void(attempt.version)):
+                        yield "one_writer", f"{_told(attempt)} began after epoch {epoch} was open, and was acknowledged"
+
+    def _is_void(self, version: Version) -> bool:
+        return any(above < version < below for above, below in self._voids)
 
     def _refusals_are_final(self) -> Offences:
         written = {write.revision.data for write in self._committed.values()}
@@ -122,6 +132,22 @@ class Promises:
         for delete in self._by_key[read.key]:
             if delete.change.deleted and delete.end <= read.start and born < delete.version:
                 yield "deletes_last", f"{_seen(read)}, after the delete {_told(delete)} was acknowledged"
+
+    def _nothing_denied(self) -> Offences:
+        """A site whose own rows never went back says "not found" of what it has shown only after a delete or a loss."""
+        storage = self._world.storage
+        shown: dict[tuple[str, Key], list[tuple[float, Version]]] = defaultdict(list)
+        for attempt in self._first_answers:
+            shown[attempt.site, attempt.change.key].append((attempt.end, attempt.version))
+        for read in self._record.reads:
+            if read.found:
+                shown[read.site, read.key].append((read.end, read.found.version))
+        for read in self._record.reads:
+            if read.outcome == "absent" and not storage.sites[read.site].shard(read.key).restores:
+                before = (version for moment, version in shown[read.site, read.key] if moment <= read.start)
+                floor = max((v for v in before if v not in self._lost and not self._is_void(v)), default=0)
+                if floor and not self._is_at_least(read, floor):
+                    yield "no_wrong_data", f"{_seen(read)}, though it had shown {show(floor)}, which nothing removed"
 
     def _move(self, command: Command) -> Offences:
         order, operation, held = command.order, command.operation, command.inventory
@@ -166,13 +192,12 @@ class Promises:
 
     def _no_false_alarm(self) -> Offences:
         """A line that blames the rows alone says that this very write is absent, and `lost` that it had committed."""
-        voids = state.voids if (state := self._world.state()) else ()
         for line in dict.fromkeys(f for f in self._findings if f.finding in cases.LOST and f.stores == ("rows",)):
             said = f"{line.operation} lists {line.key[1]} {show(line.version)} as {line.finding}"
             arrived = (w for w in self._commits[line.key] if w.revision.version not in self._lost)
             in_its_epoch = (w.revision.version for w in arrived if not _spares(w, line.version))
             # A delete that the failover could not know of may arrive only with the rejoin, after the line was written.
-            in_its_epoch = (v for v in in_its_epoch if not any(above < v < below for above, below in voids))
+            in_its_epoch = (v for v in in_its_epoch if not self._is_void(v))
             if line.version not in self._lost:
                 yield "true_report", f"{said}, though it arrived"
             elif line.finding == "lost" and line.version not in self._committed:
@@ -239,3 +264,13 @@ class Promises:
                         "writes_once",
                         f"{key[1]} {version} expected an older version than {show(earlier.revision.version)}",
                     )
+
+    def _answers_agree_with_conditions(self) -> Offences:
+        """By what clients were told, since a failover confirms deletes that no database ever committed."""
+        for attempts in self._by_key.values():
+            kept = {a.version: a for a in attempts if a.version not in self._lost and not self._is_void(a.version)}
+            for earlier, attempt in pairwise(kept[version] for version in sorted(kept)):
+                expected = attempt.change.condition and attempt.change.condition.one_of
+                if expected and earlier.version > max(expected):
+                    both = f"{_told(attempt)} expected {show(max(expected))}, yet {_told(earlier)}"
+                    yield "writes_once", f"{both} was acknowledged too"

@@ -50,6 +50,8 @@ class World:
         self._stopped_by = dict.fromkeys(self.nodes, 1)
         self.moved_by: set[str] = set()
         """The operations that truly moved the writer."""
+        self.opened_by: dict[int, str] = {}
+        """For each epoch that acknowledged a write, the operation that gave its site the writing."""
         self._lives = 0
         self._asked: dict[str, list[asyncio.Future[Any]]] = {}
 
@@ -71,6 +73,9 @@ class World:
     def note_write(self, version: Version) -> None:
         if (state := self.state()) and state.epoch == epoch_of(version):
             self.moved_by.add(state.operation)
+        if (epoch := epoch_of(version)) not in self.opened_by:
+            states = (entry.state for disk in self.disks.values() for entry in disk.entries(0))
+            self.opened_by[epoch] = next((s.operation for s in states if s and s.epoch == epoch), "")
 
     def new_disk(self) -> Disk:
         def has_power() -> bool:

@@ -59,7 +59,7 @@ class MemoryRows:
         """What was committed here, in order."""
         self._stream: list[Revision] | None = None
         self._position = 0
-        self._restores = 0
+        self.restores = 0
 
     def replicate(self, stream: list[Revision], through: int) -> None:
         if self._stream is stream:
@@ -71,7 +71,7 @@ class MemoryRows:
     def restore(self, tables: Tables) -> None:
         """Go back to a backup. That breaks replication in both directions."""
         self.tables, self.outbox, self._stream = tables, [], None
-        self._restores += 1
+        self.restores += 1
 
     def head(self, key: Key) -> Head | None:
         revisions = self._history(key)
@@ -186,7 +186,7 @@ class MemoryRows:
         return {lane: list(marks) for lane, marks in self.tables.marks.items()}
 
     async def life(self) -> str:
-        return str(self._restores)
+        return str(self.restores)
 
     async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version, life: str = "") -> bool:
         marks = self.tables.marks[lane]
