@@ -76,7 +76,7 @@ site had not replaced. Three of the first 250 seeds broke it, and reading found 
   verdict in the journal, as a second, `moot` copy of the loss, which each site releases as it reads it. Keeping every loss of a key for
   this also closed an omission: a moot loss could hide an earlier one whose only report had been lost.
 
-One false alarm is left in: seed 504278 at `ca996fb`. A site that is copied in full takes over the other's losses, but not which were released,
-and the journal that held their `moot` copies is gone. The writer releases them there once both sites are verified. A failover to that site
-before then reports a moot loss as `lost`. It ended as a conflict, and nothing was overwritten. Releasing during the copy would remove the
-alarm, but a release also drops the stranded write, and the returning site may hold its only copy, under a finding that the writer has not seen.
+Seed 504278 at `ca996fb` was the last. A site that is copied in full took over the other's losses, but not which were released,
+and the journal that held their `moot` copies was gone. The writer releases them there once both sites are verified, and a failover before
+then reported a moot loss as `lost`. Copying every release would be wrong: a release drops the stranded write, and the returning site may hold its
+only copy, under a finding that the writer has not seen. So the copy releases only what the source has released and neither site has a finding for.

@@ -549,3 +549,29 @@ async def lose_two_writes_that_were_only_presumed(world, clients, faults, operat
 
 def test_each_presumed_write_is_replayed():
     assert run_script(lose_two_writes_that_were_only_presumed, Layout()).offences == []
+
+
+async def fail_over_to_a_full_copy_before_a_moot_loss_is_released(world, clients, faults, operator):
+    world.kill("west-auditor-0")
+    with faults.lagging("rows", 30):
+        await write(clients, PAGE)
+        await write(clients, PAGE, deleted=True)
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+            world.start("west-auditor-0")
+            await operator.order(Reconcile(give_up_on="east"))
+            await write(clients, PAGE, "west")
+            await write(clients, PAGE, "west", deleted=True)
+            await asyncio.sleep(30)  # The journal is collected.
+    await begin_to_rejoin(world)
+    world.kill("west-controller-0")
+    await asyncio.sleep(10)
+    assert world.events.reached["log: copying shard %d from %s"]
+    with faults.stopped("west"):
+        assert lines(world, "east", await operator.order(Failover("east")), PAGE) == []
+    world.start("west-controller-0")
+
+
+def test_a_full_copy_does_not_revive_a_loss_that_did_not_matter():
+    script = fail_over_to_a_full_copy_before_a_moot_loss_is_released
+    assert run_script(script, Layout(journal_records=150)).offences == []

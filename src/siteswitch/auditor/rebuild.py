@@ -8,6 +8,7 @@ import logging
 from collections.abc import AsyncIterator
 from functools import partial
 
+from siteswitch.auditor.moot import moot_among
 from siteswitch.auditor.rebuild_bodies import rebuild_bodies
 from siteswitch.catchup.rows import copy_rows
 from siteswitch.network.calls import Unreachable
@@ -66,6 +67,7 @@ async def _copy_rows(site: Site, rows: Rows, source: Rows) -> Version:
         await rows.void(above, below)
     async for losses in pages_of_losses(source, _PAGE):
         await rows.strand(losses)
+        await rows.release(await moot_among(site, source, losses))
     request = b""
     while requests := await source.requests(request, 10 * _PAGE):
         await rows.apply([Intent(("", ""), request=hashed, origin=version) for hashed, version in requests])
