@@ -51,7 +51,7 @@ report is written, the watermarks jump past the failover and the findings stand 
 other places and it heard nothing back. Two clients deleted one file, both with `If-Match` 8-17826, and both got 504. The failover
 applied both, as it must, and remembered both idempotency keys. Both resends then got 204, as 8-18290 and 8-18420. No data was wrong, but
 only one of two such writes may succeed. The same happened to an open delete beneath an acknowledged conditional put. The simulator's
-seeds could not see it: they judge conditions by what databases committed, and neither delete ever committed.
+seeds could not see it: they judged conditions by what databases committed, and neither delete ever committed. They now judge the answers too.
 
 | Option | Why not, or why |
 | --- | --- |
