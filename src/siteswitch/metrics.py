@@ -6,4 +6,5 @@ SYNC_SECONDS = Histogram("siteswitch_keeper_sync_seconds", "How long a keeper's 
 ROOM_BYTES = Gauge("siteswitch_keeper_room_bytes", "How much more its journal can hold.", ["keeper"])
 SAFE_SECONDS = Histogram("siteswitch_scribe_safe_seconds", "How long an entry takes to reach two places.")
 INTENTS = Counter("siteswitch_scribe_intents", "Intents that this scribe has recorded.")
+VANISHED = Counter("siteswitch_vanished_bodies", "Verified bodies that were found gone or corrupt.", ["store"])
 COPIED = Counter("siteswitch_copied_keys", "Writes that had to be fetched from the other site.", ["store"])

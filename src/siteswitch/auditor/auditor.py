@@ -13,8 +13,10 @@ from siteswitch import clock
 from siteswitch.auditor import upkeep
 from siteswitch.auditor.lanes import run_cache_node, run_lane
 from siteswitch.auditor.patrol import patrol
+from siteswitch.auditor.spot_checks import SpotChecks
 from siteswitch.protocol.journal import LANES
-from siteswitch.protocol.messages import Call, Ping, StandAside
+from siteswitch.protocol.keys import Key
+from siteswitch.protocol.messages import Call, Ping, StandAside, Suspect
 from siteswitch.site import Site
 from siteswitch.waiting import repeat
 
@@ -32,7 +34,7 @@ class _Duty:
     """A switch copies the last blobs itself. Copying them twice, or sweeping meanwhile, would only slow it."""
 
 
-def _duties(site: Site) -> list[_Duty]:
+def _duties(site: Site, spot_checks: SpotChecks) -> list[_Duty]:
     publisher, shards, caches = upkeep.Publisher(site), range(len(site.stores.rows)), range(len(site.stores.caches))
 
     async def publish() -> None:
@@ -65,6 +67,7 @@ def _duties(site: Site) -> list[_Duty]:
         _Duty("installing the schema", partial(upkeep.install, site), 2, while_fenced=True),
         _Duty("closing the fence", partial(upkeep.close_fence, site), 0.5, while_fenced=True),
         *(_Duty(f"patrolling {store}", partial(patrol, site, store), 0) for store in site.stores.bodies),
+        *(_Duty(f"spot checks of {store}", partial(spot_checks.walk, store), 1) for store in site.stores.bodies),
     ]
 
 
@@ -72,7 +75,8 @@ class Auditor:
     def __init__(self, site: Site, name: str) -> None:
         self._site, self._name = site, name
         self._heard_at = dict.fromkeys(site.config.places[site.name].auditors, clock.now())
-        self._duties = _duties(site)
+        self._spot_checks = SpotChecks(site)
+        self._duties = _duties(site, self._spot_checks)
         self._aside_until = {"copying": 0.0, "sweeping": 0.0}
         self._running: dict[_Duty, asyncio.Task[None]] = {}
 
@@ -81,11 +85,14 @@ class Auditor:
             self._site.journal.watch()
             for name in self._heard_at:
                 self._site.tasks.spawn(repeat(f"calling {name}", partial(self._ping, name), 0.3))
+            self._site.tasks.spawn(repeat("mending bodies", self._spot_checks.mend, 0.5))
             await repeat("sharing duties", self._share, 0.1)
         finally:
             self._site.tasks.cancel()
 
-    async def handle(self, call: Call[Any]) -> list[str] | None:
+    async def handle(self, call: Call[Any]) -> list[str] | list[Key] | None:
+        if isinstance(call, Suspect):
+            return self._spot_checks.suspect(call.keys)
         if isinstance(call, StandAside):
             for work in ("sweeping",) if call.keep_copying else self._aside_until:
                 self._aside_until[work] = clock.now() + call.seconds

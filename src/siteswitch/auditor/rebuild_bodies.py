@@ -5,10 +5,9 @@ from collections.abc import AsyncIterator
 from functools import partial
 
 from siteswitch.auditor.strays import unclaimed
-from siteswitch.catchup.bodies import missing_bodies
 from siteswitch.catchup.ensure import ensure
+from siteswitch.catchup.vanished import intents_of, restore, unexplained, unwhole
 from siteswitch.config import BodyStore
-from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Head
 from siteswitch.protocol.versions import ORIGIN, Version
 from siteswitch.site import Site
@@ -48,13 +47,25 @@ async def rebuild_bodies(
     await trail.extend()
     await _clear_strays(site, store, shard, settled)
     async for heads in pages:
-        intents = [Intent(h.key, h.version, body=h.body) for h in heads if h.body and h.body.store == store]
-        missing = await persist(partial(missing_bodies, site.stores, store, intents), _RETRY_S)
-        copy = partial(ensure, site, store, missing, 0, overdue_at=-math.inf)
-        await persist(copy, _RETRY_S)
+        ours = [head for head in heads if head.body and head.body.store == store]
+        missing = await persist(partial(_copy, site, store, ours), _RETRY_S)
         await trail.extend()
-        await persist(copy, _RETRY_S)  # The trail cannot show a loss of just what came after its last number.
+        # The trail cannot show a loss of just what came after its last number.
+        missing = await persist(partial(_copy, site, store, missing), _RETRY_S)
+        await persist(partial(_copy_over_removals, site, missing), _RETRY_S)
     await trail.extend()
+
+
+async def _copy(site: Site, store: BodyStore, heads: list[Head]) -> list[Head]:
+    """Returns those that were missing."""
+    missing = await unwhole(site.stores, heads)
+    await ensure(site, store, intents_of(missing, store), 0, overdue_at=-math.inf)
+    return missing
+
+
+async def _copy_over_removals(site: Site, heads: list[Head]) -> None:
+    """In the content store, a plain copy loses to a removal that was made by hand."""
+    await restore(site, await unexplained(site, await unwhole(site.stores, heads)))
 
 
 async def _clear_strays(site: Site, store: BodyStore, shard: int, settled: Version) -> None:

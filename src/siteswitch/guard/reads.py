@@ -12,6 +12,7 @@ import msgspec
 from msgspec import Struct
 
 from siteswitch import clock
+from siteswitch.guard.alarm import Alarm
 from siteswitch.guard.errors import Missing, NotFound, Unavailable
 from siteswitch.guard.lease import Lease
 from siteswitch.payload import Payload
@@ -89,6 +90,7 @@ async def _revisions(rows: Rows, versions: list[Version]) -> Sequence[Revision |
 class Reader:
     def __init__(self, site: Site, lease: Lease) -> None:
         self._stores, self._lease, self._holder = site.stores, lease, lease.holder
+        self._alarm = Alarm(site, lease)
         self._caches = [_CacheNode(site, index) for index in range(len(site.stores.caches))]
         # Release 0.1 evicts a key from its first node only. It cannot read a configuration that has relays.
         self._homes = 2 if site.config.places[site.name].relays else 1
@@ -122,11 +124,13 @@ class Reader:
         if verdict == "deleted":
             raise NotFound("There is no such key.")
         if not row.whole:
+            self._alarm.sound(head)
             return None
         data = row.data if row.data is not None else await self._load_data(head)
         if with_body and head.body and body is None:
             body = await load_body(self._stores, (key, head.version), head.body)
             if body is None:  # Its cache entry says that it is whole, and the rows that list it believe that.
+                self._alarm.sound(head)
                 await self._stores.evict([(key, head.version + 1)], failed=set())
         if data is None or (with_body and head.body and body is None):
             return None
@@ -192,6 +196,7 @@ class Reader:
         if self._holder.judge(link.key, link.version) != "live" or (row.head.version >= link.version and row.whole):
             return
         if await broken_links(self._stores, [link]):
+            self._alarm.sound(row.head)
             raise Missing("A file that it lists is missing at this site.")
 
 

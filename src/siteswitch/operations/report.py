@@ -16,6 +16,7 @@ from siteswitch import clock
 from siteswitch.catchup.bodies import missing_bodies
 from siteswitch.config import BodyStore
 from siteswitch.operations.run import Run
+from siteswitch.operations.vanished import report_vanished
 from siteswitch.protocol.cases import LOST, Finding, promotion_notes
 from siteswitch.protocol.journal import DURABLE, STORES, Intent, Loss, PendingFailover, Store
 from siteswitch.protocol.keys import Key, key_hash
@@ -127,8 +128,12 @@ async def write_report(run: Run, failover: PendingFailover) -> str:
         for moot in batches(window.moot, _PAGE):
             await persist(partial(site.journal.amend, Lose(site.name, list(moot))), _DEADLINE_S)
 
-    for part in range(passes):
-        await report_on(part)
+    async def report_on_window() -> str:
+        for part in range(passes):
+            await report_on(part)
+        return ""
+
+    _, unsearched = await together([report_on_window(), report_vanished(site, failover, deadline)])
     unfinished = await persist(lambda: _check_tables(site, failover.operation), _DEADLINE_S)
     # From here on the findings, not the watermarks, stand for what is missing.
     for store in ("content", "blobs"):
@@ -139,7 +144,7 @@ async def write_report(run: Run, failover: PendingFailover) -> str:
         if bodies and not unchecked and await bodies.beacon() < failover.opened:
             await bodies.set_beacon(failover.opened)
     late = f"a store did not answer, so {unchecked:,} keys are listed as maybe lost unchecked" if unchecked else ""
-    return "; ".join(filter(None, [failover.doubt, unfinished, late]))
+    return "; ".join(filter(None, [failover.doubt, unfinished, unsearched, late]))
 
 
 async def _check_tables(site: Site, operation: str) -> str:

@@ -290,6 +290,12 @@ class StandAside(Call[None]):
     keep_copying: bool = False
 
 
+class Suspect(Call[list[Key]]):
+    """Tells an auditor that these keys' verified bodies seem to be gone. The reply has all that it has yet to mend."""
+
+    keys: list[Key]
+
+
 class Start(Call[Operation]):
     id: str
     order: AnyOrder
@@ -331,7 +337,7 @@ CALLS: tuple[type[Call[Any]], ...] = (
     *(Peek, Gossip, Promise, Append, Read, Renew, AwaitCleared),
     *(AwaitReaders, ReadHeads, ReadRevisions, Commit),
     *(Intend, Settle, Marks, Distrust, Lose, Confirm, Standing, Reported, Inherit, Seize, Inquire, Yield),
-    *(Ping, StandAside, Start, Watch, Changes, Sync, Digests, Sift),
+    *(Ping, StandAside, Suspect, Start, Watch, Changes, Sync, Digests, Sift),
 )
 
 

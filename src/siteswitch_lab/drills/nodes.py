@@ -2,9 +2,13 @@
 
 import time
 from collections.abc import Callable, Sequence
+from functools import partial
+
+from obstore.exceptions import BaseError
 
 from siteswitch_lab.drills.backdoor import Backdoor
 from siteswitch_lab.drills.base import COPIED_STORES, ROLES, expect_writes, switch_under_load
+from siteswitch_lab.judge.record import show_version
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import key_at
 from siteswitch_lab.servers import server_for
@@ -114,17 +118,28 @@ def restored_primary(trial: Trial) -> None:
 
 
 def hasty_wipes(trial: Trial) -> None:
-    """The writer's Garage nodes are wiped in turn, too fast to refill. An audit brings the lost files back."""
+    """Each site's Garage nodes are wiped in turn, too fast to refill. The lost files come back with no operator."""
     with trial.load(file_share=0.15, delete_share=0.15):
         time.sleep(5)
-    trial.settle(drained=True)
-    with trial.load(file_share=0):
-        for node in trial.lab.nodes(trial.writer, "blobs"):
-            trial.fault("wipe", node.name)
-            time.sleep(DOWN_SECONDS)
-            trial.fault("start", node.name)
-            time.sleep(2)
-        files = [key_at("media", n) for n in trial.workload.files]
-        trial.premise(any(call.status == 503 for call in trial.send("GET", files)), "a file with no copy left")
-        trial.require(trial.command("audit"), "done")
+    for site in (trial.writer, trial.standby):
+        trial.settle(drained=True)
+        with trial.load(file_share=0):
+            for node in trial.lab.nodes(site, "blobs"):
+                trial.fault("wipe", node.name)
+                time.sleep(DOWN_SECONDS)
+                trial.fault("start", node.name)
+                time.sleep(2)
+        trial.expect(trial.wait_until(partial(_has_every_file, trial, site)), f"{site}'s files come back unread")
+        logs = (trial.lab.log(auditor.name).read_text() for auditor in trial.lab.nodes(site, "auditor"))
+        trial.premise(any("blobs has lost the body" in log for log in logs), f"a file with no copy left at {site}")
     switch_under_load(trial)
+
+
+def _has_every_file(trial: Trial, site: str) -> bool:
+    """It reads at the other site, since a read that fails would raise the alarm."""
+    reads = trial.send("GET", [key_at("media", n) for n in trial.workload.files], trial.target.other(site))
+    try:
+        stored = {name.rpartition("/")[2] for name in Backdoor(trial.info, site).blobs()}
+    except BaseError:  # An object whose blocks are gone.
+        return False
+    return all(f"{read.key}.{show_version(read.version)}" in stored for read in reads if read.status != 404)

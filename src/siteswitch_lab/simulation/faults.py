@@ -273,8 +273,12 @@ class Faults:
 
     async def _bodies_wiped(self) -> None:
         [server] = self._servers(self._dice.choice(SITES), self._dice.choice(["content", "blobs"]))
-        with self._in_force(f"{server.role} wiped", server.process.name):
-            server.store.wipe()
+        if self._dice.random() < 0.5:
+            with self._in_force(f"{server.role} wiped", server.process.name):
+                server.store.wipe()
+        else:
+            with self._in_force(f"{server.role} lost a node's worth", server.process.name):
+                server.store.lose([object_ for object_ in server.store.objects if self._dice.random() < 0.6])
 
     async def _body_damaged(self) -> None:
         [server] = self._servers(self._dice.choice(SITES), self._dice.choice(["content", "blobs"]))

@@ -116,7 +116,8 @@ class Operator:
 
     def _take_inventory(self, name: str) -> Inventory:
         site = self.world.storage.sites[name]
-        heads = {key: head for key in KEYS if (head := site.shard(key).head(key))}
+        keys = {*KEYS, *(write.revision.key for write in self.world.storage.committed.values())}
+        heads = {key: head for key in keys if (head := site.shard(key).head(key))}
         dangling = {key for key, head in heads.items() if not site.is_whole(head)}
         losses = {version for rows in site.rows for version in rows.tables.losses}
         return Inventory(heads, dangling, losses, site.findings())

@@ -56,6 +56,11 @@ class MemoryBlobs:
     def wipe(self) -> None:
         self.objects, self._beacons = {}, {}
 
+    def lose(self, objects: Sequence[ObjectId]) -> None:
+        """Without a trace, as when all their nodes are wiped. The beacons live on."""
+        for object_ in objects:
+            del self.objects[object_]
+
 
 class MemoryContent(MemoryBlobs):
     """One datacenter. `on_write` is given each write, to hand to the other's `receive` late, twice or never."""
@@ -84,6 +89,11 @@ class MemoryContent(MemoryBlobs):
     def wipe(self) -> None:
         super().wipe()
         self._timestamps = {}
+
+    def lose(self, objects: Sequence[ObjectId]) -> None:
+        super().lose(objects)
+        for object_ in objects:
+            self._timestamps.pop(object_, None)
 
     def _write(self, object_: ObjectId, timestamp: int, payload: Payload | None) -> None:
         self.receive(object_, timestamp, payload)

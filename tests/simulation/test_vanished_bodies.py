@@ -1,0 +1,178 @@
+"""A store loses verified bodies and keeps its beacon, as when its nodes are wiped in turn. Nobody runs an audit."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from siteswitch.auditor import spot_checks
+from siteswitch.operations import vanished
+from siteswitch.protocol.cases import DAMAGE, Failover, Rejoin, Switch
+from siteswitch.stores.cassandra_timestamps import PLAIN, removal_above
+from siteswitch_lab.simulation.clients import FILES, PAGES, Change
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
+
+KINDS = {"content": "page", "blobs": "media"}
+MENDED_S = 25
+
+
+def offences(script, layout=None, **arguments):
+    return run_script(partial(script, **arguments), layout or Layout(), verbosity=0).offences
+
+
+async def written(clients, keys):
+    attempts = await asyncio.gather(*(clients.write(clients.new_put(key), "east") for key in keys))
+    await asyncio.sleep(3)
+    return [(attempt.change.key, attempt.version) for attempt in attempts]
+
+
+def many(store, count=120):
+    return [(KINDS[store], f"many-{number:03}") for number in range(count)]
+
+
+def lines(world, site, operation):
+    return {
+        f.key: (f.finding, f.stores, f.state) for f in world.storage.sites[site].findings() if f.operation == operation
+    }
+
+
+async def no_walk(self, store):
+    await asyncio.Future()
+
+
+async def lose_a_third(world, clients, faults, operator, site, store):
+    objects, bodies = await written(clients, many(store)), world.storage.sites[site].bodies[store]
+    bodies.lose(objects[::3])
+    await asyncio.sleep(10)
+    assert set(objects) <= bodies.objects.keys()
+    assert any(path.startswith("log: checking all") for path in world.events.reached)
+
+
+@pytest.mark.parametrize("store", KINDS)
+@pytest.mark.parametrize("site", ["east", "west"])
+def test_a_nodes_worth_is_noticed_and_copied_back_though_nobody_reads(site, store):
+    assert offences(lose_a_third, Layout(shards=2, auditors=2), site=site, store=store) == []
+
+
+async def lose_a_third_with_no_source(world, clients, faults, operator):
+    objects = await written(clients, many("blobs"))
+    with faults.hung(world.storage.sites["east"].servers["blobs"]):
+        world.storage.sites["west"].bodies["blobs"].lose(objects[::3])
+        await asyncio.sleep(8)
+        status = await world.ask("east-controller-0", world.services["east-controller-0"].status(), 5)
+        assert (status.at_risk_keys, status.sites["west"].stores["blobs"].behind_keys) == (None, None)
+        assert (await operator.order(Switch("west"))).outcome == "refused"
+    await asyncio.sleep(20)
+    assert (await operator.order(Switch("west"))).outcome == "done"
+    assert set(objects) <= world.storage.sites["west"].bodies["blobs"].objects.keys()
+
+
+def test_status_and_a_switch_know_of_it_until_it_is_repaired():
+    assert offences(lose_a_third_with_no_source) == []
+
+
+async def remove_by_hand(world, clients, faults, operator, count):
+    objects, content = await written(clients, many("content")), world.storage.sites["west"].content
+    for object_ in objects[:count]:
+        content.receive(object_, removal_above(PLAIN), None)
+    await asyncio.sleep(MENDED_S + 5)
+    assert set(objects) <= content.objects.keys()
+    assert any(path.startswith("log: checking all") for path in world.events.reached) == (count > 25)
+
+
+@pytest.mark.parametrize("count", [3, 120])
+def test_a_copy_wins_over_a_removal_by_hand_and_a_few_void_no_watermark(count):
+    assert offences(remove_by_hand, count=count) == []
+
+
+async def read_a_page_whose_file_is_gone(world, clients, faults, operator):
+    [file] = await written(clients, FILES[:1])
+    await clients.write(Change(1000, PAGES[0], links=(FILES[0],)), "east")
+    await asyncio.sleep(3)
+    world.storage.sites["west"].bodies["blobs"].lose([file])
+    await asyncio.sleep(MENDED_S)
+    reads = await asyncio.gather(*(clients.read(PAGES[0], "west") for _ in range(200)))
+    assert {read.outcome for read in reads} == {"unavailable"}
+    await asyncio.sleep(MENDED_S)
+    assert (await clients.read(PAGES[0], "west")).outcome == "found"
+
+
+def test_a_read_starts_the_repair_of_what_the_walk_has_not_reached(monkeypatch):
+    monkeypatch.setattr(spot_checks.SpotChecks, "walk", no_walk)
+    assert offences(read_a_page_whose_file_is_gone) == []
+
+
+async def delete_what_the_standby_has_lost(world, clients, faults, operator, after_s):
+    [page], west = await written(clients, PAGES[:1]), world.storage.sites["west"]
+    west.content.lose([page])
+    await clients.read(PAGES[0], "west")
+    await asyncio.sleep(after_s)
+    assert (await clients.write(Change(1000, PAGES[0], deleted=True), "east")).outcome == "acknowledged"
+    await asyncio.sleep(MENDED_S)
+    assert all(page not in site.content.objects for site in world.storage.sites.values())
+    assert not west.findings()
+
+
+@pytest.mark.parametrize("after_s", [0, 19.8, 20.2, 20.4, 20.6, 20.8, 21])
+def test_a_delete_at_any_moment_of_the_repair_leaves_no_bytes(after_s):
+    assert offences(delete_what_the_standby_has_lost, after_s=after_s) == []
+
+
+async def lose_at_both_sites(world, clients, faults, operator):
+    faults.loses_data = True
+    [file] = await written(clients, FILES[:1])
+    for site in world.storage.sites.values():
+        site.bodies["blobs"].lose([file])
+    await asyncio.sleep(MENDED_S)
+    assert lines(world, "east", DAMAGE) == {FILES[0]: ("dangling", ("blobs",), "open")}
+
+
+def test_a_body_that_no_site_has_becomes_a_finding():
+    assert offences(lose_at_both_sites) == []
+
+
+async def lose_with_the_writer(world, clients, faults, operator):
+    objects = await written(clients, many("blobs", 300))
+    await clients.write(Change(1000, PAGES[0], links=(objects[-3][0],)), "east")
+    await asyncio.sleep(3)
+    with faults.stopped("east"):
+        world.storage.sites["west"].bodies["blobs"].lose(objects[::3])
+        failover = await operator.order(Failover("west"))
+        assert failover.complete
+        lost = [PAGES[0], *(key for key, _ in objects[::3])]
+        assert lines(world, "west", failover.id) == dict.fromkeys(lost, ("dangling", ("blobs",), "open"))
+    assert (await operator.order(Rejoin("east"))).outcome == "done"
+    assert set(objects) <= world.storage.sites["west"].bodies["blobs"].objects.keys()
+
+
+def test_a_failovers_report_lists_what_vanished_a_moment_before():
+    assert offences(lose_with_the_writer, Layout(shards=2)) == []
+
+
+async def fail_over_while_one_waits_for_its_repair(world, clients, faults, operator):
+    objects = await written(clients, many("blobs", 300))
+    world.storage.sites["west"].bodies["blobs"].lose(objects[-1:])
+    await clients.read(objects[-1][0], "west")
+    await asyncio.sleep(1)
+    with faults.stopped("east"):
+        failover = await operator.order(Failover("west"))
+        assert lines(world, "west", failover.id).keys() == {objects[-1][0]}
+
+
+def test_a_report_lists_what_the_auditors_know_of_and_its_sample_misses():
+    assert offences(fail_over_while_one_waits_for_its_repair) == []
+
+
+async def search_for_too_long(world, clients, faults, operator):
+    objects = await written(clients, many("blobs"))
+    with faults.stopped("east"):
+        world.storage.sites["west"].bodies["blobs"].lose(objects[::3])
+        failover = await operator.order(Failover("west"), 300)
+        assert (failover.outcome, failover.complete) == ("needs_attention", False)
+    await asyncio.sleep(MENDED_S)
+
+
+def test_a_report_that_cannot_check_every_key_in_time_is_incomplete(monkeypatch):
+    monkeypatch.setattr(vanished, "_report_on", lambda *_: asyncio.Future())
+    assert offences(search_for_too_long) == []
