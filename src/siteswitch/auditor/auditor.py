@@ -4,23 +4,29 @@ Every duty is safe to do twice, so the auditors need not agree on who is alive.
 """
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
+from itertools import product
 from typing import Any, Literal
 
 from siteswitch import clock
 from siteswitch.auditor import upkeep
-from siteswitch.auditor.lanes import run_cache_node, run_lane
+from siteswitch.auditor.feed import Feed
+from siteswitch.auditor.lanes import LaneRunner, run_cache_node
 from siteswitch.auditor.patrol import patrol
 from siteswitch.auditor.spot_checks import SpotChecks
+from siteswitch.auditor.throttle import throttled
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.keys import Key
-from siteswitch.protocol.messages import Call, Ping, StandAside, Suspect
+from siteswitch.protocol.messages import Call, Ping, StandAside, Suspect, Troubles
 from siteswitch.site import Site
 from siteswitch.waiting import repeat
 
+log = logging.getLogger(__name__)
 _SILENT_S = 1.5
+_COMPLAIN_S = 10.0
 
 
 @dataclass(frozen=True)
@@ -34,7 +40,7 @@ class _Duty:
     """A switch copies the last blobs itself. Copying them twice, or sweeping meanwhile, would only slow it."""
 
 
-def _duties(site: Site, spot_checks: SpotChecks) -> list[_Duty]:
+def _duties(site: Site, lanes: list[LaneRunner], spot_checks: SpotChecks) -> list[_Duty]:
     publisher, shards, caches = upkeep.Publisher(site), range(len(site.stores.rows)), range(len(site.stores.caches))
 
     async def publish() -> None:
@@ -43,17 +49,7 @@ def _duties(site: Site, spot_checks: SpotChecks) -> list[_Duty]:
         await publisher.publish()
 
     return [
-        *(
-            _Duty(
-                f"{lane} lane {shard}.{slice_}",
-                partial(run_lane, site, lane, shard, slice_),
-                0.1,
-                stands_aside="copying" if lane == "blobs" else "",
-            )
-            for lane in LANES
-            for shard in shards
-            for slice_ in range(site.config.slices)
-        ),
+        *(_Duty(lane.name, lane.run, 0.1, stands_aside="copying" if lane.lane == "blobs" else "") for lane in lanes),
         *(_Duty(f"cache node {index}", partial(run_cache_node, site, index), 0.1) for index in caches),
         *(_Duty(f"retiring in shard {shard}", partial(upkeep.retire, site, shard), 0.5) for shard in shards),
         *(
@@ -75,14 +71,21 @@ class Auditor:
     def __init__(self, site: Site, name: str) -> None:
         self._site, self._name = site, name
         self._heard_at = dict.fromkeys(site.config.places[site.name].auditors, clock.now())
+        for stores in (site.stores, site.peer):
+            stores.bodies = throttled(stores.bodies)
+        self._feed = Feed(site)
+        parts = product(LANES, range(len(site.stores.rows)), range(site.config.slices))
+        self._lanes = [LaneRunner(site, self._feed, *part) for part in parts]
         self._spot_checks = SpotChecks(site)
-        self._duties = _duties(site, self._spot_checks)
+        self._duties = _duties(site, self._lanes, self._spot_checks)
         self._aside_until = {"copying": 0.0, "sweeping": 0.0}
         self._running: dict[_Duty, asyncio.Task[None]] = {}
 
     async def run(self) -> None:
         try:
             self._site.journal.watch()
+            self._site.tasks.spawn(repeat("reading the journal", self._feed.run, 0.1))
+            self._site.tasks.spawn(repeat("watching the lanes", self._complain, _COMPLAIN_S))
             for name in self._heard_at:
                 self._site.tasks.spawn(repeat(f"calling {name}", partial(self._ping, name), 0.3))
             self._site.tasks.spawn(repeat("mending bodies", self._spot_checks.mend, 0.5))
@@ -98,7 +101,14 @@ class Auditor:
                 self._aside_until[work] = clock.now() + call.seconds
             await self._share()
             return None
-        return [duty.name for duty in self._running]
+        return self._troubles() if isinstance(call, Troubles) else [duty.name for duty in self._running]
+
+    def _troubles(self) -> list[str]:
+        return [trouble for lane in self._lanes if (trouble := lane.trouble())]
+
+    async def _complain(self) -> None:
+        for trouble in self._troubles():
+            log.warning("%s", trouble)
 
     async def _ping(self, name: str) -> None:
         await self._site.network.call(name, Ping(), _SILENT_S)

@@ -41,8 +41,7 @@ async def rebuild(site: Site, lane: Lane, shard: int, slice_: int) -> None:
         return
     required = site.journal.state.sites[site.name].required.get(lane, 0)
     if lane == "rows" or (lane == "tombstones" and marks["rows"] >= start):
-        log.warning("copying shard %d from %s", shard, site.peer_name)
-        mark = await _copy_rows(site, rows, site.peer.rows[shard])
+        mark = await _copy_rows(site, shard)
         await rows.advance("tombstones", None, 0, mark, life)
     elif (mark := min(marks["rows"], marks["tombstones"])) < max(start, required):
         return  # The rows come first, since they say what else there must be.
@@ -55,14 +54,15 @@ async def rebuild(site: Site, lane: Lane, shard: int, slice_: int) -> None:
     await rows.advance(lane, None, 0, mark, life)
 
 
-async def _copy_rows(site: Site, rows: Rows, source: Rows) -> Version:
-    state = site.journal.state
+async def _copy_rows(site: Site, shard: int) -> Version:
+    state, rows, source = site.journal.state, site.stores.rows[shard], site.peer.rows[shard]
     theirs = await source.marks()
     mark = min(*theirs["rows"], *theirs["tombstones"])
     if mark < ORIGIN and not state.intents and site.name == site.config.first_writer:
         return ORIGIN  # Nothing has ever been written, and the first writer's rows are the truth.
     if mark < site.journal.tip.start or state.sites[site.peer_name].standing != "member":
         raise Unreachable(f"{site.peer_name} has no whole copy of the rows to give")
+    log.warning("copying shard %d from %s", shard, site.peer_name)
     for above, below in state.voids:
         await rows.void(above, below)
     async for losses in pages_of_losses(source, _PAGE):

@@ -65,7 +65,7 @@ async def fetch_bodies(
     async def fetch(intent: Intent) -> None:
         assert intent.body
         object_, replace = (intent.key, intent.version), is_corrupt[intent.version]
-        async with site.pacer.turn():
+        async with site.pacer.turn(intent.body.size):
             if not peer or not await copy_body(peer, site.stores, object_, intent.body, replace=replace):
                 lacking.append(intent)
 

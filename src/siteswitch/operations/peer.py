@@ -5,8 +5,9 @@ import contextlib
 
 from siteswitch import clock
 from siteswitch.network.calls import Unreachable
-from siteswitch.operations.run import Run
-from siteswitch.protocol.journal import Lane, whole_through
+from siteswitch.operations.run import Run, counted
+from siteswitch.protocol.journal import LANES, Lane, whole_through
+from siteswitch.protocol.messages import Troubles
 from siteswitch.protocol.versions import Version, sequence_of
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
@@ -42,7 +43,8 @@ async def await_peer(run: Run, version: Version, lanes: tuple[Lane, ...] = _DURA
             heard_at = clock.now()
         stuck = clock.now() - moved_at > (_PATIENT_S if patient else _NO_HEADWAY_S)
         if stuck or clock.now() - heard_at > UNREACHABLE_S:
-            raise Unreachable(f"{site.peer_name} is not catching up on {' and '.join(behind)}")
+            why = await why_stuck(site, site.peer_name) if stuck else ""
+            raise Unreachable(f"{site.peer_name} is not catching up on {' and '.join(behind)}{why and f' ({why})'}")
         if journal.state.writer != site.name:
             raise Unreachable("the writer has changed")
         if journal.tip.last >= version and journal.state.sites[site.peer_name].standing in ("fenced", "abandoned"):
@@ -53,6 +55,20 @@ async def await_peer(run: Run, version: Version, lanes: tuple[Lane, ...] = _DURA
         await asyncio.sleep(0.1)
     if first is not None:
         run.advance(sequence_of(version) - first, sequence_of(version) - first)
+
+
+async def why_stuck(site: Site, name: str) -> str:
+    """What that site's auditors say of their lanes that stand still, if any does."""
+    told = await site.journal.ask(Troubles(), 1.0, nodes=list(site.config.places[name].auditors))
+    if not told:
+        return "none of its auditors answers"
+    first, *others = sorted((t for troubles in told.values() for t in troubles), key=_lane_order) or [""]
+    return first + (f" (and {counted(len(others), 'more lane')})" if others else "")
+
+
+def _lane_order(trouble: str) -> int:
+    """The later lanes may only be waiting for the earlier."""
+    return next((index for index, lane in enumerate(LANES) if trouble.startswith(lane)), len(LANES))
 
 
 async def _behind(site: Site, version: Version, lanes: tuple[Lane, ...]) -> dict[Lane, Version]:

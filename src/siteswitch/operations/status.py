@@ -12,6 +12,7 @@ from functools import partial
 
 from siteswitch import clock
 from siteswitch.operations.colleagues import Colleagues
+from siteswitch.operations.peer import why_stuck
 from siteswitch.operations.run import notable
 from siteswitch.protocol import quorum
 from siteswitch.protocol.cases import Operation, SiteStatus, Status, StoreLag
@@ -79,18 +80,26 @@ class Observer:
         self._ledger = Ledger(0)
         self._flaws: dict[str, str] = {}
         """What each site's adopted tables and buckets were last known to lack."""
+        self._troubles: dict[str, str] = {}
+        """Why a watermark of each site stands still."""
         self._own_marks: tuple[float, dict[Lane, Version]] = (-_SILENT_S, {})
 
     def start(self) -> None:
         tasks = self._site.tasks
         tasks.spawn(repeat("following the journal", self._follow, 0.2))
         tasks.spawn(repeat("reading the watermarks", self._read_marks, 0.2))
+        for name in self._site.config.sites:
+            tasks.spawn(repeat(f"asking {name}'s auditors", partial(self._read_trouble, name), 1.0))
         for name in self._site.config.sites if self._site.stores.tables() else ():
             tasks.spawn(repeat(f"looking at {name}'s adopted tables", partial(self._read_flaw, name), 0.3))
 
     async def _read_flaw(self, name: str) -> None:
         with contextlib.suppress(*FAULTS):
             self._flaws[name] = await self._site.stores_of(name).flaw()
+
+    async def _read_trouble(self, name: str) -> None:
+        stuck = self._colleagues.reachable(name) and any(self.stuck(name, store) for store in STORES)
+        self._troubles[name] = await why_stuck(self._site, name) if stuck else ""
 
     def stuck(self, site: str, store: Store) -> bool:
         return site in self._backlogs and clock.now() - self._backlogs[site][store].moved_at > 1.5
@@ -190,6 +199,8 @@ class Observer:
                     result.stores[store] = self._backlogs[name][store].lag(journal.tip.elapsed_ms + 1000 * silent_s)
                 else:
                     result.note = f"its first copy of {store} is not finished"
+        if result.state not in ("unreachable", "fenced"):
+            result.note = "; ".join(filter(None, (result.note, self._troubles.get(name))))
         if flaw := self._flaws.get(name):
             result.stores["rows"], result.stores["blobs"], result.note = StoreLag(), StoreLag(), flaw
         return result

@@ -296,6 +296,10 @@ class Suspect(Call[list[Key]]):
     keys: list[Key]
 
 
+class Troubles(Call[list[str]]):
+    """Asks an auditor why each of its lanes that stands still does so."""
+
+
 class Start(Call[Operation]):
     id: str
     order: AnyOrder
@@ -337,7 +341,7 @@ CALLS: tuple[type[Call[Any]], ...] = (
     *(Peek, Gossip, Promise, Append, Read, Renew, AwaitCleared),
     *(AwaitReaders, ReadHeads, ReadRevisions, Commit),
     *(Intend, Settle, Marks, Distrust, Lose, Confirm, Standing, Reported, Inherit, Seize, Inquire, Yield),
-    *(Ping, StandAside, Suspect, Start, Watch, Changes, Sync, Digests, Sift),
+    *(Ping, StandAside, Suspect, Troubles, Start, Watch, Changes, Sync, Digests, Sift),
 )
 
 

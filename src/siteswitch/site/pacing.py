@@ -20,6 +20,8 @@ from siteswitch.protocol.messages import Peek
 from siteswitch.protocol.tips import newest, voting
 from siteswitch.waiting import Tasks
 
+_WHOLE_BYTES = 16 << 10
+"""A smaller body counts as part of a copy, down to an eighth. It is bytes that fill a link."""
 _FEWEST = 4
 _FIRST = 8
 _IDLE_S = 1.0
@@ -32,56 +34,74 @@ _GROWTH = 1.05
 _PAUSE_S = 0.05
 
 
+class Window:
+    """Lets work begin in order, while the weight in flight is within a limit that may change. One always may."""
+
+    def __init__(self, limit: float) -> None:
+        self.limit = limit
+        self.running = 0.0
+        self.waiting: deque[tuple[asyncio.Future[None], float]] = deque()
+
+    @asynccontextmanager
+    async def turn(self, weight: float) -> AsyncIterator[None]:
+        """Weights must add up exactly, as whole numbers and their eighths do."""
+        granted = asyncio.get_running_loop().create_future()
+        self.waiting.append((granted, weight))
+        self.grant()
+        try:
+            await granted
+            yield
+        finally:
+            if granted.done() and not granted.cancelled():
+                self.running -= weight
+            self.grant()
+
+    def grant(self) -> None:
+        while self.waiting:
+            granted, weight = self.waiting[0]
+            if not granted.done():
+                if self.running and self.running + weight > self.limit:
+                    return
+                granted.set_result(None)
+                self.running += weight
+            self.waiting.popleft()
+
+
 class Pacer:
     def __init__(self, journal: Journal, site: str, peer: str, tasks: Tasks) -> None:
         self._journal, self._tasks = journal, tasks
         self._places = journal.places[site], journal.places[peer]
-        self._limit: float = _UNLIMITED
-        self._running = 0
+        self._window = Window(_UNLIMITED)
         self._ended_at = -math.inf
         self._doubling = False
-        self._waiting: deque[asyncio.Future[None]] = deque()
         self._round_trips: deque[float] = deque(maxlen=200)
         self._steering: asyncio.Task[None] | None = None
 
     @asynccontextmanager
-    async def turn(self) -> AsyncIterator[None]:
-        idle = not self._running and clock.now() - self._ended_at > _IDLE_S
+    async def turn(self, size: int) -> AsyncIterator[None]:
+        window, weight = self._window, min(8, 1 + 8 * size // _WHOLE_BYTES) / 8
+        idle = not window.running and clock.now() - self._ended_at > _IDLE_S
         if idle and len(quorum.holding(self._journal.places, self._journal.tips)) < 3:
-            self._limit, self._doubling = _FIRST, True
-        granted = asyncio.get_running_loop().create_future()
-        self._waiting.append(granted)
-        self._grant()
+            window.limit, self._doubling = _FIRST, True
+        if window.running + weight > _FEWEST and (self._steering is None or self._steering.done()):
+            self._steering = self._tasks.spawn(self._steer())
         try:
-            await granted
-            began = clock.now()
-            yield
-            if self._doubling and self._waiting and self._round_trips:
-                self._limit += clock.now() - began < _QUICK_ROUND_TRIPS * min(self._round_trips)
+            async with window.turn(weight):
+                began = clock.now()
+                yield
+                if self._doubling and window.waiting and self._round_trips:
+                    window.limit += weight * (clock.now() - began < _QUICK_ROUND_TRIPS * min(self._round_trips))
         finally:
             self._ended_at = clock.now()
-            self._running -= granted.done() and not granted.cancelled()
-            self._grant()
-
-    def _grant(self) -> None:
-        while self._waiting and self._running < math.floor(self._limit):
-            if not (granted := self._waiting.popleft()).done():
-                granted.set_result(None)
-                self._running += 1
-        if self._busy and (self._steering is None or self._steering.done()):
-            self._steering = self._tasks.spawn(self._steer())
-
-    @property
-    def _busy(self) -> bool:
-        return self._running > _FEWEST or bool(self._waiting)
 
     async def _steer(self) -> None:
-        while self._busy:
+        window = self._window
+        while window.running > _FEWEST or window.waiting:
             if await self._trailing_s() > _STARVED_S:
-                self._limit, self._doubling = max(_FEWEST, min(self._limit, self._running) / 2), False
-            elif self._waiting:
-                self._limit = min(_UNLIMITED, self._limit * _GROWTH)
-                self._grant()
+                window.limit, self._doubling = max(_FEWEST, min(window.limit, window.running) / 2), False
+            elif window.waiting:
+                window.limit = min(_UNLIMITED, window.limit * _GROWTH)
+                window.grant()
             await asyncio.sleep(_PAUSE_S)
 
     async def _trailing_s(self) -> float:

@@ -23,6 +23,9 @@ class Server:
     """Pausing it makes the store hang."""
     down: int = 0
     """How many faults are keeping it from taking connections."""
+    bodies_per_second: float = 0
+    """If set, it serves calls in turn at this rate, even those whose callers have given up."""
+    busy_until: float = 0
 
 
 @dataclass
@@ -79,6 +82,10 @@ class Remote:
             wait = self._weather.lag_seconds.get(server.role, 0) if caller.place != server.process.place else 0
             if self._weather.slowness and self._random() < self._weather.slowness:
                 wait += 6 * self._random() ** 4
+            if server.bodies_per_second:
+                bodies = len(args[0]) if args and isinstance(args[0], list) else 1
+                server.busy_until = max(server.busy_until, loop.now) + bodies / server.bodies_per_second
+                wait += server.busy_until - loop.now
             request = caller, server.process, self._arrive, work, caller, answer
             if wait:
                 loop.after(wait, loop.outside, self._links.send, *request)

@@ -1,0 +1,87 @@
+"""Keeps an auditor's backlog from swamping a body store, so that the application's requests still get through.
+
+All the process's requests to one store share a window of bodies in flight. It narrows when the store is slow to answer
+or fails, and widens while it is quick. The store's queue then stays far shorter than anyone's timeout.
+"""
+
+import math
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import Any, TypeVar, cast
+
+from siteswitch import clock
+from siteswitch.config import BodyStore
+from siteswitch.payload import Payload
+from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
+from siteswitch.site.pacing import Window
+from siteswitch.stores.base import Bodies, ObjectId, StoreError
+from siteswitch.waiting import batches, each
+
+T = TypeVar("T")
+
+_FEWEST: dict[BodyStore, int] = {"content": 50, "blobs": 16}
+"""Also how many are checked or removed in one call."""
+_REMOVALS_AT_ONCE: dict[BodyStore, int] = {"content": 2, "blobs": 1}
+_WIDEST_TIMES = 16
+_SLOW_S = 0.5
+"""Beyond the store's quickest answer. Guards begin to refuse writes at three times this."""
+_GROWTH = 0.25
+
+
+def throttled(stores: dict[BodyStore, Bodies]) -> dict[BodyStore, Bodies]:
+    return {name: cast(Bodies, _Throttled(bodies, name)) for name, bodies in stores.items()}
+
+
+class _Throttled:
+    def __init__(self, bodies: Bodies, name: BodyStore) -> None:
+        self._bodies, self._fewest, self._removals = bodies, _FEWEST[name], _REMOVALS_AT_ONCE[name]
+        self._window = Window(4 * self._fewest)
+        self._quickest_s = math.inf
+        self._narrowed_at = -math.inf
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._bodies, name)
+
+    async def digests(self, objects: Sequence[ObjectId]) -> list[bytes | None]:
+        async def check(part: Sequence[ObjectId]) -> list[bytes | None]:
+            return await self._call(partial(self._bodies.digests, part), bodies=len(part))
+
+        found = await each(batches(objects, self._fewest), check, _WIDEST_TIMES)
+        return [digest for part in found for digest in part]
+
+    async def get(self, object_: ObjectId) -> Payload | None:
+        return await self._call(partial(self._bodies.get, object_), size=lambda found: found.size if found else 0)
+
+    async def put(self, object_: ObjectId, payload: Payload, *, replace: bool = False) -> None:
+        await self._call(partial(self._bodies.put, object_, payload, replace=replace), size=lambda _: payload.size)
+
+    async def remove(self, objects: Sequence[ObjectId]) -> None:
+        async def remove(part: Sequence[ObjectId]) -> None:
+            await self._call(partial(self._bodies.remove, part), bodies=len(part))
+
+        await each(batches(objects, self._fewest), remove, self._removals)
+
+    async def _call(
+        self, request: Callable[[], Awaitable[T]], bodies: int = 1, size: Callable[[T], int] = lambda _: 0
+    ) -> T:
+        window = self._window
+        async with window.turn(bodies):
+            began = clock.now()
+            try:
+                answer = await request()
+            except StoreError:
+                self._narrow(began, clock.now() - began)
+                raise
+            took_s = clock.now() - began
+            self._quickest_s = min(self._quickest_s, took_s)
+            if (late_s := took_s - self._quickest_s - size(answer) / SLOWEST_BYTES_PER_S) > _SLOW_S:
+                self._narrow(began, late_s)
+            elif window.waiting and began > self._narrowed_at:
+                window.limit = min(window.limit + _GROWTH * bodies, _WIDEST_TIMES * self._fewest)
+            return answer
+
+    def _narrow(self, began: float, late_s: float) -> None:
+        """By half, or by as much as would have made the answer timely. Requests from before that say nothing new."""
+        if began >= self._narrowed_at:
+            self._window.limit = max(self._fewest, self._window.limit / max(2, late_s / _SLOW_S))
+            self._narrowed_at = clock.now()

@@ -1,0 +1,153 @@
+"""Lanes get through a backlog on a store that is slow or fails, say why when they cannot, and read little."""
+
+import asyncio
+import itertools
+from collections import Counter
+from contextlib import contextmanager
+
+from siteswitch.auditor import lanes
+from siteswitch.protocol.messages import Read
+from siteswitch.stores.base import StoreError
+from siteswitch_lab.simulation.clients import FILES, PAGES
+from siteswitch_lab.simulation.layout import SITES, Layout
+from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.stores.rows import Tables
+
+
+async def write(clients, keys):
+    attempts = await asyncio.gather(*(clients.write(clients.new_put(key), "east") for key in keys))
+    assert all(attempt.outcome == "acknowledged" for attempt in attempts)
+    return sorted(attempt.version for attempt in attempts)
+
+
+async def build_backlog(world, clients, site, rounds):
+    """Returns its last version, as the site's auditor starts."""
+    world.kill(f"{site}-auditor-0")
+    for _ in range(rounds):
+        versions = await write(clients, PAGES * 5)
+    world.start(f"{site}-auditor-0")
+    return versions[-1]
+
+
+def mark(world, site, lane):
+    return min(min(rows.tables.marks[lane]) for rows in world.storage.sites[site].rows)
+
+
+async def note(world, site):
+    status = await world.ask("east-controller-0", world.services["east-controller-0"].status(), 2)
+    return status.sites[site].note
+
+
+@contextmanager
+def counting_reads(world):
+    call, reads = world.network.call, Counter()
+
+    async def counted(node, message, timeout_s):
+        reads[world.loop.current.name] += isinstance(message, Read)
+        return await call(node, message, timeout_s)
+
+    world.network.call = counted
+    yield reads
+    world.network.call = call
+
+
+async def swamp_the_writers_content(world, clients, faults, operator):
+    """Checking it all at once would take 18 s, and a call is given up after 10. Sweeping it takes as long again."""
+    last = await build_backlog(world, clients, "east", 30)
+    [server] = world.storage.sites["east"].servers["content"]
+    server.bodies_per_second = 100
+    attempts = []
+    for page in PAGES * 4:
+        await asyncio.sleep(0.5)
+        attempts.append(await clients.write(clients.new_put(page), "east"))
+    assert mark(world, "east", "content") >= last
+    assert all(attempt.outcome == "acknowledged" for attempt in attempts)
+    assert max(attempt.end - attempt.start for attempt in attempts[3:]) < 1.5
+    server.bodies_per_second = 0
+
+
+def test_a_backlog_on_a_slow_store_ends_and_leaves_room_for_writes():
+    assert run_script(swamp_the_writers_content, Layout(shards=4), 0).offences == []
+
+
+async def fail_every_few_hundred_checks(world, clients, faults, operator):
+    content, checked = world.storage.sites["west"].content, itertools.count(1)
+    digests = content.digests
+
+    async def now_and_then(objects):
+        if [object_ for object_ in objects if next(checked) % 250 == 0]:
+            raise StoreError("timed out")
+        return await digests(objects)
+
+    content.digests = now_and_then
+    last = await build_backlog(world, clients, "west", 15)
+    await asyncio.sleep(15)
+    assert mark(world, "west", "content") >= last
+    assert next(checked) < 3 * 900
+
+
+def test_a_lane_keeps_what_it_checked_before_a_failure():
+    assert run_script(fail_every_few_hundred_checks, Layout(), 0).offences == []
+
+
+async def keep_one_file_unreadable(world, clients, faults, operator):
+    source, target = (world.storage.sites[site].bodies["blobs"] for site in SITES)
+    get = source.get
+
+    async def unless_broken(object_):
+        if object_[0] == FILES[0]:
+            raise StoreError("a block is missing")
+        return await get(object_)
+
+    source.get = unless_broken
+    world.kill("west-auditor-0")
+    before, [broken], after = [await write(clients, keys) for keys in (FILES[1:] * 4, FILES[:1], FILES[1:] * 4)]
+    world.start("west-auditor-0")
+    await asyncio.sleep(15)
+    later = await write(clients, FILES[1:])
+    await asyncio.sleep(3)
+    assert {version for _, version in target.objects} == {*before, *after, *later}
+    assert mark(world, "west", "blobs") == broken - 1
+    told = await note(world, "west")
+    assert all(words in told for words in ("blobs lane 0.0 has stood", "media 'f0'", "a block is missing")), told
+    source.get = get
+    await asyncio.sleep(4)
+    assert mark(world, "west", "blobs") > later[-1]
+    assert await note(world, "west") == ""
+
+
+def test_a_file_that_cannot_be_read_holds_the_mark_but_not_the_other_files_and_is_named():
+    assert run_script(keep_one_file_unreadable, Layout(revisions=20)).offences == []
+
+
+async def lose_both_sites_rows(world, clients, faults, operator):
+    faults.loses_data = faults.lost_last_copy = True
+    await write(clients, PAGES)
+    for site in SITES:
+        [rows] = world.storage.sites[site].rows
+        rows.restore(Tables(marks={lane: [0] for lane in rows.tables.marks}))
+    await asyncio.sleep(lanes._REREAD_S / 2)
+    with counting_reads(world) as reads:
+        await asyncio.sleep(lanes._REREAD_S)
+    assert reads["west-auditor-0"] < 25 * lanes._REREAD_S  # What following the journal's head takes.
+    assert "waiting for a full copy" in await note(world, "west")
+
+
+def test_lanes_that_wait_for_a_full_copy_do_not_keep_reading_the_journal():
+    assert run_script(lose_both_sites_rows, Layout(), 0).offences == []
+
+
+async def count_reads_at_the_head(world, clients, faults, operator):
+    await asyncio.sleep(3)
+    with counting_reads(world) as reads:
+        began = world.loop.now
+        for _ in range(20):
+            last = (await write(clients, PAGES + FILES))[-1]
+        await asyncio.sleep(1)
+    # The shared reader and the cache node's, at up to 20 a second each. There are 40 lanes.
+    assert reads["west-auditor-0"] < 45 * (world.loop.now - began)
+    assert all(mark(world, "west", lane) >= last for lane in ("tombstones", "rows", "content", "blobs", "cache"))
+
+
+def test_lanes_at_the_head_share_one_reader():
+    assert run_script(count_reads_at_the_head, Layout(shards=4, slices=2), 0).offences == []
