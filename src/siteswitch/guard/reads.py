@@ -15,6 +15,7 @@ from siteswitch import clock
 from siteswitch.guard.alarm import Alarm
 from siteswitch.guard.errors import Missing, NotFound, Unavailable
 from siteswitch.guard.lease import Lease
+from siteswitch.guard.transit import Transit
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Head, Key, Link, Revision
 from siteswitch.protocol.versions import Version
@@ -91,6 +92,7 @@ class Reader:
     def __init__(self, site: Site, lease: Lease) -> None:
         self._stores, self._lease, self._holder = site.stores, lease, lease.holder
         self._alarm = Alarm(site, lease)
+        self._transit = Transit(site, lease.holder)
         self._caches = [_CacheNode(site, index) for index in range(len(site.stores.caches))]
         # Release 0.1 evicts a key from its first node only. It cannot read a configuration that has relays.
         self._homes = 2 if site.config.places[site.name].relays else 1
@@ -124,8 +126,11 @@ class Reader:
         if verdict == "deleted":
             raise NotFound("There is no such key.")
         if not row.whole:
-            self._alarm.sound(head)
-            return None
+            # It waits for this version. The newest of a busy key may always be ahead of its body.
+            if not (arrived := await self._transit.arrival(head.version, partial(self._load_whole, head, with_body))):
+                self._alarm.sound(head)
+                return None
+            row, body = arrived
         data = row.data if row.data is not None else await self._load_data(head)
         if with_body and head.body and body is None:
             body = await load_body(self._stores, (key, head.version), head.body)
@@ -187,6 +192,10 @@ class Reader:
         row.data = revision.data if revision and len(revision.data) <= _CACHED_DATA_BYTES else None
         return row, body
 
+    async def _load_whole(self, head: Head, with_body: bool) -> tuple[CachedRow, Payload | None] | None:
+        row, body = await self._load(head, with_body)
+        return (row, body) if row.whole else None
+
     async def _load_data(self, head: Head) -> bytes | None:
         revision = await self._data[self._stores.shard_index(head.key)].submit(head.version)
         return revision.data if revision else None
@@ -195,7 +204,11 @@ class Reader:
         row, _ = await self._row(link.key)
         if self._holder.judge(link.key, link.version) != "live" or (row.head.version >= link.version and row.whole):
             return
-        if await broken_links(self._stores, [link]):
+
+        async def holds() -> bool:
+            return not await broken_links(self._stores, [link])
+
+        if not await holds() and not await self._transit.arrival(link.version, holds):
             self._alarm.sound(row.head)
             raise Missing("A file that it lists is missing at this site.")
 

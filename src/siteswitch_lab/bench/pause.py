@@ -18,7 +18,7 @@ from siteswitch_lab.bench.base import (
 from siteswitch_lab.bench.patroni import switchover_pauses
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.pauses import Pauses
-from siteswitch_lab.judge.record import Record, Step
+from siteswitch_lab.judge.record import Record
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.verdicts import PRECISE, REPORT
 from siteswitch_lab.judge.workload import Workload
@@ -60,6 +60,7 @@ def switch_figures(record: Record) -> Figures:
     worst_group = [pauses.worst_group(span) for span in spans]
     acknowledged = sorted(call.end for call in writes if call.acknowledged)
     during = [call for start, end in spans for call in writes if start <= call.start < end]
+    shares = [_rate_share(acknowledged, start, end) for start, end in spans]
     return {
         "pause_seconds": worst_kind,
         "pause": spread(worst_kind),
@@ -71,16 +72,20 @@ def switch_figures(record: Record) -> Figures:
         "command_seconds": [round(step.end - step.start, 3) for step in steps],
         "aborted": sum(step.result.get("outcome") == "aborted" for step in steps),
         "client_errors_during_switches": sum(map(is_error, during)),
-        "least_rate_share_after": min((_rate_share(acknowledged, step) for step in steps), default=None),
+        "rate_shares_after": shares,
+        "least_rate_share_after": min(shares, default=None),
+        "least_rate_share_with_no_switch": min(
+            (_rate_share(acknowledged, step.start - 1, step.start) for step in steps), default=None
+        ),
         "latency_during_switches_ms": latency_ms(during),
         "steady_latency_ms": latency_ms([call for start, end in before for call in writes if start <= call.end < end]),
     }
 
 
-def _rate_share(acknowledged: list[float], switch: Step) -> float:
-    """Acknowledgements in the aftermath's last second, as a share of those in the second before the command."""
+def _rate_share(acknowledged: list[float], earlier: float, later: float) -> float:
+    """Acknowledgements in the second before `later`, as a share of those in the second before `earlier`."""
 
     def in_second_before(end: float) -> int:
         return bisect(acknowledged, end) - bisect(acknowledged, end - 1)
 
-    return round(in_second_before(switch.end + AFTERMATH_SECONDS) / max(1, in_second_before(switch.start)), 3)
+    return round(in_second_before(later) / max(1, in_second_before(earlier)), 3)
