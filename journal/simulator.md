@@ -88,3 +88,14 @@ a delete looked new. Neither kind of evidence replaces the other.
 
 Line coverage of 120 seeds showed what the storm never reached: two orders racing, dry runs, `status`, and bodies too large for the cache. All
 were added. Still unreached then were a repair's rollback to an older revision, and the rewriting of pages after giving up on a file.
+
+## Asking more of seeds whose stores lose data
+
+Those seeds are held to fewer rules. As an experiment the other rules were applied to them too, and the offences read rather than counted.
+
+| What broke | Verdict |
+| --- | --- |
+| A switch said "none was lost" and lacked an acknowledged row (1001652 at `1ffed57`) | A fault. The standby was restored after the drain had checked that row. Its marks had not moved, so nothing showed it. A switch now aborts unless each database is in the life in which the drain began, for one local query inside the pause. |
+| A move left a body missing, with no line | A single body had been corrupted below its watermark, which is a stated limit. |
+| A restored database's open intent is `lost`, though it never committed | Left. As `maybe_lost`, a repair would take its absence at the intact site for proof that it never committed. |
+| The writes of a site that wrote alone vanished with its restored rows (2000150 at `1d0b823`) | They had no other copy, and the report was marked incomplete. |

@@ -8,7 +8,7 @@ from functools import partial
 import pytest
 
 from siteswitch.guard.admission import Admission
-from siteswitch.protocol.cases import Failover, Rejoin
+from siteswitch.protocol.cases import Failover, Rejoin, Switch
 from siteswitch.protocol.journal import LANES, Fate
 from siteswitch_lab.simulation.clients import FILES, KEYS, PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -109,3 +109,23 @@ async def fail_over_to_a_restored_standby(noticed, world, clients, faults, opera
 @pytest.mark.parametrize("noticed", [False, True])
 def test_a_rejoining_site_does_not_deny_a_page_whose_lost_write_it_had_taken_for_safe(noticed):
     assert run_script(partial(fail_over_to_a_restored_standby, noticed), Layout(revisions=1)).offences == []
+
+
+async def restore_the_standby_under_a_switch(world, clients, faults, operator):
+    [rows] = world.storage.sites["west"].rows
+    await clients.write(clients.new_put(PAGE), "east")
+    await asyncio.sleep(2)
+    world.kill("west-auditor-0")  # The marks stand still, so they will not show that the backup is older.
+    await asyncio.sleep(0.1)
+    backup = copy.deepcopy(rows.tables)
+    newest = (await clients.write(clients.new_put(PAGE), "east")).version
+    world.events.tripwires["Yield"] = lambda: rows.restore(backup)
+    first = await operator.order(Switch("west"))
+    assert (first.outcome, rows.restores) == ("aborted", 1)
+    assert (await operator.order(Switch("west"))).outcome == "done"
+    assert (await clients.read(PAGE, "west")).found.version == newest
+    world.start("west-auditor-0")
+
+
+def test_a_switch_does_not_open_on_rows_that_went_back_after_it_had_checked_them():
+    assert run_script(restore_the_standby_under_a_switch, Layout()).offences == []

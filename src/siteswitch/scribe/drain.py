@@ -40,8 +40,10 @@ async def clear_the_way(site: Site, tasks: Tasks, *, keep_copying: bool) -> None
 
 
 class Drain:
-    def __init__(self, site: Site, marks: dict[Lane, Version], tasks: Tasks) -> None:
+    def __init__(self, site: Site, lives: list[str], marks: dict[Lane, Version], tasks: Tasks) -> None:
         self._site, self._marks, self._tasks = site, marks, tasks
+        self.lives = lives
+        """Of the databases, from before the marks were read. The proof holds only for these."""
         self._changed = Signal()
         self._pending: dict[int, Batch] = {}
         self._ledger = Ledger(0)

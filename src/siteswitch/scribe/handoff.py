@@ -92,7 +92,10 @@ async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[T
             raise GaveUp(f"{site.name} has not rejoined")
         if not await drain.reach(final.version, deadline - clock.now()) or not drain.whole_at(final.version):
             raise GaveUp(f"{_laggards(drain)} did not catch up within the allowed pause")
-        if flaw := await site.stores.flaw():
+        flaw, lives = await asyncio.gather(site.stores.flaw(), site.stores.lives())
+        if lives != drain.lives:
+            raise GaveUp(f"{site.name}'s database has restarted, and may have lost rows that had been checked")
+        if flaw:
             raise GaveUp(f"at {site.name}, {flaw}")
     finally:
         tasks.cancel()
@@ -136,7 +139,7 @@ async def _drain_while_writing(site: Site, order: Switch, move: Move, tasks: Tas
     tasks.spawn(clear_the_way(site, tasks, keep_copying=True))
     while drain is None:
         with contextlib.suppress(*FAULTS):
-            marks = await site.stores.proven_marks()
+            lives, marks = await site.stores.lives(), await site.stores.proven_marks()
             mark = whole_through(marks)
             if mark > best:
                 best, moved_at = mark, clock.now()
@@ -144,7 +147,7 @@ async def _drain_while_writing(site: Site, order: Switch, move: Move, tasks: Tas
             silent = site.journal.tip.elapsed_ms - site.journal.state.sites[site.name].reported_ms > 2000
             few = move.progress.behind < _AUDITORS_BACKLOG or clock.now() - moved_at > (4 if silent else _HUNG_S)
             if few and mark >= site.journal.tip.start:
-                drain = Drain(site, marks, tasks)
+                drain = Drain(site, lives, marks, tasks)
                 break
         check()
         await asyncio.sleep(0.05)

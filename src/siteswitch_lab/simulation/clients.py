@@ -62,6 +62,8 @@ class Read:
     found: Found | None = None
     listed_by: "Read | None" = None
     """The read of the page whose link this read followed."""
+    held: Version = 0
+    """The key's head in the site's rows as the read began."""
 
 
 @dataclass
@@ -120,7 +122,9 @@ class Clients:
 
     async def read(self, key: Key, site: str, listed_by: Read | None = None) -> Read:
         world = self._world
-        self.record.reads.append(read := Read(key, site, world.loop.now, listed_by=listed_by))
+        head = world.storage.sites[site].shard(key).head(key)
+        read = Read(key, site, world.loop.now, listed_by=listed_by, held=head.version if head else 0)
+        self.record.reads.append(read)
         name, told = self._dice.choice(world.named(site, "web")), ""
         try:
             if name in world.services:

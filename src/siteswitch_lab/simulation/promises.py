@@ -134,7 +134,10 @@ class Promises:
                 yield "deletes_last", f"{_seen(read)}, after the delete {_told(delete)} was acknowledged"
 
     def _nothing_denied(self) -> Offences:
-        """A site whose own rows never went back says "not found" of what it has shown only after a delete or a loss."""
+        """A site whose own rows never went back says "not found" of what it has shown only after a delete or a loss.
+
+        Its cache may still have an older "not found". That is trailing, which `_fresh` judges.
+        """
         storage = self._world.storage
         shown: dict[tuple[str, Key], list[tuple[float, Version]]] = defaultdict(list)
         for attempt in self._first_answers:
@@ -146,7 +149,7 @@ class Promises:
             if read.outcome == "absent" and not storage.sites[read.site].shard(read.key).restores:
                 before = (version for moment, version in shown[read.site, read.key] if moment <= read.start)
                 floor = max((v for v in before if v not in self._lost and not self._is_void(v)), default=0)
-                if floor and not self._is_at_least(read, floor):
+                if read.held < floor and not self._is_at_least(read, floor):
                     yield "no_wrong_data", f"{_seen(read)}, though it had shown {show(floor)}, which nothing removed"
 
     def _move(self, command: Command) -> Offences:
