@@ -67,6 +67,8 @@ def _within(value: Any, expected: Any, convert: Convert, key: str) -> Iterator[s
 def _worded(value: Any, expected: Any, key: str, error: msgspec.ValidationError) -> str:
     """Only a value from a fixed choice is quoted, since any other could be a secret."""
     if get_origin(expected) is Literal:
+        if value in [str(choice) for choice in get_args(expected)]:
+            return f"`{key}` is a number. Write it without quotes."
         return f"`{key}` cannot be {value!r}. {suggest(value, map(str, get_args(expected)))}"
     if hint := next((meta.description for meta in getattr(expected, "__metadata__", ()) if meta.description), None):
         return f"`{key}` must be {hint}."
