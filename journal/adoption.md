@@ -42,9 +42,36 @@ Only the third was built, so the first two are argued and not measured.
 - An unfinished bucket was marked at both sites. After a failover in the middle, `adopt` asked for a switch back, and the switch asked for `adopt`.
 
 [The manual](../docs/adoption.md#speed) has the timings. The slowest case for its size is a bucket of small files, at about 120 a second
-on an overloaded machine: each is a write of its own, and is then copied to the standby. It has not been profiled.
+on an overloaded machine: each is a write of its own, and is then copied to the standby.
 
 With the machine quieter, the same 5,000 small files took 16 s, or about 300 a second, with no change to the code. Most of that gap had been the load.
+
+## Where a bucket of small files spends its time
+
+We guessed at the harness: a journal entry, a commit and an eviction for each file, and a wait at the end of each page of the listing.
+We timed each stage inside the command, and the same blob store with no harness. Each run copied 5,000 new files on the small lab,
+at load averages of 72 to 123, so only the ratios carry over.
+
+| | 16 KiB files | 2 KiB files |
+| --- | --- | --- |
+| `adopt`, seconds | 33, 43, 39, and 36 under the profiler | 13, 17 |
+| The store alone: 5,000 uploads and then 5,000 reads, 128 at once | 30, 23 (before the last two) | 5.8, 5.4 |
+| One file's read from the old bucket, mean ms | 285 to 424 | 36 |
+| Its upload | 286 to 366 | 78 |
+| Its intent | 98 to 109 | 108 |
+| Its commit and eviction | 11 to 17 | 23 to 26 |
+
+The guess was wrong. With 16 KiB files the store is the limit: Garage alone took 130 to 270 uploads a second, with 8, 32, 128 or 384 at once.
+It took 1,300 to 1,500 of 2 KiB, which it keeps in its index and not each in a synced file. The command's own profile is flat, at 1.5 to 2.8 ms
+of CPU for each file.
+
+| Option | Verdict |
+| --- | --- |
+| 384 files at once, not 128 | With 2 KiB files, 22 and 15 s against 13 and 17. The time moved to waiting for the standby. A longer queue also stands in front of the application's own uploads. |
+| No wait at the end of each page | Not built. The 128 workers were idle for at most 6% of the time. |
+| Have the store copy the object itself | Not built. The bytes must be read for their digest anyway, and the S3 client copies only within a bucket. |
+
+So the copying stays as it is.
 
 ## A transaction kept without the one that it built on
 

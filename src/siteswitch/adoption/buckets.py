@@ -65,9 +65,10 @@ async def _copy(job: Job, originals: Originals, kind: str) -> bool:
             unread.append(item["path"])  # An empty one is a folder's marker.
 
     async for page in originals.buckets[kind].pages():
-        too_long += [item["path"] for item in page if len(item["path"].encode()) > MAX_NAME_BYTES]
+        unfit = {item["path"] for item in page if len(item["path"].encode()) > MAX_NAME_BYTES}
+        too_long += sorted(unfit)
         heads = await patiently(partial(job.site.stores.heads, [(kind, item["path"]) for item in page]))
-        if new := [item for item in page if (kind, item["path"]) not in heads and item["path"] not in too_long]:
+        if new := [item for item in page if (kind, item["path"]) not in heads and item["path"] not in unfit]:
             await each_by_size(new, itemgetter("size"), copy, 128, _SMALL_BYTES)
             await job.await_standby(sent)
             sent = job.site.journal.tip.last
