@@ -104,3 +104,9 @@ Kinds of write are spread evenly rather than drawn, since a chance gap between t
 the load average passed 350, and `orphaned-repairs` failed at `2c85448`. The writer's Garage could not reach a quorum within its timeout, clients' uploads were refused,
 and `rejoin` twice ended, truthfully, with 12 findings open. None of the five promises was broken. We stopped the run after 19 other drills had passed, and ran that one
 once more, unchanged, among four labs: it passed. `make drills` now runs a third as many at once. The failed run's last report was not kept, so that the 12 were files is our inference.
+
+## Random drills in bulk
+
+At `ca996fb`, 5 of 200 drills from seed 7000 failed, in 987 switches and 301 failovers, half of them with `--hot`. One let a resend undo a
+delete, and one confirmed two deletes with the same condition: see [losses.md](losses.md). Two [crashed in Cassandra's driver](assumptions.md#a-fix-that-crashed),
+and one was the drill's own fault. With those fixed, the next 108 passed.

@@ -1,0 +1,79 @@
+# The journal of decisions
+
+Each page records one problem: how we knew of it, the options and their numbers, what we chose, and what we got wrong.
+Pages speak of the code as it was then, and the [manual](../README.md#manual) of how it is now. The
+[glossary](../docs/glossary.md) has the terms. The folders hold the scripts and patches behind the figures.
+
+To see why the system has its shape, read the first five.
+
+## The protocol
+
+| Page | What it decided |
+| --- | --- |
+| [research](research.md) | What to take from other systems on fencing, watermarks and tombstones |
+| [one-chain](one-chain.md) | The journal is one chain, and a planned switch needs no election. |
+| [read-leases](read-leases.md) | Deletes travel with the read leases, so none waits for a lagging store. |
+| [losses](losses.md) | A failover writes its losses into the journal, and `rejoin` does not compare the sites. |
+| [trade-offs](trade-offs.md) | The handoff and Cassandra's own replication stay, each measured against its alternative. |
+| [the-drain](the-drain.md) | Who copies the last files in a switch, and when to fence |
+| [going-alone](going-alone.md) | When one site may write with no other place, and what it must then keep |
+| [long-outage](long-outage.md) | What is kept while a site is away, and what happens when the disk fills |
+| [rolling-restart](rolling-restart.md) | How a scribe stops without failing a write |
+| [wire](wire.md) | The nodes speak a small protocol of their own, not gRPC. |
+
+## The stores
+
+| Page | What it decided |
+| --- | --- |
+| [components](components.md) | PostgreSQL, Cassandra, S3 and Valkey, and a client library for each |
+| [rows-replication](rows-replication.md) | Rows are an append-only table, carried by one subscription. |
+| [rows-batches](rows-batches.md) | Each call to PostgreSQL is one statement. |
+| [content-timestamps](content-timestamps.md) | Writes to Cassandra are ordered by chosen numbers, not by clocks. |
+| [object-names](object-names.md) | How any key becomes a name that S3 stores accept |
+| [store-endpoints](store-endpoints.md) | When to give up on a store's node and ask another |
+| [store-tls](store-tls.md) | How the stores' ports are closed to strangers |
+| [audit](audit.md) | What an audit may judge and remove while writes go on |
+| [collection](collection.md) | What had to change for disk use to level off |
+| [real-stores](real-stores.md), [other-peoples-stores](other-peoples-stores.md), [assumptions](assumptions.md) | Where the adapters were wrong about real servers, and the fix for each |
+
+## Applications and operators
+
+| Page | What it decided |
+| --- | --- |
+| [guard-forms](guard-forms.md) | One guard serves async code, blocking code and HTTP. |
+| [adoption](adoption.md) | Each row of an application's own table becomes a key. |
+| [reaching-controllers](reaching-controllers.md) | A command races TLS handshakes, so a frozen controller is sent no order. |
+| [console](console.md) | How the console signs in, and keeps users' text harmless |
+| [defaults](defaults.md) | Which warnings became safe defaults, and which stayed |
+| [web-server](web-server.md), [markdown](markdown.md) | Lorewiki's server, cache client and renderer |
+| [newcomer](newcomer.md) | What two tries from a fresh clone tripped on |
+
+## Speed
+
+| Page | What it decided |
+| --- | --- |
+| [first-working](first-working.md) | The version that later ones are measured against |
+| [catching-up](catching-up.md) | How catching up, failing over and repairing were made quicker |
+| [write-gaps](write-gaps.md) | What one failed node costs the writers, and what shortened it |
+| [scale](scale.md) | Relays, hot keys, and what 162 machines showed |
+
+## Evidence
+
+| Page | What it decided |
+| --- | --- |
+| [checker](checker.md) | The promises are judged from what clients saw. |
+| [independent-check](independent-check.md) | A second checker, written without the source, covers the first one's blind spots. |
+| [simulator](simulator.md) | The simulator replaces the event loop, and not the code. |
+| [orders-found-by-seeds](orders-found-by-seeds.md), [repair-found-by-seeds](repair-found-by-seeds.md) | The simulator's finds in commands and in repairs, and the fix for each |
+| [model](model.md) | What the Spin models cover, and the holes that they found |
+| [customary-runbook](customary-runbook.md) | What makes the usual runbook a fair opponent |
+| [real-machines](real-machines.md) | What only separate machines and real power cuts showed |
+
+## The lab
+
+| Page | What it decided |
+| --- | --- |
+| [link](link.md) | The link between places is a TCP relay, not `tc netem`. |
+| [cassandra](cassandra.md) | The lab runs real Cassandra, with no stand-in. |
+| [blob-store-fsync](blob-store-fsync.md) | One sync of Garage's index serves all the uploads that wait. |
+| [bulk-load](bulk-load.md) | The lab loads its data through the product's own adapters. |
