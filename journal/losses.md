@@ -95,4 +95,4 @@ If the scribe had already settled the intent, it no longer knows how, so the gua
 database. In the simulator, idle and at 80 ms, the median of 100 deletes went from 179 to 185 ms. A delete that is in flight when the scribe
 dies now waits for the next one.
 
-Puts do not wait, since it would double their time. The same script with a put loses it with no finding, which `docs/guarantees.md` states.
+Puts do not wait, since it would double their time. [A pulse](pulse.md) covers them.

@@ -53,10 +53,14 @@ def lab(make_lab):
     return make_lab()
 
 
-@pytest.fixture(scope="session")
-def released(tmp_path_factory):
-    """An environment in which Python runs release 0.1.0, which comes from git."""
-    archive = subprocess.run(["git", "archive", "95da9e7", "src"], cwd=Path(__file__).parents[1], capture_output=True)
+RELEASES = {"0.1.0": "95da9e7", "0.2.0": "16c60e3"}
+
+
+@pytest.fixture(scope="session", params=RELEASES)
+def released(request, tmp_path_factory):
+    """An environment in which Python runs an earlier release, which comes from git."""
+    command = ["git", "archive", RELEASES[request.param], "src"]
+    archive = subprocess.run(command, cwd=Path(__file__).parents[1], capture_output=True)
     if archive.returncode:
         pytest.skip("this copy lacks the history of the released code")
     folder = tmp_path_factory.mktemp("released")

@@ -278,6 +278,15 @@ async def test_marks_rise_only_from_where_the_caller_thinks_they_are(rows):
     assert await rows.marks() == {lane: [0, 0] for lane in LANES} | {"blobs": [v(3), v(4)]}
 
 
+async def test_the_pulse_rises_only_from_where_the_caller_left_it(rows):
+    assert not await rows.pulse(v(1), v(2))
+    assert await rows.pulse(0, v(3))
+    assert await rows.pulse(v(1), v(2))
+    assert not await rows.pulse(v(4), v(9))
+    assert not await rows.pulse(v(4), v(9))
+    assert await rows.pulse(v(3), v(4))
+
+
 async def test_retiring_removes_what_is_deleted_or_superseded_and_no_more(rows):
     await rows.copy_in([*(revision(A, n) for n in range(1, 6)), revision(B, 6), tombstone(B, 7)])
     assert await rows.retire(v(6), v(2), keep=2, limit=100) == 0

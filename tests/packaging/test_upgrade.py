@@ -1,4 +1,4 @@
-"""A lab that release 0.1.0 started, filled and failed over runs on today's code, with everything that it held."""
+"""A lab that an earlier release started, filled and failed over runs on today's code, with everything that it held."""
 
 import hashlib
 import http.client

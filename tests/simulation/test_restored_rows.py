@@ -8,7 +8,7 @@ from functools import partial
 import pytest
 
 from siteswitch.guard.admission import Admission
-from siteswitch.protocol.cases import Failover, Rejoin, Switch
+from siteswitch.protocol.cases import DAMAGE, Failover, Rejoin, Switch
 from siteswitch.protocol.journal import LANES, Fate
 from siteswitch_lab.simulation.clients import FILES, KEYS, PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -54,6 +54,36 @@ async def restore_past_a_delete(resent, world, clients, faults, operator):
 @pytest.mark.parametrize("resent", [False, True])
 def test_a_restored_database_cannot_refuse_a_delete_that_was_acknowledged(resent):
     assert run_script(partial(restore_past_a_delete, resent), Layout(web_processes=1)).offences == []
+
+
+async def restore_past_a_put(copied, scribe_dies, world, clients, faults, operator):
+    faults.loses_data = True
+    await clients.write(clients.new_put(FILE), "east")
+    await asyncio.sleep(2)
+    world.kill("east-auditor-0")
+    [rows] = world.storage.sites["east"].rows
+    await asyncio.sleep(0.1)
+    backup = copy.deepcopy(rows.tables)
+    with pytest.MonkeyPatch.context() as patch, faults.lagging("rows", 0 if copied else 30):
+        lose_fates(patch)
+        put = await clients.write(clients.new_put(FILE), "east")
+        assert put.outcome == "acknowledged"
+        await asyncio.sleep(0.3)
+        if scribe_dies:
+            world.kill("east-scribe-0")
+        rows.restore(backup)
+    world.start("east-auditor-0")
+    world.start("east-scribe-0")
+    await asyncio.sleep(10)
+    reported = await world.storage.sites["east"].casebook.findings(DAMAGE, ["open"], limit=9)
+    assert [(finding.version, finding.finding) for finding in reported] == ([] if copied else [(put.version, "lost")])
+    assert (put.version in rows.tables.revisions) == copied
+
+
+@pytest.mark.parametrize("scribe_dies", [False, True])
+@pytest.mark.parametrize("copied", [False, True])
+def test_a_put_that_a_restore_takes_back_is_fetched_or_reported(copied, scribe_dies):
+    assert run_script(partial(restore_past_a_put, copied, scribe_dies), Layout(web_processes=1)).offences == []
 
 
 async def restore_a_second_shard(world, clients, faults, operator):

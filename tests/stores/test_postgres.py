@@ -599,6 +599,51 @@ async def test_no_mark_moves_for_work_from_before_a_restart(east):
     assert (await east.rows.marks())["rows"] == [2, 0]
 
 
+async def pulse(server, last, beat):
+    await until(server.rows.life)
+    return await server.rows.pulse(last, beat)
+
+
+async def test_the_pulse_tells_a_crash_from_an_old_disk(east, tmp_path):
+    assert await pulse(east, 0, 1)
+    east.stop()
+    east.copy_to(tmp_path / "old")
+    await east.start()
+    assert await pulse(east, 1, 2)
+    east.stop()
+    east.disk = tmp_path / "old"
+    await east.start()
+    assert not await pulse(east, 2, 3)
+    assert await pulse(east, 0, 3)
+
+
+@pytest.mark.parametrize("synchronous", [False, True])
+async def test_the_pulse_trusts_only_a_synchronous_replica_that_takes_over(make, east, synchronous):
+    replica = await make.server("replica")
+    replica.stop()
+    east.stop()
+    east.copy_to(replica.disk)
+    await east.start()
+    password = PASSWORD.replace("\\", "\\\\").replace("'", "\\'")
+    source = f"host=127.0.0.1 port={east.port} user=postgres password='{password}'"
+    (replica.disk / "standby.signal").touch()
+    await replica.start()
+    await replica.sql(f"ALTER SYSTEM SET primary_conninfo = $x${source}$x$", "SELECT pg_reload_conf()")
+    if synchronous:
+        await east.sql("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
+    wanted = "sync" if synchronous else "async"
+    await until(lambda: east.sql(f"SELECT true FROM pg_stat_replication WHERE sync_state = '{wanted}'"))
+
+    assert await pulse(east, 0, 1)
+    await until(lambda: replica.sql("SELECT last_value = 1 FROM pulse"))
+    east.stop()
+    await replica.sql("SELECT pg_promote()")
+    replica.rows = make.adapter(replica.port)
+    assert await pulse(replica, 1, 2) == synchronous
+    assert await pulse(replica, 0, 2)
+    assert await pulse(replica, 2, 3)
+
+
 @pytest.mark.parametrize(("store", "again"), [("blobs", True), ("content", False)])
 async def test_only_a_superseded_file_is_swept_again(east, store, again):
     old, new = (revision(body=Body(store, 0, bytes(32))) for _ in range(2))

@@ -1,4 +1,4 @@
-"""A database that release 0.1.0 made and still writes to is upgraded in place. That release comes from git."""
+"""A database that an earlier release made and still writes to is upgraded in place."""
 
 import asyncio
 import subprocess

@@ -179,6 +179,7 @@ class Ballot:
             operation=operation,
             sites={**state.sites, peer: replace(theirs, standing="fenced", overcollected=overcollected)},
             failover=PendingFailover(operation, state.opened, self.doubt, since=since, stayed=stayed),
+            pulses=state.pulses if stayed else {},
             voids=(*state.voids, (base, state.opened)) if self.doubt else state.voids,
         )
 

@@ -132,6 +132,8 @@ class State(Struct, frozen=True):
     """How many there have ever been."""
     voids: tuple[tuple[Version, Version], ...] = ()
     """Open ranges of versions that a site may have used alone, unknown to the failover that followed."""
+    pulses: dict[int, Version] = field(default_factory=dict)
+    """By shard, a number that the writer's database has stored. One that lacks it has gone backwards."""
 
     @property
     def epoch(self) -> int:

@@ -104,7 +104,7 @@ async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[T
     assert final.state
     opened = opening_version(state.epoch + 1, final.version)
     changes = {"writer": site.name, "scribe": scribe, "cause": "switch", "operation": move.progress.operation}
-    term = Term(site, final, replace(final.state, opened=opened, **changes))
+    term = Term(site, final, replace(final.state, opened=opened, pulses={}, **changes))
     term.inherit(())
     term.opening()
     term.start()

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from functools import partial
 
 from siteswitch import clock
 from siteswitch.protocol import messages as m
@@ -10,6 +11,7 @@ from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
 from siteswitch.protocol.leases import LEASE_S
 from siteswitch.protocol.versions import Version
 from siteswitch.scribe.promotion import Promotion, settle, take_up
+from siteswitch.scribe.pulse import PULSE_S, take_pulse
 from siteswitch.scribe.term import Deposed, Term
 from siteswitch.site import Site
 from siteswitch.waiting import Signal, persist, repeat
@@ -47,6 +49,8 @@ class Office:
             await term.make_safe(version, math.inf)
             await site.journal.await_cleared(version, term.state.voters, math.inf)
         term.tasks.spawn(repeat("opening the fence", self._open_fence, 0.5))
+        for shard in range(len(site.stores.rows)):
+            term.tasks.spawn(repeat("taking a database's pulse", partial(take_pulse, site, term, shard), PULSE_S))
         self._ready = True
         self._changed.notify()
         await persist(lambda: take_up(site, term), math.inf)

@@ -16,6 +16,7 @@ from siteswitch.protocol.keys import Key, Result, Revision, Write
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.transactions import cut_off, transaction_of
 from siteswitch.protocol.versions import Version
+from siteswitch.scribe.pulse import take_pulse
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 from siteswitch.stores.base import Floors
@@ -32,6 +33,8 @@ async def settle(site: Site, term: Term, intents: Sequence[Intent]) -> None:
     committed = set().union(*found)
     # A database that has gone backwards may have forgotten a commit, so it cannot prove a refusal. The auditors will
     # fetch such a row from the other site, or report it lost.
+    silent = {site.stores.shard_index(intent.key) for intent in intents if intent.version not in committed}
+    await together(take_pulse(site, term, shard) for shard in sorted(silent))
     marks = [min(shard["rows"]) for shard in await together(rows.marks() for rows in site.stores.rows)]
     fallen = min(marks) < published.marks.get("rows", 0)
     # The site's mark is its lowest shard's, so while one is being restored, only this shows that another went back.

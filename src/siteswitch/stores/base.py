@@ -150,6 +150,10 @@ class Rows(Protocol):
     async def life(self) -> str:
         """It changes whenever the shard may have lost something: at a restart, a local failover or a restore."""
 
+    async def pulse(self, last: Version, beat: Version) -> bool:
+        """Durably raise the shard's pulse to `beat`. False, with no change, if it is below `last`, or if a replica that
+        commits did not wait for has taken over since. A `last` of 0 always succeeds."""
+
     async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version, life: str = "") -> bool:
         """Raise a mark, or with no slice all of the lane's, to at least `to`, but only if it has reached `since`, and
         the shard is still in the `life` in which the work began."""

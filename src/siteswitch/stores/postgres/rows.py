@@ -211,6 +211,9 @@ class PostgresRows:
     async def life(self) -> str:
         return str(await self._primary.value("SELECT life()"))
 
+    async def pulse(self, last: Version, beat: Version) -> bool:
+        return bool(await self._primary.value("SELECT take_pulse($1, $2)", last, beat))
+
     async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version, life: str = "") -> bool:
         sql = "SELECT CASE WHEN $5 IN ('', life()) THEN advance($1, $2, $3, $4) END"
         return bool(await self._primary.value(sql, lane, slice_, since, to, life))

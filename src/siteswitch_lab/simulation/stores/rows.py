@@ -31,6 +31,7 @@ class Tables:
 
     epoch: int = 0
     writable: bool = False
+    pulse: Version = 0
     marks: dict[Lane, list[Version]] = field(default_factory=dict)
     revisions: dict[Version, Revision] = field(default_factory=dict)
     versions: dict[Key, list[Version]] = field(default_factory=dict)
@@ -187,6 +188,11 @@ class MemoryRows:
 
     async def life(self) -> str:
         return str(self.restores)
+
+    async def pulse(self, last: Version, beat: Version) -> bool:
+        if intact := self.tables.pulse >= last:
+            self.tables.pulse = max(self.tables.pulse, beat)
+        return intact
 
     async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version, life: str = "") -> bool:
         marks = self.tables.marks[lane]

@@ -159,6 +159,23 @@ CREATE FUNCTION life() RETURNS text LANGUAGE sql STABLE AS $$
     SELECT extract(epoch FROM pg_postmaster_start_time()) || ' ' || pg_relation_filenode('marks')
 $$;
 
+CREATE FUNCTION take_pulse(last_beat bigint, new_beat bigint) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    timeline bigint := (pg_split_walfile_name(pg_walfile_name(pg_current_wal_lsn()))).timeline_id;
+    unprotected boolean := current_setting('synchronous_standby_names') = ''
+        AND EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walsender' AND datid IS NULL);
+    beat bigint;
+BEGIN
+    PERFORM pg_advisory_xact_lock(21335, -8);
+    beat := last_value FROM pulse;
+    IF last_beat > 0 AND (beat < last_beat OR (SELECT last_value FROM pulse_timeline) NOT IN (0, timeline)) THEN
+        RETURN false;
+    END IF;
+    PERFORM setval('pulse_timeline', CASE WHEN unprotected THEN timeline ELSE 0 END),
+            setval('pulse', greatest(beat, new_beat)), make_durable();
+    RETURN true;
+END $$;
+
 -- With no slice, all of the lane's marks move or none does.
 CREATE FUNCTION advance(of_lane text, of_slice integer, since bigint, target bigint)
 RETURNS boolean LANGUAGE plpgsql AS $$

@@ -9,6 +9,11 @@ CREATE UNIQUE INDEX ON placement ((true));
 
 CREATE TABLE marks (lane text, slice integer, version bigint NOT NULL, PRIMARY KEY (lane, slice));
 
+-- The scribe's last number, and the timeline then if a replica could have taken over with less than was committed.
+-- They are sequences, which leave no dead rows however often they are set.
+CREATE SEQUENCE pulse MINVALUE 0;
+CREATE SEQUENCE pulse_timeline MINVALUE 0;
+
 CREATE VIEW floors AS
 SELECT (SELECT min(version) FROM marks WHERE lane = 'tombstones') AS tombstones,
        (SELECT min(version) FROM marks WHERE lane = 'rows') AS rows;

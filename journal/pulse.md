@@ -1,0 +1,56 @@
+# A missing row proves a refusal only if the database has kept its pulse
+
+## Problem
+
+A put is acknowledged as soon as its row has committed. Its fate reaches the journal about 50 ms later. If its process dies in
+between, the scribe asks the database after 3 s, and takes a missing row for a refusal. A database that had gone backwards meanwhile
+gave the same answer, so an acknowledged put was lost with no finding.
+
+We had relied on the watermarks to show a database going back. But a watermark never passes an open intent, and it stands still while
+the auditors are down. A backup from any moment of that standstill has the same marks. We knew from
+[the same fault in deletes](losses.md#a-restored-database-refused-an-acknowledged-delete-seed-517255-at-ca996fb), and reproduced it in
+the simulator and then on real PostgreSQL.
+
+## What cannot be done
+
+Take two runs. In one, everything stops just before the commit. In the other, everything stops just after the acknowledgement, and
+the database comes back as it was just before the commit. Nothing that is left tells them apart. So a design must make the client wait
+for a second record, or report every write that was in flight at a crash, or trust something about the database.
+
+## Options
+
+Only the last was built. The costs of the others are estimates from the write path's stage timings.
+
+| Option | Cost | What it leaves |
+| --- | --- | --- |
+| Wait until the fate is safe, as a delete does | A second round trip on every put: 80 ms | Nothing |
+| Wait until this site's keepers have synced the fate | About 10 ms on every put, whose p99 has none to spare. A put would also need those keepers. | A takeover that cannot reach them |
+| Report `maybe_lost` whenever the database has restarted since the intent | About 200 false findings after each power cut at peak, and a 412 for some of their resends | Nothing |
+| The same, only if PostgreSQL's timeline has changed | The same under Patroni, which starts a new timeline at each cold start | An old disk |
+| **A pulse** | Ten small commits a second for each shard | A database that loses only what came after its last pulse |
+
+The scribe raises a number in each shard, but only from the number that it last left there. It keeps that in the journal's state, so
+that a spare knows it too. It takes the pulse again after the database has said that a row is missing, and before it believes that.
+If the pulse is gone, the site's rows are distrusted, as when a watermark falls. The open intents are then presumed committed, and the
+auditors fetch each from the other site or report it lost.
+
+An asynchronous replica that takes over usually has the last pulse, and may still lack a commit. That is the likeliest way to meet this
+fault, since one rack's power can take a primary and a web process together. So while a replica is attached and none is synchronous, the
+pulse also records the timeline, and a new timeline counts as going back. That gives false `lost` findings for writes in flight at such
+a takeover. `check` already calls that set-up unsafe.
+
+What is left is a crash in which synced writes of the last 0.1 s vanish, or about 0.3 s if the scribe dies too. That is a disk that lies,
+which the guarantees already assume away.
+
+## Details that mattered
+
+- The database must not accept a new pulse after a failed one. If it did, a lost reply would wipe out the evidence. For the same reason
+  the scribe begins again only once the distrust is safe in the journal.
+- The numbers are dropped when the writer moves. Otherwise a site that was rebuilt as the standby would be distrusted in the middle of
+  the next switch to it.
+- The pulse was first a table. Release 0.2.0's `check` calls a table that only one site has a problem, and the manual's rolling restart
+  waits for `check` after each node, so an upgrade stopped for good after the first auditor. The upgrade test showed it once it also
+  started from 0.2.0. Sequences are not compared, and leave no dead rows.
+- A first version of the test on real stores failed with the fix in place. It looked for the findings in `report --json`, which prints only totals.
+
+The four cases in `tests/simulation/test_restored_rows.py`, and `tests/guard/test_restored_database.py`, fail when the pulse's answer is ignored.
