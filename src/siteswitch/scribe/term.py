@@ -89,11 +89,6 @@ class Term:
     def lagging(self) -> bool:
         return bool(self._unsafe) and clock.now() - self._unsafe[0][1] > _RESEND_S
 
-    @property
-    def upcoming(self) -> Version:
-        """The entry that will hold what has been recorded so far is at or above this."""
-        return self._next
-
     async def make_safe(self, version: Version, timeout_s: float = 10.0) -> None:
         await self.changed.until(lambda: self.safe >= version or self.ended, timeout_s)
         if self.safe < version:

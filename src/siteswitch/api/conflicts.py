@@ -1,0 +1,94 @@
+"""Routes that list the conflicts and show both sides of one."""
+
+from collections.abc import AsyncIterator
+from typing import Annotated, Self
+
+from aiohttp import web
+from msgspec import Meta, Struct
+
+from siteswitch.api import views
+from siteswitch.api.operations import KeyQuery
+from siteswitch.api.paging import BATCH, cursor_after, cursor_from
+from siteswitch.api.routing import Call, Input, Refusal, Routes, stream, version_from
+from siteswitch.operations.conflicts import Sides
+from siteswitch.payload import Payload
+from siteswitch.protocol.versions import show
+
+_MAX_SHOWN_BYTES = 4 << 20
+
+routes = Routes()
+
+
+class ConflictsQuery(Input):
+    after: str | None = None
+    limit: Annotated[int, Meta(ge=1, le=BATCH)] = BATCH
+
+
+class Conflicts(Struct):
+    conflicts: list[views.Finding]
+    next: str | None
+
+
+@routes.get("/api/conflicts", "operator")
+async def conflicts(call: Call, query: ConflictsQuery) -> Conflicts:
+    """One page of the stranded writes whose key was changed or deleted since."""
+    lines = await call.desk.findings(None, ["conflict"], after=cursor_from(query.after), limit=query.limit)
+    return Conflicts([*map(views.Finding.of, lines)], cursor_after(lines[-1]) if len(lines) >= query.limit else None)
+
+
+class ConflictQuery(KeyQuery):
+    version: str | None = None
+
+    async def read(self, call: Call) -> Sides:
+        try:
+            return await call.desk.conflict(call.key(self.kind, self.key), version_from(self.version))
+        except LookupError as error:
+            raise Refusal(404, str(error.args[0])) from error
+
+
+class Side(Struct):
+    """`text` is null unless the bytes are UTF-8 and at most 4 MiB."""
+
+    size: int
+    sha256: str
+    text: str | None
+
+    @classmethod
+    def of(cls, payload: Payload) -> Self:
+        try:
+            text = payload.read().decode() if payload.size <= _MAX_SHOWN_BYTES else None
+        except UnicodeDecodeError:
+            text = None
+        return cls(payload.size, payload.digest.hex(), text)
+
+
+class Conflict(Struct):
+    """`current` is null if the key is deleted."""
+
+    kind: str
+    key: str
+    version: str
+    stranded: Side
+    current: Side | None
+
+
+@routes.get("/api/conflict", "operator")
+async def conflict(call: Call, query: ConflictQuery) -> Conflict:
+    """Both sides of one conflict."""
+    version, stranded, current = await query.read(call)
+    if current == "missing":
+        next_step = "Run `audit` to restore it. `conflicts show` without --json still prints the stranded write."
+        raise Refusal(409, f"The key exists, but {call.desk.site} lacks its current body. {next_step}")
+    return Conflict(query.kind, query.key, show(version), Side.of(stranded), Side.of(current) if current else None)
+
+
+@routes.get("/api/conflict/stranded", "operator", streams=("application/octet-stream",))
+async def stranded(call: Call, query: ConflictQuery) -> web.StreamResponse:
+    """A conflict's stranded bytes."""
+    _, payload, _ = await query.read(call)
+
+    async def chunks() -> AsyncIterator[bytes]:
+        for chunk in payload.chunks():
+            yield chunk
+
+    return await stream(call.request, "application/octet-stream", chunks())

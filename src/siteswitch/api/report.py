@@ -1,0 +1,128 @@
+"""Routes for the report of a failover or an audit: its totals, its pages and its export."""
+
+import csv
+import io
+from collections import Counter
+from collections.abc import AsyncIterator
+from typing import Annotated, Literal
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta, Struct
+
+from siteswitch import escaping
+from siteswitch.api import views
+from siteswitch.api.operations import OperationId
+from siteswitch.api.paging import BATCH, Cursor, cursor_after, cursor_from
+from siteswitch.api.routing import Call, Input, Refusal, Routes, stream
+from siteswitch.protocol.cases import Finding, FindingName, FindingState
+from siteswitch.protocol.keys import MAX_NAME_BYTES
+
+_FORMATS = {"jsonl": "application/jsonl", "csv": "text/csv"}
+
+routes = Routes()
+
+
+class ReportQuery(Input):
+    operation: OperationId | None = None
+
+
+class Report(Struct):
+    """`counts` is by finding and `states` by state. `operation` is null if no failover or audit has run."""
+
+    operation: str | None
+    type: str | None
+    complete: bool
+    reason: str
+    total: int
+    counts: dict[str, int]
+    states: dict[str, int]
+
+
+@routes.get("/api/report")
+async def report(call: Call, query: ReportQuery) -> Report:
+    """The totals of the latest failover or audit, or of the one named."""
+    found = await call.desk.report(query.operation)
+    if found is None:
+        if query.operation:
+            raise Refusal(404, f"No report {query.operation} is known in {call.desk.site}. The history has the ids.")
+        return Report(None, None, True, "No failover or audit has run.", 0, {}, {})
+    operation = views.Operation.of(found[0])
+    counts, states = Counter[str](), Counter[str]()
+    for (finding, state), lines in found[1].items():
+        counts[finding] += lines
+        states[state] += lines
+    complete = operation.outcome == "done" if operation.complete is None else operation.complete
+    reason = operation.reason if operation.outcome else f"The {operation.type} is still running, so lines may be added."
+    return Report(operation.operation, operation.type, complete, reason, counts.total(), dict(counts), dict(states))
+
+
+class Filter(Input):
+    operation: OperationId
+    finding: FindingName | None = None
+    state: FindingState | None = None
+    search: Annotated[str, Meta(max_length=MAX_NAME_BYTES)] = ""
+
+    async def read(self, call: Call, after: Cursor | None, limit: int) -> tuple[list[Finding], list[Finding]]:
+        """The next lines, and those of them that are wanted."""
+        states = [self.state] if self.state else []
+        lines = await call.desk.findings(self.operation, states, search=self.search, after=after, limit=limit)
+        return lines, [line for line in lines if self.finding in (None, line.finding)]
+
+
+class PageQuery(Filter):
+    after: str | None = None
+    limit: Annotated[int, Meta(ge=1, le=BATCH)] = 100
+
+
+class Findings(Struct):
+    """Pass `next` as `after` until it is null. A page may be short, or empty, before the end."""
+
+    findings: list[views.Finding]
+    next: str | None
+
+
+@routes.get("/api/report/findings")
+async def page(call: Call, query: PageQuery) -> Findings:
+    """One page of a report's lines."""
+    asked = BATCH if query.finding else query.limit
+    lines, wanted = await query.read(call, cursor_from(query.after), asked)
+    if len(wanted) > query.limit:
+        return Findings([*map(views.Finding.of, wanted[: query.limit])], cursor_after(wanted[query.limit - 1]))
+    return Findings([*map(views.Finding.of, wanted)], cursor_after(lines[-1]) if len(lines) >= asked else None)
+
+
+class ExportQuery(Filter):
+    format: Literal["jsonl", "csv"] = "jsonl"
+
+
+@routes.get("/api/report/export", streams=tuple(_FORMATS.values()))
+async def export(call: Call, query: ExportQuery) -> web.StreamResponse:
+    """Every line of a report, streamed."""
+    await report(call, ReportQuery(operation=query.operation))
+
+    async def chunks() -> AsyncIterator[bytes]:
+        if query.format == "csv":
+            yield f"{','.join(views.Finding.__struct_fields__)}\r\n".encode()
+        after = None
+        while True:
+            lines, wanted = await query.read(call, after, BATCH)
+            if not lines:
+                return
+            yield (_csv if query.format == "csv" else _jsonl)([*map(views.Finding.of, wanted)]).encode()
+            after = lines[-1].key, lines[-1].operation
+
+    return await stream(call.request, f"{_FORMATS[query.format]}; charset=utf-8", chunks())
+
+
+def _jsonl(lines: list[views.Finding]) -> str:
+    return "".join(f"{escaping.json_line(msgspec.structs.asdict(line))}\n" for line in lines)
+
+
+def _csv(lines: list[views.Finding]) -> str:
+    text = io.StringIO()
+    csv.writer(text, quoting=csv.QUOTE_ALL).writerows(
+        (x.kind, escaping.cell(x.key), x.version, " ".join(x.stores), x.finding, x.state, escaping.cell(x.note))
+        for x in lines
+    )
+    return text.getvalue()
