@@ -13,6 +13,8 @@ from siteswitch_lab.judge.record import Record
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.verdicts import ONE_WRITER, PLANNED, PRECISE, REPORT
 from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.servers import server_for
+from siteswitch_lab.servers.patroni import Patroni
 
 IN_FLIGHT_SECONDS = 0.5  # A request that began so shortly before the death may be caught by it.
 
@@ -22,7 +24,10 @@ IN_FLIGHT_SECONDS = 0.5  # A request that began so shortly before the death may 
 @click.option("--down-s", type=Finite(1, 120), default=5.0, show_default=True, help="Until the node is started again.")
 @pages_to_edit
 def death(rate: float, roles: tuple[str, ...], down_s: float, pages: int) -> Benchmark:
-    """Kill one node of each role at the writing site in turn. Only `--size ha` has a spare for every one."""
+    """Kill one node of each role at the writing site in turn. Only `--size ha` has a spare for every one.
+
+    There `rows` is the primary, and `--down-s` counts from when its replica has taken over.
+    """
     spans: dict[str, Span] = {}
 
     def script(trial: Trial) -> None:
@@ -32,13 +37,18 @@ def death(rate: float, roles: tuple[str, ...], down_s: float, pages: int) -> Ben
             time.sleep(down_s)
             spans["nothing"] = start, trial.now() - IN_FLIGHT_SECONDS
             for role in roles:
-                name, start = trial.lab.nodes(trial.writer, role)[0].name, trial.now()
+                nodes = trial.lab.nodes(trial.writer, role)
+                server = server_for(trial.lab.folder, nodes[0])
+                name, start = server.leader() if isinstance(server, Patroni) else nodes[0].name, trial.now()
                 trial.fault("kill", name)
+                if isinstance(server, Patroni):
+                    expect_writes(trial, f"without {name}")  # Its lease outlasts `down_s`.
                 time.sleep(down_s)
                 spans[role] = start - IN_FLIGHT_SECONDS, trial.now()
                 trial.fault("start", name)
                 trial.wait_for_stores(trial.writer)
                 expect_writes(trial, f"once {name} is back")
+                server.settle()
                 trial.settle()
                 time.sleep(down_s)
 

@@ -102,7 +102,7 @@ def restored_primary(trial: Trial) -> None:
     patroni = Patroni(trial.lab.folder, trial.lab.nodes(trial.writer, "rows")[0])
     with trial.load():
         for replaced in (False, True):
-            name = next(member["name"] for member in patroni.cluster() if member["role"] == "leader")
+            name = patroni.leader()
             trial.fault("snapshot", name)
             for _ in range(3):
                 time.sleep(1)

@@ -47,6 +47,9 @@ class Patroni(Database):
 
         self.wait("to have a primary and a synchronous replica", protected)
 
+    def leader(self) -> str:
+        return str(next(member["name"] for member in self.cluster() if member["role"] == "leader"))
+
     def cluster(self) -> Any:
         """The shard's members, as this node's Patroni sees them."""
         return call(f"https://{self.node.at('patroni')}/cluster", tls=member_tls(self.folder))["members"]

@@ -1,0 +1,98 @@
+"""Three Garage nodes in each set-up: the longest gap between uploads while one is frozen, and what overload costs.
+
+Usage: python frozen_garage.py FOLDER [SET_UP...]
+
+Uploads are made as the guard makes them: 80 ms for the intent, and a new name after `NodeSilent`.
+"""
+
+import asyncio
+import itertools
+import os
+import random
+import shutil
+import sys
+import time
+import tomllib
+from pathlib import Path
+
+import tomli_w
+
+from siteswitch.payload import Payload
+from siteswitch.stores.base import NodeSilent, StoreError
+from siteswitch.stores.s3 import S3Bodies
+from siteswitch.waiting import each
+from siteswitch_lab.lab import Lab
+from siteswitch_lab.servers.garage import Garage
+
+SET_UPS = {
+    "1000": [{"rpc_timeout_msec": 1000}] * 3,
+    "300": [{"rpc_timeout_msec": 300}] * 3,
+    "150": [{"rpc_timeout_msec": 150}] * 3,
+    "1000-150-150": [{"rpc_timeout_msec": timeout} for timeout in (1000, 150, 150)],
+    "degraded": [{"rpc_timeout_msec": 1000, "consistency_mode": "degraded"}] * 3,
+}
+numbers, changes, write_settings = itertools.count(1), [{}] * 3, Garage.write_settings
+Garage.write_settings = lambda self, suffix, text: write_settings(
+    self, suffix, tomli_w.dumps(tomllib.loads(text) | changes[self.node.index])
+)
+
+
+async def upload(store, size=16_000):
+    """When it was acknowledged, or None."""
+    payload = Payload(os.urandom(size))
+    for _ in range(5):
+        await asyncio.sleep(0.08)
+        try:
+            await store.put((("media", "measured"), next(numbers)), payload)
+            return time.monotonic()
+        except NodeSilent:
+            continue
+        except StoreError:
+            break
+    return None
+
+
+async def gap(lab, store, node, rate):
+    async def load():
+        uploads, end = [], time.monotonic() + 4
+        while time.monotonic() < end:
+            uploads.append(asyncio.create_task(upload(store)))
+            await asyncio.sleep(random.expovariate(rate))
+        return end, await asyncio.gather(*uploads)
+
+    loading = asyncio.create_task(load())
+    await asyncio.sleep(1)
+    await asyncio.to_thread(lab.pause, node)
+    end, moments = await loading
+    await asyncio.to_thread(lab.resume, node)
+    await asyncio.sleep(3)
+    return round(max(b - a for a, b in itertools.pairwise(sorted(m for m in moments if m)) if a < end), 2)
+
+
+async def burst(store, count, size, at_once):
+    began = time.monotonic()
+    failed = (await each(range(count), lambda _: upload(store, size), at_once)).count(None)
+    return f"{time.monotonic() - began:.1f} s, {failed} failed"
+
+
+async def measure(lab, nodes):
+    store = S3Bodies(lab.config().places["east"].blobs)
+    await burst(store, 50, 16_000, 4)
+    for rate in (15, 100):
+        print(f"  gaps at {rate}/s:", [await gap(lab, store, node, rate) for node in nodes], flush=True)
+    print("  1,500 of 16 KB, 200 at once:", await burst(store, 1500, 16_000, 200), flush=True)
+    print("  12 of 24 MiB, 6 at once:", await burst(store, 12, 24 << 20, 6), flush=True)
+    await store.close()
+
+
+folder = Path(sys.argv[1])
+with Lab.up(folder, size="ha", content=False, cache=False, stores_only=True) as lab:
+    nodes = [node.name for node in lab.nodes("east", "blobs")]
+    for name in sys.argv[2:] or SET_UPS:
+        changes = SET_UPS[name]
+        lab.kill(*nodes)
+        lab.start(*nodes)
+        time.sleep(5)
+        print(f"{name}, at a load average of {os.getloadavg()[0]:.0f}", flush=True)
+        asyncio.run(measure(lab, nodes))
+shutil.rmtree(folder)
