@@ -64,4 +64,6 @@ nearly all of the 100 files by their end.
 | --- | --- |
 | A read that finds a verified body missing has it copied from the other site | Not built. It would heal what is read, without an operator. It needs a new call, and must keep clear of a failover's open findings. |
 | Such a read takes the store's watermark back | Not built. One damaged object would block switches for a whole re-check. |
-| The drill refills each node before the next, and `hasty-wipes` shows that `audit` repairs the other case | Chosen |
+| The drill refills each node before the next, and `hasty-wipes` shows that `audit` repairs the other case | Chosen for 0.2.0 |
+
+That left a report with omissions. [Vanished bodies](vanished-bodies.md) has what replaced it.
