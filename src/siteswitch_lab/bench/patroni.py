@@ -51,12 +51,6 @@ class _Stretched(Patroni):
     def settle(self) -> None:
         self.wait("to have a streaming replica", lambda: self.leader() and self._member("state", "streaming"))
 
-    def leader(self) -> str | None:
-        return self._member("role", "leader")
-
-    def _member(self, field: str, value: str) -> str | None:
-        return next((member["name"] for member in self.cluster() if member[field] == value), None)
-
     def take_over(self) -> None:
         config = self.folder.conf / f"{self.node.name}.yaml"
         order = ["switchover", "--force", f"--leader={self.leader()}", f"--candidate={self.node.name}"]

@@ -48,7 +48,11 @@ class Patroni(Database):
         self.wait("to have a primary and a synchronous replica", protected)
 
     def leader(self) -> str:
-        return str(next(member["name"] for member in self.cluster() if member["role"] == "leader"))
+        return self._member("role", "leader")
+
+    def _member(self, field: str, value: str) -> str:
+        """Its name, or an empty string."""
+        return next((member["name"] for member in self.cluster() if member[field] == value), "")
 
     def cluster(self) -> Any:
         """The shard's members, as this node's Patroni sees them."""
