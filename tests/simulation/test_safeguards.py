@@ -11,7 +11,8 @@ from siteswitch.guard.lease import Lease
 from siteswitch.guard.writes import Writer
 from siteswitch.journal.keeper import Keeper
 from siteswitch.journal.log import Log
-from siteswitch.operations import rejoin, report
+from siteswitch.operations import rejoin
+from siteswitch.operations.report import examine
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Failover, Rejoin, Switch
 from siteswitch.protocol.election import Candidate
@@ -89,12 +90,12 @@ def no_drain(patch):
 
 
 def no_losses_in_the_report(patch):
-    findings = report._findings
+    findings = examine._findings
 
     async def only_dangling(*args):
         return [finding for finding in await findings(*args) if finding.finding == "dangling"]
 
-    patch(report, "_findings", only_dangling)
+    patch(examine, "_findings", only_dangling)
 
 
 def no_wait_for_a_lone_site(patch):

@@ -7,7 +7,7 @@ from functools import partial
 from siteswitch.adoption import buckets, tables
 from siteswitch.adoption.job import Job, Refusal, patiently
 from siteswitch.config import Config
-from siteswitch.operations.reconcile import repair_writer
+from siteswitch.operations.repair.means import repair_writer
 from siteswitch.protocol.transactions import TABLE, table_of
 from siteswitch.site.wiring import open_site
 from siteswitch.stores.postgres.tables import Tables

@@ -6,9 +6,8 @@ from typing import Literal
 from msgspec.structs import replace
 
 from siteswitch.guard.errors import GuardError, OutcomeUnknown
-from siteswitch.operations.reconcile import repair_writer
-from siteswitch.operations.repair import request_for
-from siteswitch.operations.replay_rows import change_for, write_rows
+from siteswitch.operations.repair.means import repair_writer, request_for
+from siteswitch.operations.repair.tables import change_for, write_rows
 from siteswitch.operations.run import Ended, Run
 from siteswitch.payload import Payload
 from siteswitch.protocol import cases

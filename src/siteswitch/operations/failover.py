@@ -3,7 +3,7 @@
 from functools import partial
 
 from siteswitch.operations.moves import OPEN_S, await_scribe, bodies_answer, check_whole, expect_epoch, follow
-from siteswitch.operations.report import write_report
+from siteswitch.operations.report.write import write_report
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status import Observer
 from siteswitch.protocol import cases, quorum

@@ -20,10 +20,10 @@ _NO_HEADWAY_S = 10.0
 _PATIENT_S = 180.0
 
 
-async def usable_peer(run: Run) -> Stores | None:
+async def usable_peer(run: Run, standings: tuple[str, ...] = ("member",)) -> Stores | None:
     """The other site's stores, if it has rejoined and answers. Its findings are then known here too."""
     site = run.site
-    if (await run.state()).sites[site.peer_name].standing == "member" and run.colleagues.reachable(site.peer_name):
+    if (await run.state()).sites[site.peer_name].standing in standings and run.colleagues.reachable(site.peer_name):
         with contextlib.suppress(*FAULTS):
             await run.colleagues.exchange()
             # It must have set aside every write that is known lost, or one would be taken for never committed.
@@ -34,7 +34,7 @@ async def usable_peer(run: Run) -> Stores | None:
 
 async def await_peer(run: Run, version: Version, lanes: tuple[Lane, ...] = _DURABLE, *, patient: bool = False) -> None:
     """Raises `Unreachable` once it stops making headway. Only a patient wait sits through a full copy."""
-    site, journal = run.site, run.site.journal
+    site, journal, step = run.site, run.site.journal, run.operation.steps[-1]
     seen, first, moved_at, heard_at = None, None, clock.now(), clock.now()
     while behind := await _behind(site, version, lanes):
         if behind != seen or (patient and _copying(site)):
@@ -51,10 +51,10 @@ async def await_peer(run: Run, version: Version, lanes: tuple[Lane, ...] = _DURA
             raise Unreachable(f"{site.peer_name} has been fenced again")
         reached = sequence_of(min(behind.values()))
         first = min(first or reached, reached)
-        run.advance(reached - first, sequence_of(version) - first)
+        step.done, step.total = reached - first, sequence_of(version) - first
         await asyncio.sleep(0.1)
     if first is not None:
-        run.advance(sequence_of(version) - first, sequence_of(version) - first)
+        step.done = step.total = sequence_of(version) - first
 
 
 async def why_stuck(site: Site, name: str) -> str:

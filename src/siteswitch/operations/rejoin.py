@@ -1,19 +1,23 @@
 """Brings the old site back as the standby. A controller runs it at the writing site."""
 
+import asyncio
+import contextlib
 from itertools import product
 
-from siteswitch.catchup.bodies import copy_body, missing_bodies
+from siteswitch.catchup.bodies import body_size, copy_body, missing_bodies
 from siteswitch.catchup.rows import copy_rows
 from siteswitch.catchup.tombstones import lose
-from siteswitch.operations.peer import UNREACHABLE_S, await_peer
+from siteswitch.operations.peer import UNREACHABLE_S, await_peer, usable_peer
 from siteswitch.operations.reconcile import as_writer, reconcile
-from siteswitch.operations.report import finding_of
+from siteswitch.operations.repair.means import SMALL_BYTES
+from siteswitch.operations.repair.passes import open_count, repair_all
+from siteswitch.operations.report.examine import finding_of
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import cases
 from siteswitch.protocol.journal import Intent, Loss, State
-from siteswitch.protocol.keys import Head
+from siteswitch.protocol.versions import Version
 from siteswitch.stores.losses import pages_of_losses
-from siteswitch.waiting import each
+from siteswitch.waiting import FAULTS, each_by_size
 
 _PAGE = 1_000
 _LOSSES_PAGE = 20_000
@@ -27,18 +31,42 @@ async def rejoin(run: Run, order: cases.Rejoin) -> Ended:
         return Ended("done", f"{site.name} is the writer, so it has nothing to rejoin.")
     if not await site.journal.changed.until(lambda: run.colleagues.reachable(order.site), UNREACHABLE_S):
         return Ended("refused", f"{order.site} does not answer.", "Start it, then run the same command again.")
+    repaired: set[str] = set()
     if not order.dry_run:
         joined = state.sites[order.site].standing == "member"
         # Its auditors now follow the journal, whose losses make them set each stranded write aside as they undo it.
-        run.step("save the stranded writes and catch up")
-        await await_peer(run, await run.set_peer_standing("member" if joined else "rejoining", state), patient=True)
-        await _report_voided(run, state)
-        await _accept_disputed(run, state)
-        if state.sites[order.site].overcollected:
-            await _return_collected(run)
-        version = await run.set_peer_standing("member", state)
-        await site.journal.await_cleared(version, state.voters, 10)
-    return await reconcile(run, cases.Reconcile(dry_run=order.dry_run))
+        run.step("save the stranded writes")
+        version = await run.set_peer_standing("member" if joined else "rejoining", state)
+        await await_peer(run, version, ("tombstones",), patient=True)
+        # Otherwise `_admit` has yet to settle which writes are lost, and what lies beneath them.
+        if not state.voids and not state.sites[order.site].overcollected and await open_count(site):
+            await _repair_early(run, state, version, repaired)
+        run.step("catch up")
+        await _admit(run, state, version)
+    return await reconcile(run, cases.Reconcile(dry_run=order.dry_run), repaired)
+
+
+async def _repair_early(run: Run, state: State, version: Version, repaired: set[str]) -> None:
+    """A repair needs only the old site's stranded writes, so it need not wait for that site to catch up."""
+    admitting = asyncio.create_task(_admit(run, state, version))
+    try:
+        with contextlib.suppress(*FAULTS):
+            if peer := await usable_peer(run, ("member", "rejoining")):
+                await repair_all(run, peer, repaired)
+    finally:
+        admitting.cancel()
+        await asyncio.gather(admitting, return_exceptions=True)  # It is done again, and a failure shows then.
+
+
+async def _admit(run: Run, state: State, version: Version) -> None:
+    """Let the old site serve, once it holds everything up to this version."""
+    site = run.site
+    await await_peer(run, version, patient=True)
+    await _report_voided(run, state)
+    await _accept_disputed(run, state)
+    if state.sites[site.peer_name].overcollected:
+        await _return_collected(run)
+    await site.journal.await_cleared(await run.set_peer_standing("member", state), state.voters, 10)
 
 
 async def _report_voided(run: Run, state: State) -> None:
@@ -70,15 +98,15 @@ async def _return_collected(run: Run) -> None:
     """Undoing a lost write uncovers the revision beneath it, which the old site must have before it serves."""
     site = run.site
 
-    async def copy(head: Head) -> None:
-        if head.body and await missing_bodies(
-            site.peer, head.body.store, [Intent(head.key, head.version, body=head.body)]
-        ):
-            await copy_body(site.stores, site.peer, (head.key, head.version), head.body, replace=True)
+    async def copy(intent: Intent) -> None:
+        assert intent.body
+        await copy_body(site.stores, site.peer, (intent.key, intent.version), intent.body, replace=True)
 
     for rows in site.peer.rows:
         async for losses in pages_of_losses(rows, _PAGE):
             lost = {loss.intent.key: loss.intent.version for loss in losses}
             beneath = [h for h in (await site.stores.heads(lost)).values() if h.version < lost[h.key] and not h.deleted]
             await copy_rows(site.stores, site.peer, beneath)
-            await each(beneath, copy, at_once=16)
+            for store in site.peer.bodies:
+                bodies = [Intent(h.key, h.version, body=h.body) for h in beneath if h.body and h.body.store == store]
+                await each_by_size(await missing_bodies(site.peer, store, bodies), body_size, copy, 64, SMALL_BYTES)

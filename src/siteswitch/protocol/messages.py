@@ -337,11 +337,30 @@ class Sift(Call[tuple[str, int, list[tuple[Key, Version] | str]]]):
     count: int
 
 
+class Examine(Call[tuple[list[Finding], list[Loss]]]):
+    """One page of a failover's report. The reply has its lines, and the losses that turn out to be moot."""
+
+    operation: str
+    written: list[Intent]
+    beneath: list[Intent]
+    lost: list[Loss]
+
+
+class Repair(Call[list[Finding]]):
+    """One page of open findings. The reply has those that have ended, for the caller to record."""
+
+    findings: list[Finding]
+    with_peer: bool
+    give_up: bool
+    seen: Version
+    """How far the caller knows the journal."""
+
+
 CALLS: tuple[type[Call[Any]], ...] = (
     *(Peek, Gossip, Promise, Append, Read, Renew, AwaitCleared),
     *(AwaitReaders, ReadHeads, ReadRevisions, Commit),
     *(Intend, Settle, Marks, Distrust, Lose, Confirm, Standing, Reported, Inherit, Seize, Inquire, Yield),
-    *(Ping, StandAside, Suspect, Troubles, Start, Watch, Changes, Sync, Digests, Sift),
+    *(Ping, StandAside, Suspect, Troubles, Start, Watch, Changes, Sync, Digests, Sift, Examine, Repair),
 )
 
 

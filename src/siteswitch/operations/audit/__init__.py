@@ -10,8 +10,7 @@ from siteswitch.operations.audit.caches import CacheAudit
 from siteswitch.operations.audit.rows import RowsAudit, repair
 from siteswitch.operations.audit.scope import Scope
 from siteswitch.operations.audit.strays import StraysAudit
-from siteswitch.operations.reconcile import repair_writer
-from siteswitch.operations.repair import Repairer
+from siteswitch.operations.repair.means import Means, repair_writer
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import cases
 from siteswitch.protocol.journal import State
@@ -36,9 +35,9 @@ async def audit(run: Run, order: cases.Audit) -> Ended:
     operation.resume["report"], operation.complete = operation.id, False
 
     with repair_writer(site) as writer:
-        repairer = Repairer(site, writer, site.peer if both else None)
+        means = Means(site, writer, site.peer if both else None)
         try:
-            await _compare(scope, repairer, both=both)
+            await _compare(scope, means, both=both)
         finally:
             with contextlib.suppress(*FAULTS):
                 await run.count([operation.id], by="finding")
@@ -75,12 +74,12 @@ async def _caught_up(run: Run) -> State:
     return journal.state
 
 
-async def _compare(scope: Scope, repairer: Repairer, *, both: bool) -> None:
+async def _compare(scope: Scope, means: Means, *, both: bool) -> None:
     run, casebook = scope.run, scope.site.stores.casebook
     second = "look for stray bodies and stale cache entries"
     if not any(step.name == second for step in run.operation.steps):
         run.step("compare the rows and their bodies")
-        await together(RowsAudit(scope, repairer, shard).run() for shard in range(len(scope.site.stores.rows)))
+        await together(RowsAudit(scope, means, shard).run() for shard in range(len(scope.site.stores.rows)))
 
     run.step(second)
     parts: list[CacheAudit | StraysAudit] = []
@@ -92,5 +91,5 @@ async def _compare(scope: Scope, repairer: Repairer, *, both: bool) -> None:
     # A page waits for the files that it lists, and a takeover may have cut a repair short.
     after = None
     while page := await casebook.findings(run.operation.id, ["open"], after=after, limit=_PAGE):
-        await repair(scope, repairer, [finding for finding in page if finding.finding == "dangling"])
+        await repair(scope, means, [finding for finding in page if finding.finding == "dangling"])
         after = page[-1].key, page[-1].operation

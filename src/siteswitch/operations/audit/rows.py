@@ -9,7 +9,8 @@ from functools import partial
 from siteswitch.config import BodyStore
 from siteswitch.guard.errors import WrongSite
 from siteswitch.operations.audit.scope import Scope
-from siteswitch.operations.repair import Repairer
+from siteswitch.operations.repair.means import Means
+from siteswitch.operations.repair.page import repair_keys
 from siteswitch.protocol import messages
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Intent, Loss, Store
@@ -31,8 +32,8 @@ class _Page:
 
 
 class RowsAudit:
-    def __init__(self, scope: Scope, repairer: Repairer, shard: int) -> None:
-        self._scope, self._repairer, self._shard = scope, repairer, shard
+    def __init__(self, scope: Scope, means: Means, shard: int) -> None:
+        self._scope, self._means, self._shard = scope, means, shard
         self._rows = {site: stores.rows[shard] for site, stores in scope.sites.items()}
         self._id = scope.run.operation.id
 
@@ -158,7 +159,7 @@ class RowsAudit:
             faults = {h: at_fault for h, at_fault in faults.items() if now.get(h.key, h).version <= h.version}
         dangling = [Finding(self._id, h.key, h.version, "dangling", tuple(at_fault)) for h, at_fault in faults.items()]
         await scope.report(dangling)
-        await repair(scope, self._repairer, dangling)
+        await repair(scope, self._means, dangling)
 
     async def _digests(self, site: str, store: BodyStore, size: int, objects: list[ObjectId]) -> list[bytes | None]:
         if site == self._scope.site.name:
@@ -166,8 +167,8 @@ class RowsAudit:
         return await self._scope.ask_peer(messages.Digests(store, objects), 30 + size / _DIGESTED_BYTES_PER_S)
 
 
-async def repair(scope: Scope, repairer: Repairer, dangling: list[Finding]) -> None:
+async def repair(scope: Scope, means: Means, dangling: list[Finding]) -> None:
     """What cannot be repaired from here stays open, for `reconcile`."""
     if dangling and scope.acting:
         with contextlib.suppress(WrongSite):
-            await scope.site.stores.casebook.record(await repairer.repair(dangling))
+            await scope.site.stores.casebook.record(await repair_keys(means, dangling))

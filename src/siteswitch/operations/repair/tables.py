@@ -15,8 +15,9 @@ from siteswitch.guard.errors import ConditionFailed, Unavailable
 from siteswitch.guard.transactions import Transactions
 from siteswitch.guard.writes import Writer
 from siteswitch.network.calls import Unreachable
-from siteswitch.operations.repair import Repairer, request_for
-from siteswitch.protocol.cases import LOST, Finding, FindingState
+from siteswitch.operations.repair.means import OPEN, Ending, Means, request_for
+from siteswitch.operations.repair.page import repair_page
+from siteswitch.protocol.cases import LOST, Finding
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.keys import Key, Result, Revision
 from siteswitch.protocol.transactions import MAX_ROWS, Change, connected
@@ -24,7 +25,6 @@ from siteswitch.protocol.versions import Version, show
 from siteswitch.site import Site
 from siteswitch.stores.base import Floors, NotSent
 from siteswitch.stores.losses import pages_of_losses
-from siteswitch.stores.sharded import Stores
 from siteswitch.waiting import FAULTS, batches, each, persist
 
 if TYPE_CHECKING:
@@ -109,12 +109,12 @@ def _packs(groups: list[Group]) -> list[list[Group]]:
     return packs
 
 
-class RowsRepairer(Repairer):
-    def __init__(self, site: Site, writer: Writer, peer: Stores | None, *, give_up: bool = False) -> None:
-        super().__init__(site, writer, peer, give_up=give_up)
+class RowsRepairer:
+    def __init__(self, means: Means) -> None:
+        self._means, self._stores, self._give_up = means, means.site.stores, means.give_up
         self._gathered: dict[Version, tuple[Revision, Version, bool]] = {}
         """Each stranded write, the version that its client was told, and whether a later one waits."""
-        self._ended: dict[Version, tuple[FindingState, str]] = {}
+        self._ended: dict[Version, Ending] = {}
 
     @property
     def _tables(self) -> "Tables":
@@ -125,7 +125,7 @@ class RowsRepairer(Repairer):
     async def repair(self, findings: Sequence[Finding]) -> list[Finding]:
         """It needs all the open findings of adopted tables at once."""
         self._ended.clear()
-        for operation in {finding.operation for finding in findings} if self._peer or self._give_up else ():
+        for operation in {finding.operation for finding in findings} if self._means.peer or self._give_up else ():
             self._gathered.clear()
             lost = [finding for finding in findings if finding.operation == operation and finding.finding in LOST]
             settled = {f.key for f in await self._in_pages(lost) if f.state == "removed"}
@@ -133,18 +133,17 @@ class RowsRepairer(Repairer):
         return await self._in_pages(findings)
 
     async def _in_pages(self, findings: Sequence[Finding]) -> list[Finding]:
-        pages = await each(list(batches(findings, _PAGE)), partial(Repairer.repair, self), _AT_ONCE)
+        repair = partial(repair_page, self._means, self._gather, self._unplaced)
+        pages = await each(batches(findings, _PAGE), repair, _AT_ONCE)
         return [finding for page in pages for finding in page]
 
-    async def _replay_one(self, revision: Revision, intent: Intent, later: bool) -> tuple[FindingState, str] | None:
+    async def _gather(self, revision: Revision, intent: Intent, later: bool) -> Ending:
         self._gathered[revision.version] = revision, intent.first_version, later
-        if revision.version not in self._ended:
-            raise Unreachable("it has not been replayed")  # Which leaves it open, even when giving up.
-        return self._ended[revision.version]
+        return self._ended.get(revision.version, OPEN)
 
-    async def _make_whole(self, found_at: dict[Key, Version], *, at_peer: bool) -> dict[Key, tuple[FindingState, str]]:
+    async def _unplaced(self, found_at: dict[Key, Version], _at_peer: bool) -> dict[Key, Ending]:
         unplaced = (await self._tables.unplaced()).keys() & found_at.keys()
-        return dict.fromkeys(unplaced, ("given_up", "its table cannot take it") if self._give_up else ("open", ""))
+        return dict.fromkeys(unplaced, ("given_up", "its table cannot take it") if self._give_up else OPEN)
 
     async def _replay_gathered(self, keys: set[Key]) -> None:
         writes = {revision.key: (revision, origin, later) for revision, origin, later in self._gathered.values()}
@@ -179,7 +178,7 @@ class RowsRepairer(Repairer):
         spans: dict[Version, Span] = {}
 
         async def read(page: Sequence[Key]) -> None:
-            for stores in self._everywhere:
+            for stores in self._means.everywhere:
                 spans.update({r.version: _data(r).transaction for r in await stores.stranded(page)})
 
         await each(list(batches(sorted(keys), _PAGE)), read, _AT_ONCE)
@@ -204,7 +203,7 @@ class RowsRepairer(Repairer):
         async def write(groups: list[Group]) -> None:
             try:
                 with contextlib.suppress(Unavailable, *FAULTS):
-                    await persist(partial(write_rows, self._site, self._writer, groups), 5)
+                    await persist(partial(write_rows, self._means.site, self._means.writer, groups), 5)
                     self._restored([change for group in groups for change in group])
             except ConditionFailed as error:
                 if len(groups) == 1:

@@ -1,0 +1,121 @@
+"""Makes keys fit to serve: puts back the bodies that their rows name, or else writes them again or gives them up."""
+
+import contextlib
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from siteswitch.catchup.bodies import body_size, missing_bodies
+from siteswitch.guard.errors import ConditionFailed
+from siteswitch.operations.repair.means import OPEN, SMALL_BYTES, Ending, Means
+from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
+from siteswitch.protocol.versions import Version, show
+from siteswitch.stores.base import Garbage
+from siteswitch.stores.sharded import Stores
+from siteswitch.stores.wholeness import with_broken_links
+from siteswitch.waiting import FAULTS, each, each_by_size
+
+_AT_ONCE = 200
+
+
+async def make_whole(means: Means, found_at: dict[Key, Version], at_peer: bool) -> dict[Key, Ending]:
+    """What became of the keys that were not whole or are gone."""
+    here = means.site.stores
+    heads = await here.heads(found_at)
+    remedies: dict[Key, Ending] = {key: ("removed", "deleted since") for key, head in heads.items() if head.deleted}
+    # A head written since the finding is the auditors' to look after, like any other write.
+    suspect = [head for key, head in heads.items() if head.version <= found_at[key]]
+    remedies |= await _restore(means, heads, await _lacking(means, suspect, at_peer))
+    for key in await with_broken_links(here, (head for head in heads.values() if head.key not in remedies)):
+        remedies[key] = OPEN
+
+    async def recall_rollback(head: Head) -> None:
+        """A run that was killed, or runs beside this one, may have rolled the key back without recording it."""
+        history = await here.shard(head.key).history(head.key)
+        alike = [r.version for r in history if r.body == head.body and r.version <= found_at[head.key]]
+        if alike and alike[0] < found_at[head.key]:
+            remedies.setdefault(head.key, ("given_up", f"rolled back to {show(alike[0])}"))
+
+    if means.give_up:
+        await each((h for k, h in heads.items() if h.body and h.version > found_at[k]), recall_rollback, at_once=16)
+    return remedies
+
+
+async def _lacking(means: Means, heads: list[Head], at_peer: bool) -> dict[Key, list[Stores]]:
+    """For each of these whose body is missing somewhere, the sites that lack it."""
+    lacking: dict[Key, list[Stores]] = {}
+    for stores in (means.everywhere if at_peer else [means.site.stores]) if heads else ():
+        # The other site is still being sent what is newer than its watermark.
+        mark = await stores.marks() if stores is means.peer else None
+        for store in stores.bodies:
+            intents = [
+                Intent(head.key, head.version, body=head.body)
+                for head in heads
+                if head.body and head.body.store == store and (not mark or head.version <= mark[store])
+            ]
+            for intent in await missing_bodies(stores, store, intents):
+                lacking.setdefault(intent.key, []).append(stores)
+    return lacking
+
+
+async def _restore(means: Means, heads: dict[Key, Head], lacking: dict[Key, list[Stores]]) -> dict[Key, Ending]:
+    """What became of those whose own body could not be put back."""
+    here = means.site.stores
+    revisions = await here.revisions((key, heads[key].version) for key in lacking)
+    remedies = dict.fromkeys(lacking, OPEN)
+
+    async def restore(revision: Revision) -> None:
+        assert revision.body
+        with contextlib.suppress(ConditionFailed, *FAULTS):
+            if body := await means.body_of(revision):
+                for stores in lacking[revision.key]:
+                    await stores.bodies[revision.body.store].put((revision.key, revision.version), body, replace=True)
+                del remedies[revision.key]
+            else:
+                remedies[revision.key] = await _last_resort(means, revision, heads[revision.key])
+
+    for key in await _put_back(means, [revision for revision in revisions if lacking[revision.key] == [here]]):
+        del remedies[key]
+    await each_by_size(
+        (r for r in revisions if r.body and r.key in remedies), body_size, restore, _AT_ONCE, SMALL_BYTES
+    )
+    # A delete may have removed the bytes while they were being put back.
+    now = await here.heads(lacking)
+    for revision in revisions:
+        if revision.body and revision.key in now and now[revision.key].last_delete > revision.version:
+            for stores in lacking[revision.key]:
+                await stores.discard([Garbage(revision.body.store, (revision.key, revision.version))])
+    return remedies
+
+
+async def _put_back(means: Means, revisions: Sequence[Revision]) -> set[Key]:
+    """The keys whose content a plain write has mended. It takes a third of the calls of one that must win."""
+    plain = [r for r in revisions if r.body and r.body.store == "content" and r.body.size <= SMALL_BYTES]
+
+    async def put(revision: Revision) -> None:
+        with contextlib.suppress(*FAULTS):
+            if body := await means.body_of(revision):
+                await means.site.stores.bodies["content"].put((revision.key, revision.version), body)
+
+    await each(plain, put, _AT_ONCE)
+    intents = [Intent(revision.key, revision.version, body=revision.body) for revision in plain]
+    missing = await missing_bodies(means.site.stores, "content", intents) if intents else []
+    return {intent.key for intent in intents} - {intent.key for intent in missing}
+
+
+async def _last_resort(means: Means, revision: Revision, head: Head) -> Ending:
+    """No site has the body. Write what the row renders to today; or, on the operator's word, go back or remove."""
+    assert revision.body
+    unchanged = Condition(one_of=(head.version,))
+    if body := means.render(revision):
+        again = replace(revision, body=replace(revision.body, size=body.size, digest=body.digest))
+        return ("restored", "rendered again") if await means.write(Write(again, unchanged), body) else OPEN
+    if not means.give_up:
+        return OPEN
+    for older in await means.site.stores.shard(head.key).history(head.key):
+        if head.last_delete < older.version < head.version and ((body := await means.body_of(older)) or not older.body):
+            done = await means.write(Write(older, unchanged), body)
+            return ("given_up", f"rolled back to {show(older.version)}") if done else OPEN
+    done = await means.write(Write(Revision(head.key, 0, deleted=True), unchanged), None)
+    return ("given_up", "removed") if done else OPEN

@@ -1,0 +1,37 @@
+"""After giving up, writes again each row that still lists a lost key, so that the link is merely dead."""
+
+import contextlib
+from collections.abc import Sequence
+
+from siteswitch.guard.errors import ConditionFailed
+from siteswitch.operations.repair.means import Means
+from siteswitch.operations.repair.page import repair_keys
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.keys import Condition, Link, Write
+from siteswitch.stores.base import Casebook
+from siteswitch.stores.wholeness import broken_links
+
+
+async def unlink(means: Means, findings: Sequence[Finding]) -> list[Finding]:
+    """The findings that have ended, in their new states."""
+    stores = means.site.stores
+    heads = await stores.heads(finding.key for finding in findings)
+    broken = set(await broken_links(stores, (link for head in heads.values() for link in head.links)))
+    waiting = set() if means.give_up else await _awaited(stores.casebook, broken)
+    stuck = [h for h in heads.values() if not broken.isdisjoint(h.links) and waiting.isdisjoint(h.links)]
+    for revision in await stores.revisions((head.key, head.version) for head in stuck):
+        with contextlib.suppress(ConditionFailed):
+            if (body := await means.body_of(revision)) or not revision.body:
+                write = Write(revision, Condition(one_of=(revision.version,)))
+                await means.write(write, body, [link.key for link in revision.links])
+    rewritten = {head.key for head in stuck}
+    return await repair_keys(means, [finding for finding in findings if means.give_up or finding.key in rewritten])
+
+
+async def _awaited(casebook: Casebook, links: set[Link]) -> set[Link]:
+    """Less those that an earlier run gave up on. It may have ended before it could write their rows again."""
+    keys = sorted({link.key for link in links})
+    findings = await casebook.findings(None, ["open", "given_up"], keys=keys, limit=100 * len(keys))
+    ended = {f.key: f.version for f in sorted(findings, key=lambda f: f.version) if f.state == "given_up"}
+    unsettled = {finding.key for finding in findings if finding.state == "open"}
+    return {link for link in links if link.key in unsettled or link.version > ended.get(link.key, 0)}

@@ -1,0 +1,79 @@
+"""What every kind of repair works with: the sites that answer, the bodies that they can supply, and the write path."""
+
+import hashlib
+import pkgutil
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, replace
+from functools import cache
+
+from siteswitch.guard.errors import ConditionFailed, GuardError, Overtaken, WrongSite
+from siteswitch.guard.lease import Lease
+from siteswitch.guard.writes import Receipt, Writer
+from siteswitch.payload import Payload
+from siteswitch.protocol.cases import FindingState
+from siteswitch.protocol.keys import Key, Revision, Write
+from siteswitch.protocol.versions import Version
+from siteswitch.site import Site
+from siteswitch.stores.sharded import Stores
+from siteswitch.stores.wholeness import load_body
+from siteswitch.waiting import Tasks
+
+Ending = tuple[FindingState, str]
+"""A finding's new state and its note."""
+OPEN: Ending = "open", ""
+SMALL_BYTES = 256 << 10
+_renderer = cache(pkgutil.resolve_name)
+
+
+def request_for(action: str, version: Version) -> bytes:
+    return hashlib.sha256(f"{action} {version}".encode()).digest()[:16]
+
+
+@contextmanager
+def repair_writer(site: Site) -> Iterator[Writer]:
+    """Repairs are ordinary writes, through the guard's own write path."""
+    scoped = replace(site, tasks=Tasks())
+    try:
+        yield Writer(scoped, Lease(scoped, ""))
+    finally:
+        scoped.tasks.cancel()
+
+
+@dataclass(frozen=True)
+class Means:
+    site: Site
+    writer: Writer
+    peer: Stores | None
+    """The other site's stores, if it has rejoined and answers."""
+    give_up: bool = False
+
+    @property
+    def everywhere(self) -> list[Stores]:
+        return [self.site.stores, self.peer] if self.peer else [self.site.stores]
+
+    async def write(self, write: Write, body: Payload | None, links: Sequence[Key] = ()) -> Receipt | None:
+        """None if it should be tried again later."""
+        try:
+            return await self.writer.write(write, body, links)
+        except Overtaken as error:
+            raise ConditionFailed from error
+        except (ConditionFailed, WrongSite):
+            raise
+        except GuardError:
+            return None
+
+    async def body_of(self, revision: Revision) -> Payload | None:
+        """Rendered again if that gives the same bytes, which spares the link; else from whichever site has it."""
+        if revision.body is None:
+            return None
+        if (rendered := self.render(revision)) and rendered.matches(revision.body):
+            return rendered
+        for stores in self.everywhere:
+            if payload := await load_body(stores, (revision.key, revision.version), revision.body):
+                return payload
+        return None
+
+    def render(self, revision: Revision) -> Payload | None:
+        render = self.site.config.kinds[revision.key[0]].render
+        return Payload(_renderer(render)(revision.data)) if render else None

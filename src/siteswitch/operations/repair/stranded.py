@@ -1,0 +1,133 @@
+"""Settles the findings of lost writes.
+
+A stranded write is replayed only if its key has not changed, which the row transaction itself checks. Nothing here
+overwrites a newer write or crosses a delete.
+"""
+
+import contextlib
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from siteswitch.catchup.bodies import body_size
+from siteswitch.guard.errors import ConditionFailed
+from siteswitch.operations.repair.means import OPEN, SMALL_BYTES, Ending, Means, request_for
+from siteswitch.protocol.cases import LOST, Finding
+from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
+from siteswitch.protocol.versions import Version, show
+from siteswitch.waiting import FAULTS, each_by_size, together
+
+Replay = Callable[[Revision, Intent, bool], Awaitable[Ending | None]]
+"""Takes a stranded write, its intent, and whether a later one waits. None if it could not be replayed, which is final
+when giving up. `OPEN` leaves its finding open even then."""
+
+_AT_ONCE = 200
+_SETTLED = ("restored", "removed")
+
+
+class _Case(NamedTuple):
+    finding: Finding
+    revision: Revision | None
+    """The newest stranded write that belongs to this finding and no earlier one."""
+    head: Head | None
+    since: list[Finding]
+    """The key's findings of lost writes, from this one's version on."""
+
+
+async def settle_lost(means: Means, findings: Sequence[Finding], replay: Replay) -> list[Finding]:
+    """Those that have ended, in their new states."""
+    cases = await _cases(means, findings) if findings else []
+    intents = await _intents(means, [case.revision for case in cases if case.revision])
+    ended: list[Finding] = []
+
+    async def one(case: _Case) -> None:
+        with contextlib.suppress(*FAULTS):
+            if (ending := await _settle(means, case, intents, replay)) != OPEN:
+                ended.append(replace(case.finding, state=ending[0], note=ending[1]))
+
+    await each_by_size(cases, lambda case: body_size(case.revision), one, _AT_ONCE, SMALL_BYTES)
+    return ended
+
+
+async def _cases(means: Means, findings: Sequence[Finding]) -> list[_Case]:
+    stores, keys = means.site.stores, [finding.key for finding in findings]
+    stranded: dict[Key, list[Revision]] = {}
+    for revisions in await together(where.stranded(keys) for where in means.everywhere):
+        for revision in revisions:
+            stranded.setdefault(revision.key, []).append(revision)
+    others: dict[Key, list[Finding]] = {}
+    for other in await stores.casebook.findings(keys=keys, limit=100 * len(keys)):
+        if other.finding in LOST:
+            others.setdefault(other.key, []).append(other)
+    heads = await stores.heads(keys)
+
+    def case(finding: Finding) -> _Case:
+        alike = others.get(finding.key, ())
+        earlier = max((other.version for other in alike if other.version < finding.version), default=0)
+        found = {r.version: r for r in stranded.get(finding.key, ()) if earlier < r.version <= finding.version}
+        since = [other for other in alike if other.version >= finding.version]
+        return _Case(finding, found[max(found)] if found else None, heads.get(finding.key), since)
+
+    return [case(finding) for finding in findings]
+
+
+async def _intents(means: Means, revisions: list[Revision]) -> dict[Version, Intent]:
+    found = await means.site.stores.by_shard(
+        revisions, lambda r: r.key, lambda rows, p: rows.lost([r.version for r in p])
+    )
+    return {loss.intent.version: loss.intent for part in found for loss in part}
+
+
+async def _settle(means: Means, case: _Case, intents: dict[Version, Intent], replay: Replay) -> Ending:
+    site, (finding, revision, head, since) = means.site, case
+
+    def never_committed() -> bool:
+        """If the old site's rows are intact, a write that is not among them never committed."""
+        required = site.journal.state.sites[site.peer_name].required.get("rows", 0)
+        return finding.finding == "maybe_lost" and means.peer is not None and required < finding.version
+
+    known = (revision and revision.version == finding.version) or never_committed()
+    if revision and (known or means.give_up):
+        intent = intents.get(revision.version) or Intent(revision.key, revision.version)
+        if result := await replay(revision, intent, any(other.version > finding.version for other in since)):
+            return result if known or result[0] in ("open", "conflict") else ("given_up", result[1])
+    elif known:
+        return "removed", "it was never committed"
+    # Its own site sweeps the row and the body of a write that it deleted afterwards.
+    wanted = revision.version if revision and known else finding.version
+    deleted_since = means.peer and head and head.last_delete > wanted
+    # A site that was given up on may come back with an older finding, whose write has been let go.
+    given_up = means.peer and any(other.state == "given_up" for other in since)
+    # Or with its own finding of a write that was reported again, and settled, while it was away.
+    settled = [o for o in since if means.peer and o.version == finding.version and o.state in _SETTLED]
+    if (deleted_since or given_up or settled) and not (
+        revision and known and (not revision.body or await means.body_of(revision))
+    ):
+        if settled:
+            return settled[0].state, settled[0].note
+        return ("removed", "it was deleted afterwards") if deleted_since else ("given_up", "with a later finding")
+    if not means.give_up:
+        return OPEN
+    return "given_up", f"left at {show(head.version)}" if head and not head.deleted else "removed"
+
+
+async def replay_write(means: Means, revision: Revision, intent: Intent, later: bool) -> Ending | None:
+    stores = means.site.stores
+    body = await means.body_of(revision)
+    if revision.body and body is None:
+        return None
+    origin = (intent.request and intent.origin) or intent.first_version
+    # With a later stranded write waiting, only a resend can have restored this one: the condition cannot hold.
+    condition = Condition(one_of=()) if later else Condition(below=revision.version)
+    try:
+        receipt = await means.write(
+            Write(revision, condition, intent.request or request_for("replay", origin), origin), body
+        )
+    except ConditionFailed:
+        if revision.body and body:
+            await stores.bodies[revision.body.store].put((revision.key, revision.version), body)
+        await stores.copy_in([revision])
+        return "conflict", f"the stranded write is {show(revision.version)}"
+    return ("restored", f"{show(revision.version)} was replayed") if receipt else None

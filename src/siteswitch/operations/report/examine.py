@@ -1,0 +1,96 @@
+"""Holds one page of a report's keys against the stores. It changes nothing, so any process of the site may do it."""
+
+from msgspec.structs import replace
+
+from siteswitch.catchup.bodies import missing_bodies
+from siteswitch.config import BodyStore
+from siteswitch.operations.report.window import Window
+from siteswitch.protocol.cases import LOST, Finding, promotion_notes
+from siteswitch.protocol.journal import STORES, Intent, Loss, Store
+from siteswitch.protocol.keys import Key
+from siteswitch.protocol.messages import Examine
+from siteswitch.protocol.transactions import transaction_of
+from siteswitch.protocol.versions import Version, epoch_of, show
+from siteswitch.site import Site
+from siteswitch.stores.wholeness import with_broken_links
+from siteswitch.waiting import together
+
+
+async def examine(site: Site, call: Examine) -> tuple[list[Finding], list[Loss]]:
+    window = Window.of(call)
+    return await _findings(site, call.operation, window, list(window.keys())), window.moot
+
+
+def finding_of(loss: Loss, operation: str) -> Finding:
+    intent = loss.intent
+    return Finding(
+        operation, intent.key, intent.version, "lost" if loss.certain else "maybe_lost", ("rows",), note=_with(intent)
+    )
+
+
+def _with(intent: Intent) -> str:
+    return f"in transaction {show(transaction_of(intent))}" if intent.part else ""
+
+
+def _replaces_below(intent: Intent) -> Version:
+    """A conditional delete is applied even if its outcome is unknown, so it vouches only for what it expected."""
+    return min(intent.covers + 1, intent.version)
+
+
+async def _is_moot(site: Site, window: Window, loss: Loss, held: Version) -> bool:
+    """A later write of its own epoch arrived. One of a later epoch may have been made in ignorance of it."""
+    key, lost = loss.intent.key, loss.intent.version
+    later = [held] if held > lost else []
+    if later and epoch_of(held) != epoch_of(lost):
+        later = [revision.version for revision in await site.stores.shard(key).history(key) if revision.version > lost]
+    if key in window.beneath:
+        gone = {other.intent.version for other in window.lost[key]}
+        later += [_replaces_below(intent) for intent in window.beneath[key] if intent.version not in gone]
+    return any(version > lost and epoch_of(version) == epoch_of(lost) for version in later)
+
+
+async def _findings(site: Site, operation: str, window: Window, keys: list[Key]) -> list[Finding]:
+    stores = site.stores
+    heads = await stores.heads(key for key in window.lost if key not in window.written)
+    known = await stores.casebook.findings(keys=keys, limit=100 * len(keys))
+    notes = {f.key: f for f in known if f.operation == promotion_notes(operation)}
+    earlier = sorted((f for f in known if f.finding in LOST and f.operation != operation), key=lambda f: f.version)
+    reported = {f.key: f.version for f in earlier}
+    newest = {key: window.written[key] for key in keys if key in window.written}
+    lost: dict[Key, Loss] = {}
+    for key in window.lost:
+        held = _replaces_below(newest[key]) if key in newest else heads[key].version if key in heads else 0
+        for loss in window.losses(key):
+            if loss.intent.version <= reported.get(key, 0):
+                if key in newest and newest[key].version <= loss.intent.version:
+                    del newest[key]
+                break
+            if not await _is_moot(site, window, loss, held):
+                lost[key] = loss
+                if key not in newest or held <= loss.intent.version:
+                    newest[key] = loss.intent
+                break
+            window.moot.append(replace(loss, moot=True))
+    faults: dict[Key, set[Store]] = {key: {"rows"} for key in lost}
+
+    async def check_bodies(store: BodyStore) -> None:
+        intents = [intent for intent in newest.values() if intent.body and intent.body.store == store]
+        for intent in await missing_bodies(stores, store, intents):
+            faults.setdefault(intent.key, set()).add(store)
+
+    await together(check_bodies(store) for store in stores.bodies)
+    whole = await stores.heads(key for key, intent in newest.items() if key not in faults and not intent.deleted)
+    faults |= await with_broken_links(stores, (h for key, h in whole.items() if h.version == newest[key].version))
+    findings = []
+    for key, intent in newest.items():
+        at_fault = tuple(filter(faults[key].__contains__, STORES)) if key in faults else ()
+        if key in lost and at_fault == ("rows",):  # A newer write that is here and whole is not affected.
+            findings.append(finding_of(lost[key], operation))
+        elif key in lost:
+            certain = lost[key].certain and lost[key].intent is intent
+            findings.append(Finding(operation, key, intent.version, "lost" if certain else "maybe_lost", at_fault))
+        elif at_fault:
+            findings.append(Finding(operation, key, intent.version, "dangling", at_fault))
+        elif (note := notes.get(key)) and (note.version == intent.version or note.finding == "stale"):
+            findings.append(replace(note, operation=operation, version=intent.version, note=_with(intent)))
+    return findings

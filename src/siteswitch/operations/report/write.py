@@ -1,0 +1,96 @@
+"""The report of a failover: every key whose newest write before it is lost, dangling or was put right in time.
+
+The journal names every write that the old site can have made, and the promotion has recorded which rows were absent.
+So the cost follows the lag, not the size of the stores, and running it again gives the same lines.
+"""
+
+import math
+from functools import partial
+
+from siteswitch import clock
+from siteswitch.config import BodyStore
+from siteswitch.operations.crew import Crew
+from siteswitch.operations.report.vanished import report_vanished
+from siteswitch.operations.report.window import PAGE, read_window
+from siteswitch.operations.run import Run
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.journal import DURABLE, PendingFailover
+from siteswitch.protocol.keys import Key
+from siteswitch.protocol.messages import Lose
+from siteswitch.protocol.versions import sequence_of
+from siteswitch.site import Site
+from siteswitch.waiting import FAULTS, batches, each, persist, together
+
+_VERSIONS_PER_PASS = 220_000
+"""Bounds memory: a longer window is read several times, for a share of the keys each time."""
+_DEADLINE_S = 240.0
+
+
+async def write_report(run: Run, failover: PendingFailover) -> str:
+    """Returns what the report cannot know, if anything."""
+    site, deadline = run.site, clock.now() + _DEADLINE_S - run.refresh().seconds
+    span = sequence_of(failover.opened) - sequence_of(failover.since)
+    passes, through = max(1, math.ceil(span / _VERSIONS_PER_PASS)), site.journal.tip.last
+    run.step("report")
+    lives = await persist(site.stores.lives, _DEADLINE_S)
+    checked = unchecked = 0
+    crew = Crew(site)
+    mustered = site.tasks.spawn(crew.muster())
+
+    async def report_on(part: int) -> None:
+        window = await persist(lambda: read_window(site, failover, through, part, passes), _DEADLINE_S)
+        await mustered
+        total = checked + len(window.written.keys() | window.lost.keys()) * (passes - part)
+
+        async def check(keys: list[Key]) -> None:
+            nonlocal checked, unchecked
+            try:
+                call = window.part(failover.operation, keys)
+                findings, moot = await persist(partial(crew.do, call), deadline - clock.now())
+                window.moot += moot
+            except FAULTS:
+                unchecked += len(keys)
+                newest = [max(window.intents(key), key=lambda intent: intent.version) for key in keys]
+                findings = [Finding(failover.operation, i.key, i.version, "maybe_lost", DURABLE) for i in newest]
+            await persist(lambda: site.stores.casebook.record(findings), _DEADLINE_S)
+            checked += len(keys)
+            run.advance(checked, total)
+
+        await each(window.pages(), check, crew.at_once)
+        # A later failover could not tell, once a delete has removed the write that replaced them.
+        for moot in batches(window.moot, PAGE):
+            await persist(partial(site.journal.amend, Lose(site.name, list(moot))), _DEADLINE_S)
+
+    async def report_on_window() -> str:
+        for part in range(passes):
+            await report_on(part)
+        return ""
+
+    async def move_mark(store: BodyStore) -> None:
+        bodies = site.stores.bodies.get(store)
+        if failover.since < site.journal.state.sites[site.name].required.get(store, 0):
+            return  # It lacks more than these findings say, and is to be checked in full.
+        await site.stores.advance(store, failover.since, failover.opened, lives)
+        if bodies and not unchecked and await bodies.beacon() < failover.opened:
+            await bodies.set_beacon(failover.opened)
+
+    _, unsearched = await together([report_on_window(), report_vanished(site, failover, deadline)])
+    unfinished = await persist(lambda: _check_tables(site, failover.operation), _DEADLINE_S)
+    # From here on the findings, not the watermarks, stand for what is missing.
+    await together([move_mark("content"), move_mark("blobs")])
+    late = f"a store did not answer, so {unchecked:,} keys are listed as maybe lost unchecked" if unchecked else ""
+    return "; ".join(filter(None, [failover.doubt, unfinished, unsearched, late]))
+
+
+async def _check_tables(site: Site, operation: str) -> str:
+    """Lists the rows that are here but that their adopted tables cannot take. Returns what was never copied."""
+    if not (tables := site.stores.tables()):
+        return ""
+    await site.stores.casebook.record(
+        [
+            Finding(operation, key, version, "dangling", ("rows",), note=problem)
+            for key, (version, problem) in (await tables.unplaced()).items()
+        ]
+    )
+    unfinished = (await tables.standing()).unfinished
+    return unfinished and f"{site.name} may lack older data, since {unfinished}"
