@@ -27,7 +27,8 @@ async def make_whole(means: Means, found_at: dict[Key, Version], at_peer: bool) 
     # A head written since the finding is the auditors' to look after, like any other write.
     suspect = [head for key, head in heads.items() if head.version <= found_at[key]]
     remedies |= await _restore(means, heads, await _lacking(means, suspect, at_peer))
-    for key in await with_broken_links(here, (head for head in heads.values() if head.key not in remedies)):
+    listing = [head for head in heads.values() if head.links and head.key not in remedies]
+    for key in await with_broken_links(here, await _with_doubtful_links(here, listing)):
         remedies[key] = OPEN
 
     async def recall_rollback(head: Head) -> None:
@@ -40,6 +41,20 @@ async def make_whole(means: Means, found_at: dict[Key, Version], at_peer: bool) 
     if means.give_up:
         await each((h for k, h in heads.items() if h.body and h.version > found_at[k]), recall_rollback, at_once=16)
     return remedies
+
+
+async def _with_doubtful_links(stores: Stores, heads: list[Head]) -> list[Head]:
+    """Each with only the links that must be read. Below its watermark a body is whole, unless a finding is open."""
+    if not (keys := list(dict.fromkeys(link.key for head in heads for link in head.links))):
+        return []
+    marks = await stores.marks()  # First, since a finding is recorded before a mark passes it.
+    unsettled = {f.key for f in await stores.casebook.findings(None, ["open"], keys=keys, limit=100 * len(keys))}
+    sound = {
+        key: head.version
+        for key, head in (await stores.heads(key for key in keys if key not in unsettled)).items()
+        if head.body and head.version <= marks[head.body.store]
+    }
+    return [replace(h, links=tuple(link for link in h.links if link.version > sound.get(link.key, 0))) for h in heads]
 
 
 async def _lacking(means: Means, heads: list[Head], at_peer: bool) -> dict[Key, list[Stores]]:

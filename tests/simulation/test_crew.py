@@ -1,0 +1,96 @@
+"""Reports and repairs whose pages are shared with the auditors."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from siteswitch.network.calls import Unreachable
+from siteswitch.node.services import HelpingAuditor
+from siteswitch.operations.repair import passes
+from siteswitch.operations.report import window
+from siteswitch.protocol.cases import Failover, Rejoin
+from siteswitch.protocol.messages import Examine, Repair
+from siteswitch.protocol.versions import epoch_of
+from siteswitch_lab.simulation.clients import FILES, PAGES
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
+
+KEYS = [*PAGES, *FILES]
+
+
+@pytest.fixture(autouse=True)
+def pages_of_one_key(monkeypatch):
+    monkeypatch.setattr(window, "PAGE", 1)
+    monkeypatch.setattr(passes, "_PAGE", 1)
+    monkeypatch.setattr(passes, "_FILES_PAGE", 1)
+
+
+async def lose_and_repair_every_key(mishap, world, clients, faults, operator):
+    asked, handle = [], HelpingAuditor.handle
+
+    async def die():
+        name = world.loop.current.name
+        world.loop.after(0, world.loop.outside, world.kill, name)
+        world.loop.after(1, world.loop.outside, world.start, name)
+        await asyncio.sleep(60)
+
+    async def unreliably(self, call):
+        if not isinstance(call, Examine | Repair):
+            return await handle(self, call)
+        first = type(call) not in asked
+        asked.append(type(call))
+        if mishap == "refuses":  # As one of an earlier release does.
+            raise Unreachable("unknown call")
+        if first and mishap == "dies before":
+            await die()
+        answer = await handle(self, call)
+        if first and mishap == "dies after":
+            await die()
+        if mishap == "its answer is lost":
+            raise Unreachable("lost")
+        return answer
+
+    HelpingAuditor.handle = unreliably  # A script has a process of its own.
+    for name in world.named("west", "auditor"):
+        world.kill(name)
+        world.start(name)
+    with faults.lagging("rows", 30):
+        for key in KEYS:
+            assert (await clients.write(clients.new_put(key), "east")).outcome == "acknowledged"
+        await asyncio.sleep(1)
+        with faults.stopped("east"):
+            failover = await operator.order(Failover("west"))
+    assert (failover.outcome, failover.counts) == ("done", {"lost": len(KEYS)})
+    await asyncio.sleep(5)
+    rejoin = await operator.order(Rejoin("east"))
+    assert (rejoin.outcome, rejoin.counts) == ("done", {"restored": len(KEYS)})
+    [rows] = world.storage.sites["west"].rows
+    for key in KEYS:
+        assert sum(epoch_of(revision.version) == failover.epoch for revision in await rows.history(key)) == 1
+    assert set(asked) == {Examine, Repair}
+
+
+@pytest.mark.parametrize("mishap", ["none", "refuses", "dies before", "dies after", "its answer is lost"])
+def test_every_lost_write_is_reported_and_replayed_once_whatever_befalls_an_auditor(mishap):
+    assert run_script(partial(lose_and_repair_every_key, mishap), Layout(auditors=2)).offences == []
+
+
+async def rejoin_with_a_hung_content_store(world, clients, faults, operator):
+    with faults.lagging("rows", 30):
+        assert (await clients.write(clients.new_put(PAGES[0]), "east")).outcome == "acknowledged"
+        await asyncio.sleep(1)
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+    with faults.hung(world.storage.sites["east"].servers["content"]):
+        await clients.write(clients.new_put(PAGES[1]), "west")
+        rejoin = asyncio.create_task(operator.order(Rejoin("east")))
+        await asyncio.sleep(10)
+        assert world.state().sites["east"].standing == "rejoining"
+        assert [f.state for f in world.storage.sites["west"].findings() if f.key == PAGES[0]] == ["restored"]
+    assert (await rejoin).counts == {"restored": 1}
+    assert world.state().sites["east"].standing == "member"
+
+
+def test_a_repair_does_not_wait_for_the_old_site_to_catch_up():
+    assert run_script(rejoin_with_a_hung_content_store, Layout()).offences == []
