@@ -77,6 +77,14 @@ async def test_a_revision_reads_back_whole(writer):
     assert await writer.revisions([v(1), v(2)]) == await writer.history(B) == [written]
 
 
+async def test_a_revision_is_sized_without_being_read(writer):
+    await commit(writer, Revision(A, v(1), data=bytes(100_000)))
+    sizes = await writer.sizes([v(1), v(2)])
+    assert list(sizes) == [v(1)]
+    assert 100_000 <= sizes[v(1)] < 101_000
+    assert await writer.sizes([]) == {}
+
+
 async def test_a_batch_is_judged_in_version_order_and_answered_in_the_order_given(writer):
     writes = [Write(revision(A, 3)), Write(tombstone(A, 2)), Write(revision(A, 1))]
     assert await writer.commit(writes, NO_FLOORS) == [

@@ -131,6 +131,19 @@ def batches(items: Sequence[T], size: int) -> list[Sequence[T]]:
     return [items[start : start + size] for start in range(0, len(items), size)]
 
 
+def runs_of(items: Iterable[T], size: Callable[[T], int], full: int) -> list[list[T]]:
+    """Like `batches`, but each ends with the item that fills it."""
+    runs: list[list[T]] = []
+    held = full
+    for item in items:
+        if held >= full:
+            runs.append([])
+            held = 0
+        runs[-1].append(item)
+        held += size(item)
+    return runs
+
+
 async def each_streamed(items: AsyncIterator[T], work: Callable[[T], Awaitable[object]], at_once: int) -> None:
     """Like `each`, for items that are fetched only as fast as they are worked on."""
     turn = asyncio.Lock()

@@ -48,6 +48,8 @@ class LaneRunner:
         self._rows, self._part = site.stores.rows[shard], slice_ * len(site.stores.rows) + shard
         self._mark: Version = 0
         self._step, self._rest_s = _FIRST_STEP, 0.0
+        self._failed_through: Version = 0
+        """The end of the last step that failed, until the lane is past it."""
         self._moved_at = math.inf
         self._doing = self._failure = ""
         self._collected: tuple[Version, float] = (0, -math.inf)
@@ -159,13 +161,13 @@ class LaneRunner:
         try:
             copied = await self._ensure(batch, step)
         except FAULTS:
-            self._step = max(1, len(step) // _SHRINKING)
+            self._step, self._failed_through = max(1, len(step) // _SHRINKING), step[-1].version
             if len(step) == 1 and not self._ahead and clock.now() - self._moved_at > _STUCK_S:
                 work = partial(self._go_ahead, step[0].version)
                 self._ahead = site.tasks.spawn(repeat(f"copying ahead of {self.name}", work, _MOST_REST_S))
             raise
-        if self._ahead:
-            self._step = _FIRST_STEP
+        if 0 < self._failed_through <= step[-1].version:
+            self._step, self._failed_through = max(self._step, _FIRST_STEP), 0
         elif len(step) == self._step:
             timely = int(len(step) * _STEP_S / max(clock.now() - began, PACE_S))
             self._step = min(max(timely, _SLOW_STEP), 2 * self._step, _MOST_STEP)

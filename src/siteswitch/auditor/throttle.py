@@ -1,9 +1,11 @@
 """Keeps an auditor's backlog from swamping a body store, so that the application's requests still get through.
 
 All the process's requests to one store share a window of bodies in flight. It narrows when the store is slow to answer
-or fails, and widens while it is quick. The store's queue then stays far shorter than anyone's timeout.
+or fails, and widens while it is quick. The store's queue then stays far shorter than anyone's timeout. If the
+narrowest window is still too much, requests rest between turns, and removals, which can wait, all but stop.
 """
 
+import asyncio
 import math
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
@@ -26,6 +28,8 @@ _WIDEST_TIMES = 16
 _SLOW_S = 0.5
 """Beyond the store's quickest answer. Guards begin to refuse writes at three times this."""
 _GROWTH = 0.25
+_MOST_REST_S = 2.0
+_RECOVERY_S = 5.0
 
 
 def throttled(stores: dict[BodyStore, Bodies]) -> dict[BodyStore, Bodies]:
@@ -37,7 +41,9 @@ class _Throttled:
         self._bodies, self._fewest, self._removals = bodies, _FEWEST[name], _REMOVALS_AT_ONCE[name]
         self._window = Window(4 * self._fewest)
         self._quickest_s = math.inf
-        self._narrowed_at = -math.inf
+        self._narrowed_at = self._swamped_at = self._rest_until = -math.inf
+        self._slow = False
+        self._removing = asyncio.Lock()
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._bodies, name)
@@ -57,6 +63,9 @@ class _Throttled:
 
     async def remove(self, objects: Sequence[ObjectId]) -> None:
         async def remove(part: Sequence[ObjectId]) -> None:
+            async with self._removing:
+                if clock.now() - self._swamped_at < _RECOVERY_S:
+                    await asyncio.sleep(_RECOVERY_S)
             await self._call(partial(self._bodies.remove, part), bodies=len(part))
 
         await each(batches(objects, self._fewest), remove, self._removals)
@@ -66,6 +75,8 @@ class _Throttled:
     ) -> T:
         window = self._window
         async with window.turn(bodies):
+            if (rest_s := self._rest_until - clock.now()) > 0:
+                await asyncio.sleep(rest_s)
             began = clock.now()
             try:
                 answer = await request()
@@ -75,13 +86,23 @@ class _Throttled:
             took_s = clock.now() - began
             self._quickest_s = min(self._quickest_s, took_s)
             if (late_s := took_s - self._quickest_s - size(answer) / SLOWEST_BYTES_PER_S) > _SLOW_S:
-                self._narrow(began, late_s)
-            elif window.waiting and began > self._narrowed_at:
-                window.limit = min(window.limit + _GROWTH * bodies, _WIDEST_TIMES * self._fewest)
+                if self._narrow(began, late_s):
+                    # One late answer may only be the end of an outage.
+                    if self._slow and window.limit == self._fewest:
+                        self._rest_until = clock.now() + min(late_s - _SLOW_S, _MOST_REST_S)
+                    self._slow = True
+            elif began >= self._narrowed_at:
+                self._slow = False
+                if window.waiting:
+                    window.limit = min(window.limit + _GROWTH * bodies, _WIDEST_TIMES * self._fewest)
             return answer
 
-    def _narrow(self, began: float, late_s: float) -> None:
+    def _narrow(self, began: float, late_s: float) -> bool:
         """By half, or by as much as would have made the answer timely. Requests from before that say nothing new."""
-        if began >= self._narrowed_at:
-            self._window.limit = max(self._fewest, self._window.limit / max(2, late_s / _SLOW_S))
-            self._narrowed_at = clock.now()
+        if began < self._narrowed_at:
+            return False
+        self._window.limit = max(self._fewest, self._window.limit / max(2, late_s / _SLOW_S))
+        self._narrowed_at = clock.now()
+        if self._window.limit == self._fewest:
+            self._swamped_at = clock.now()
+        return True

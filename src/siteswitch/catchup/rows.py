@@ -10,9 +10,13 @@ from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.stores.base import ObjectId
 from siteswitch.stores.sharded import Stores
-from siteswitch.waiting import each
+from siteswitch.waiting import runs_of, together
 
-_PART_BYTES = 3 << 20
+_PART_BYTES = 2 << 20
+_ROW_BYTES = 1024
+"""What a row costs in memory besides its data."""
+_FEW = 4
+"""So few are not worth a round trip for their sizes."""
 
 
 async def missing_rows(stores: Stores, intents: Sequence[Intent]) -> list[Intent]:
@@ -22,22 +26,17 @@ async def missing_rows(stores: Stores, intents: Sequence[Intent]) -> list[Intent
 
 
 async def copy_rows(source: Stores, target: Stores, wanted: Iterable[Intent | Head]) -> set[Version]:
-    """Those that the source had. They go in parts of bounded size, of which a rendered body is the only hint."""
-    parts: list[list[ObjectId]] = []
+    """Those that the source had. They go in parts of a few megabytes, a few at a time."""
+    objects = [(item.key, item.version) for item in wanted]
+    sizes = await source.sizes(objects) if len(objects) > _FEW else {}
     copied: set[Version] = set()
-    size = _PART_BYTES
-    for item in wanted:
-        if size >= _PART_BYTES:
-            parts.append([])
-            size = 0
-        parts[-1].append((item.key, item.version))
-        size += 1024 + (item.body.size if item.body and item.body.store == "content" else 0)
 
     async def copy(part: list[ObjectId]) -> None:
-        await target.copy_in(revisions := await source.revisions(part))
-        copied.update(revision.version for revision in revisions)
+        async with target.copying:
+            await target.copy_in(revisions := await source.revisions(part))
+            copied.update(revision.version for revision in revisions)
 
-    await each(parts, copy, at_once=5)
+    await together(map(copy, runs_of(objects, lambda o: _ROW_BYTES + sizes.get(o[1], 0), _PART_BYTES)))
     return copied
 
 

@@ -101,6 +101,9 @@ class Rows(Protocol):
     async def revisions(self, versions: Sequence[Version]) -> list[Revision]:
         """Those that are here. Revisions never change, so it asks the replica first, then the primary."""
 
+    async def sizes(self, versions: Sequence[Version]) -> dict[Version, int]:
+        """About how many bytes `revisions` would bring for each that is here. At least those of its `data`."""
+
     async def history(self, key: Key) -> list[Revision]:
         """The key's revisions, newest first."""
 

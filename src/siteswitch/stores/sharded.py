@@ -17,6 +17,7 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 R = TypeVar("R")
+_COPIES_AT_ONCE = 6
 
 
 def cache_name(index: int) -> str:
@@ -35,6 +36,8 @@ class Stores:
         self.rows, self.bodies, self.caches, self.casebook = stores.rows, stores.bodies, stores.caches, stores.casebook
         self.hashing: dict[ObjectId, asyncio.Task[list[bytes | None]]] = {}
         """The large bodies that are being read for their digests."""
+        self.copying = asyncio.Semaphore(_COPIES_AT_ONCE)
+        """Held for each part of rows on its way here, so that many lanes take no more memory than one."""
 
     def shard_index(self, key: Key) -> int:
         return key_hash(key) % len(self.rows) if len(self.rows) > 1 else 0
@@ -74,6 +77,10 @@ class Stores:
     async def revisions(self, objects: Iterable[ObjectId]) -> list[Revision]:
         found = await self.by_shard(objects, lambda o: o[0], lambda rows, part: rows.revisions([o[1] for o in part]))
         return [revision for part in found for revision in part]
+
+    async def sizes(self, objects: Iterable[ObjectId]) -> dict[Version, int]:
+        found = await self.by_shard(objects, lambda o: o[0], lambda rows, part: rows.sizes([o[1] for o in part]))
+        return {version: size for part in found for version, size in part.items()}
 
     async def stranded(self, keys: Iterable[Key]) -> list[Revision]:
         found = await self.by_shard(dict.fromkeys(keys), lambda key: key, lambda rows, part: rows.stranded(part))

@@ -8,7 +8,7 @@ from siteswitch.protocol.journal import Store
 from siteswitch.protocol.keys import Body, Head, Key, Link
 from siteswitch.stores.base import ObjectId
 from siteswitch.stores.sharded import Stores
-from siteswitch.waiting import each
+from siteswitch.waiting import each, runs_of
 
 _SHARED_ABOVE_BYTES = 1 << 20
 _RUN_BYTES = 8 << 20
@@ -25,15 +25,8 @@ async def in_runs(
     digests: Callable[[list[ObjectId]], Awaitable[list[bytes | None]]], bodies: Iterable[tuple[ObjectId, Body | None]]
 ) -> list[bytes | None]:
     """Ask for the digests a few megabytes at a time. A store is not told the sizes, and may fetch all at once."""
-    runs: list[list[ObjectId]] = []
-    size = _RUN_BYTES
-    for object_, body in bodies:
-        if size >= _RUN_BYTES:
-            runs.append([])
-            size = 0
-        runs[-1].append(object_)
-        size += min(body.size, _FETCHED_AT_ONCE_BYTES) if body else 0
-    return [digest for run in runs for digest in await digests(run)]
+    runs = runs_of(bodies, lambda item: min(item[1].size, _FETCHED_AT_ONCE_BYTES) if item[1] else 0, _RUN_BYTES)
+    return [digest for run in runs for digest in await digests([object_ for object_, _ in run])]
 
 
 async def is_whole(stores: Stores, object_: ObjectId, body: Body | None) -> bool:

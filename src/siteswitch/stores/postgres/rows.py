@@ -121,6 +121,10 @@ class PostgresRows:
         found = {row["version"]: row for row in rows}
         return [columns.to_revision(found[version]) for version in dict.fromkeys(versions) if version in found]
 
+    async def sizes(self, versions: Sequence[Version]) -> dict[Version, int]:
+        sql = "SELECT version, octet_length(data) + octet_length(links) FROM revisions WHERE version = ANY ($1)"
+        return {row[0]: row[1] for row in await self._batch(sql, versions)}
+
     async def history(self, key: Key) -> list[Revision]:
         sql = "SELECT * FROM revisions r WHERE key = $1 AND intact(r) ORDER BY version + 0 DESC"
         return [columns.to_revision(row) for row in await self._primary.fetch(sql, columns.from_key(key))]

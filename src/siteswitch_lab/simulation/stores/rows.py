@@ -126,6 +126,9 @@ class MemoryRows:
     async def revisions(self, versions: Sequence[Version]) -> list[Revision]:
         return [self.tables.revisions[version] for version in versions if version in self.tables.revisions]
 
+    async def sizes(self, versions: Sequence[Version]) -> dict[Version, int]:
+        return {revision.version: len(revision.data) for revision in await self.revisions(versions)}
+
     async def history(self, key: Key) -> list[Revision]:
         return self._history(key)
 
