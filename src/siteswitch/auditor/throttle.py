@@ -29,7 +29,8 @@ _SLOW_S = 0.5
 """Beyond the store's quickest answer. Guards begin to refuse writes at three times this."""
 _GROWTH = 0.25
 _MOST_REST_S = 2.0
-_RECOVERY_S = 5.0
+_RECOVERY_S = 10.0
+_MOST_REMOVAL_WAIT_S = 60.0
 
 
 def throttled(stores: dict[BodyStore, Bodies]) -> dict[BodyStore, Bodies]:
@@ -64,8 +65,9 @@ class _Throttled:
     async def remove(self, objects: Sequence[ObjectId]) -> None:
         async def remove(part: Sequence[ObjectId]) -> None:
             async with self._removing:
-                if clock.now() - self._swamped_at < _RECOVERY_S:
-                    await asyncio.sleep(_RECOVERY_S)
+                latest = clock.now() + _MOST_REMOVAL_WAIT_S
+                while (wait_s := min(self._swamped_at + _RECOVERY_S, latest) - clock.now()) > 0:
+                    await asyncio.sleep(wait_s + 0.01)
             await self._call(partial(self._bodies.remove, part), bodies=len(part))
 
         await each(batches(objects, self._fewest), remove, self._removals)

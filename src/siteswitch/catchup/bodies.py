@@ -12,10 +12,12 @@ from siteswitch.site import Site
 from siteswitch.stores.base import Garbage, ObjectId, Rows
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import in_runs, load_body
-from siteswitch.waiting import each_by_size
+from siteswitch.waiting import batches, each_by_size, together
 
-_AT_ONCE = {"content": 256, "blobs": 96}
+_AT_ONCE = {"content": 384, "blobs": 96}
 """Small bodies in flight. More would only queue in the blob store, ahead of the application's own uploads."""
+_ABREAST = {"content": 16, "blobs": 1}
+"""So many begin at the same moment, which lets the content store read them with one request."""
 _SMALL_BYTES = 64 << 10
 
 
@@ -69,7 +71,10 @@ async def fetch_bodies(
             if not peer or not await copy_body(peer, site.stores, object_, intent.body, replace=replace):
                 lacking.append(intent)
 
-    await each_by_size((i for i in intents if i.body), body_size, fetch, _AT_ONCE[store], _SMALL_BYTES)
+    small = batches([i for i in intents if i.body and body_size(i) <= _SMALL_BYTES], _ABREAST[store])
+    groups = small + [[intent] for intent in intents if body_size(intent) > _SMALL_BYTES]
+    at_once = _AT_ONCE[store] // _ABREAST[store]
+    await each_by_size(groups, lambda g: body_size(g[0]), lambda g: together(map(fetch, g)), at_once, _SMALL_BYTES)
     await undeleted(site.stores, intents)  # If a delete has overtaken the copy, its bytes need not wait for a repeat.
     if lacking := await missing_bodies(site.stores, store, lacking):
         here, there = [await stores.heads(i.key for i in lacking) for stores in (site.stores, peer or site.stores)]
