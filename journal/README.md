@@ -14,6 +14,7 @@ To see why the system has its shape, read the first five.
 | [one-chain](one-chain.md) | The journal is one chain, and a planned switch needs no election. |
 | [read-leases](read-leases.md) | Deletes travel with the read leases, so none waits for a lagging store. |
 | [losses](losses.md) | A failover writes its losses into the journal, and `rejoin` does not compare the sites. |
+| [pulse](pulse.md) | The scribe writes to each database ten times a second, to notice one that has gone backwards. |
 | [trade-offs](trade-offs.md) | The handoff and Cassandra's own replication stay, each measured against its alternative. |
 | [the-drain](the-drain.md) | Who copies the last files in a switch, and when to fence |
 | [going-alone](going-alone.md) | When one site may write with no other place, and what it must then keep |
