@@ -5,6 +5,7 @@ python journal/runbook/compare.py customary|siteswitch NEW_LAB_FOLDER SEED
 
 import asyncio
 import json
+import logging
 import random
 import sys
 import time
@@ -233,6 +234,7 @@ async def drill(lab, system, seed):
 if __name__ == "__main__":
     name, folder, seed = sys.argv[1:]
     kind = {"customary": Customary, "siteswitch": Siteswitch}[name]
+    logging.getLogger("asyncpg.pool").setLevel(logging.ERROR)  # It keeps dialling the site that the drill kills.
     Path(folder).mkdir(parents=True)
     with Lab.up(folder, stores_only=kind is Customary) as lab:
         asyncio.run(drill(lab, kind(lab), seed))
