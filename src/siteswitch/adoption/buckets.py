@@ -70,7 +70,7 @@ async def _copy(job: Job, originals: Originals, kind: str) -> bool:
         heads = await patiently(partial(job.site.stores.heads, [(kind, item["path"]) for item in page]))
         if new := [item for item in page if (kind, item["path"]) not in heads and item["path"] not in unfit]:
             await each_by_size(new, itemgetter("size"), copy, 128, _SMALL_BYTES)
-            await job.await_standby(sent)
+            await job.pace("blobs", sent)
             sent = job.site.journal.tip.last
         tally["objects"] += len(page)
         job.progress(f"{kind}: {tally['objects']:,} objects listed, {tally['copied']:,} copied")

@@ -1,6 +1,5 @@
 """What the steps of `siteswitch adopt` share. It runs in the command's own process, as the writing site."""
 
-import asyncio
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
@@ -9,7 +8,8 @@ from siteswitch import clock
 from siteswitch.guard.errors import InvalidRequest, OutcomeUnknown, Unavailable
 from siteswitch.guard.writes import Writer
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol.journal import whole_through
+from siteswitch.operations.peer import await_marks
+from siteswitch.protocol.journal import Lane
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.stores.base import NotSent
@@ -61,19 +61,14 @@ class Job:
             self._told_at = clock.now()
             self.tell(text)
 
-    async def await_standby(self, version: Version | None = None) -> None:
-        """Until it has verified every write up to that version, or up to now."""
-        journal = self.site.journal
-        if version is None:
-            await journal.survey()
-            version = journal.tip.last
-        best, moved_at = 0, clock.now()
-        while (mark := whole_through(journal.state.sites[self.site.peer_name].marks)) < version:
-            if mark > best:
-                best, moved_at = mark, clock.now()
-            if clock.now() - moved_at > _RETRY_S or journal.state.writer != self.site.name:
-                raise Unreachable(f"{self.site.peer_name} is not catching up as the standby")
-            await asyncio.sleep(0.05)
+    async def await_standby(self) -> None:
+        """Until it has verified every write so far."""
+        await self.site.journal.survey()
+        await await_marks(self.site, self.site.journal.tip.last, _RETRY_S)
+
+    async def pace(self, lane: Lane, sent: Version) -> None:
+        """Keeps a copy from running far ahead of the standby."""
+        await await_marks(self.site, sent, _RETRY_S, (lane,))
 
 
 async def patiently(work: Callable[[], Awaitable[T]]) -> T:

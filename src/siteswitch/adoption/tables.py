@@ -149,7 +149,7 @@ async def _copy(job: Job, kind: str) -> None:
             check_name(kind, name)
         if names:
             if len(sent) >= _PAGES_AHEAD:
-                await job.await_standby(sent.popleft())
+                await job.pace("rows", sent.popleft())
             chunks = batches(names, -(-rows // _CHUNKS))
             await each(chunks, lambda chunk: patiently(partial(copy, chunk)), _CHUNKS_AT_ONCE)
             sent.append(job.site.journal.tip.last)

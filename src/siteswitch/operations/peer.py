@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Callable, Iterable
 
 from siteswitch import clock
 from siteswitch.network.calls import Unreachable
@@ -33,28 +34,54 @@ async def usable_peer(run: Run, standings: tuple[str, ...] = ("member",)) -> Sto
 
 
 async def await_peer(run: Run, version: Version, lanes: tuple[Lane, ...] = _DURABLE, *, patient: bool = False) -> None:
-    """Raises `Unreachable` once it stops making headway. Only a patient wait sits through a full copy."""
-    site, journal, step = run.site, run.site.journal, run.operation.steps[-1]
-    seen, first, moved_at, heard_at = None, None, clock.now(), clock.now()
-    while behind := await _behind(site, version, lanes):
-        if behind != seen or (patient and _copying(site)):
-            seen, moved_at = behind, clock.now()
+    """`await_marks` as an operation's step: it shows its progress, and gives up on a site that has gone silent."""
+    site, step = run.site, run.operation.steps[-1]
+    first, heard_at = None, clock.now()
+
+    def meanwhile(behind: dict[Lane, Version]) -> None:
+        nonlocal first, heard_at
         if run.colleagues.reachable(site.peer_name):
             heard_at = clock.now()
-        stuck = clock.now() - moved_at > (_PATIENT_S if patient else _NO_HEADWAY_S)
-        if stuck or clock.now() - heard_at > UNREACHABLE_S:
-            why = await why_stuck(site, site.peer_name) if stuck else ""
-            raise Unreachable(f"{site.peer_name} is not catching up on {' and '.join(behind)}{why and f' ({why})'}")
+        if clock.now() - heard_at > UNREACHABLE_S:
+            raise Unreachable(_not_catching_up(site, behind))
+        reached = sequence_of(min(behind.values()))
+        first = min(first or reached, reached)
+        step.done, step.total = reached - first, sequence_of(version) - first
+
+    patience_s = _PATIENT_S if patient else _NO_HEADWAY_S
+    await await_marks(site, version, patience_s, lanes, through_copy=patient, meanwhile=meanwhile)
+    if first is not None:
+        step.done = step.total = sequence_of(version) - first
+
+
+async def await_marks(
+    site: Site,
+    version: Version,
+    patience_s: float,
+    lanes: tuple[Lane, ...] = _DURABLE,
+    *,
+    through_copy: bool = False,
+    meanwhile: Callable[[dict[Lane, Version]], None] = lambda behind: None,
+) -> None:
+    """Until the other site has verified every write up to that version. Raises `Unreachable` once it has made no
+    headway for so long. A full copy counts as headway only with `through_copy`."""
+    journal, seen, moved_at = site.journal, None, clock.now()
+    while behind := await _behind(site, version, lanes):
+        if behind != seen or (through_copy and _copying(site)):
+            seen, moved_at = behind, clock.now()
+        if clock.now() - moved_at > patience_s:
+            why = await why_stuck(site, site.peer_name)
+            raise Unreachable(f"{_not_catching_up(site, behind)}{why and f' ({why})'}")
+        meanwhile(behind)
         if journal.state.writer != site.name:
             raise Unreachable("the writer has changed")
         if journal.tip.last >= version and journal.state.sites[site.peer_name].standing in ("fenced", "abandoned"):
             raise Unreachable(f"{site.peer_name} has been fenced again")
-        reached = sequence_of(min(behind.values()))
-        first = min(first or reached, reached)
-        step.done, step.total = reached - first, sequence_of(version) - first
         await asyncio.sleep(0.1)
-    if first is not None:
-        step.done = step.total = sequence_of(version) - first
+
+
+def _not_catching_up(site: Site, lanes: Iterable[Lane]) -> str:
+    return f"{site.peer_name} is not catching up on {' and '.join(lanes)}"
 
 
 async def why_stuck(site: Site, name: str) -> str:
