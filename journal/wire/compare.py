@@ -23,14 +23,14 @@ from siteswitch.config import Config, Node, Place, RowsConfig, Secret, Tls
 from siteswitch.network.answerer import serve
 from siteswitch.network.caller import TlsNetwork
 from siteswitch.protocol.journal import Intent
-from siteswitch.protocol.messages import Admission, Intend
+from siteswitch.protocol.messages import Admitted, Intend
 
 CALL = Intend([Intent(("page", "Some title"), request=b"r" * 16)])
 CALLS = 20_000
 
 
 async def answer(call):
-    return Admission("yes", len(call.intents))
+    return Admitted("yes", len(call.intents))
 
 
 async def answer_bytes(body):
@@ -63,7 +63,7 @@ async def with_grpc(tls, port):
     async with grpc.aio.secure_channel(
         f"127.0.0.1:{port}", grpc.ssl_channel_credentials(ca, pem, pem), options
     ) as link:
-        method = link.unary_unary("/wire/call", msgpack.encode, lambda body: msgpack.decode(body, type=Admission))
+        method = link.unary_unary("/wire/call", msgpack.encode, lambda body: msgpack.decode(body, type=Admitted))
         yield lambda: method(CALL, timeout=30)
     await server.stop(0)
 
@@ -82,7 +82,7 @@ async def with_http(tls, port):
     async def call():
         url = f"https://127.0.0.1:{port}/"
         async with session.post(url, data=msgpack.encode(CALL), server_hostname="siteswitch") as response:
-            return msgpack.decode(await response.read(), type=Admission)
+            return msgpack.decode(await response.read(), type=Admitted)
 
     runner = web.ServerRunner(web.Server(handle, access_log=None))
     await runner.setup()
@@ -102,7 +102,7 @@ async def measure(kind, in_flight, folder):
 
         async def repeat(times):
             for _ in range(times):
-                assert await call() == Admission("yes", 1)
+                assert await call() == Admitted("yes", 1)
 
         await asyncio.gather(*(repeat(3) for _ in range(in_flight)))
         began = time.process_time()

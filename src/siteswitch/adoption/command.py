@@ -17,7 +17,8 @@ _PAGE = 1_000
 
 
 @asynccontextmanager
-async def as_writer(config: Config, tell: Callable[[str], None]) -> AsyncIterator[Job]:
+async def open_job(config: Config, tell: Callable[[str], None]) -> AsyncIterator[Job]:
+    """At whichever site is the writer."""
     for name in config.sites:
         async with open_site(config, name) as site:
             if not site.journal.decisive(await site.journal.survey(5.0)):

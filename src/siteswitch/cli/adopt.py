@@ -34,7 +34,7 @@ def adopt(session: Session, names: tuple[str, ...], observe: bool, overwrite_sta
     result |= {"reason": "", "tables": {}, "buckets": {}, "bypasses": [], "problems": []}
 
     async def run() -> None:
-        async with command.as_writer(session.config, note) as job:
+        async with command.open_job(session.config, note) as job:
             result.update(tables=job.tables, buckets=job.buckets, problems=job.problems)
             if observe:
                 await command.observe(job)

@@ -9,9 +9,8 @@ from siteswitch import clock
 from siteswitch.guard.errors import OutcomeUnknown, Unavailable, WrongSite
 from siteswitch.guard.lease import Lease
 from siteswitch.network.calls import NotDelivered, Restarting, Unreachable
-from siteswitch.protocol import messages
 from siteswitch.protocol.journal import Fate, Intent
-from siteswitch.protocol.messages import Intend, Settle
+from siteswitch.protocol.messages import Admitted, Intend, Settle
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.waiting import Batcher
@@ -86,7 +85,7 @@ class Admission:
             await asyncio.sleep(0.02)
         raise Unavailable("No scribe at this site is in office.")
 
-    async def _ask(self, scribe: str, call: Intend) -> messages.Admission:
+    async def _ask(self, scribe: str, call: Intend) -> Admitted:
         """A frozen scribe is not waited for once a spare has taken its place."""
         before = self._holder.state
         asking = self._site.tasks.spawn(self._site.network.call(scribe, call, _CALL_S))

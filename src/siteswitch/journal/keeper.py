@@ -222,7 +222,7 @@ class Keeper:
 
     # Leases.
 
-    async def _renew(self, call: m.Renew) -> m.Lease | None:
+    async def _renew(self, call: m.Renew) -> m.Grant | None:
         chain = self._chain
 
         def news() -> bool:

@@ -16,7 +16,7 @@ from typing import Literal
 from siteswitch.protocol import quorum
 from siteswitch.protocol.journal import Entry, Fate, Intent, State
 from siteswitch.protocol.keys import Key
-from siteswitch.protocol.messages import Lease, Renew
+from siteswitch.protocol.messages import Grant, Renew
 from siteswitch.protocol.versions import ORIGIN, Version
 
 LEASE_S = 3.0
@@ -108,8 +108,8 @@ class Notices:
         while self._entries and self._entries[-1].version > after:
             self._deletes -= len(self._entries.pop().deletes)
 
-    def lease(self, granted: bool, after: Version, safe: Version, through: Version, state: State) -> Lease:
-        lease = Lease(granted, max(after, self.since), safe, through, [], [], state)
+    def lease(self, granted: bool, after: Version, safe: Version, through: Version, state: State) -> Grant:
+        lease = Grant(granted, max(after, self.since), safe, through, [], [], state)
         for entry in reversed(self._entries):
             if entry.version <= lease.since:
                 break
@@ -137,7 +137,7 @@ class Holder:
         self.required: dict[str, Version] = {}
         self.serves_until = 0.0
 
-    def accept(self, keeper: str, lease: Lease, asked_at: float) -> Entry:
+    def accept(self, keeper: str, lease: Grant, asked_at: float) -> Entry:
         """Returns the deletes and fates that were new, under a version at or above those of their own entries."""
         site = lease.state.sites[self._site]
         deletes, fates = [], []
@@ -211,7 +211,7 @@ class Sublessor:
     def seen(self, now: float) -> Version:
         return int(min(self._holder.seen, self.grantor.cleared(now)))
 
-    def lease(self, call: Renew, arrived_at: float, now: float) -> Lease | None:
+    def lease(self, call: Renew, arrived_at: float, now: float) -> Grant | None:
         holder = self._holder
         if holder.state is None:
             return None

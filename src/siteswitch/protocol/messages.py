@@ -91,7 +91,7 @@ class Read(Call[Page | None]):
     """About this many versions at most."""
 
 
-class Lease(Struct, array_like=True):
+class Grant(Struct, array_like=True):
     """The holder must take in the rest before it relies on `granted`."""
 
     granted: bool
@@ -107,7 +107,7 @@ class Lease(Struct, array_like=True):
     """From a relay: about how many processes read at the site."""
 
 
-class Renew(Call[Lease | None]):
+class Renew(Call[Grant | None]):
     holder: str
     """Empty to hear the news without taking a lease."""
     site: str
@@ -163,14 +163,14 @@ class Commit(Call[list[Verdict] | StoreFailure]):
 # To scribes.
 
 
-class Admission(Struct, array_like=True):
+class Admitted(Struct, array_like=True):
     answer: Literal["yes", "not_me", "soon", "elsewhere", "overloaded", "alone", "unknown"]
     """Only `yes` and `unknown` put anything in the journal."""
     first: Version = 0
     """The first intent's version. The others follow it in order."""
 
 
-class Intend(Call[Admission]):
+class Intend(Call[Admitted]):
     """Returns once the intents are safe. With none, it asks whether this site takes writes."""
 
     intents: list[Intent]

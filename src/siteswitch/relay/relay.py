@@ -61,7 +61,7 @@ class Relay:
         self._round += 1
         self._next_round.notify()
 
-    async def _renew(self, call: m.Renew) -> m.Lease | None:
+    async def _renew(self, call: m.Renew) -> m.Grant | None:
         arrived_at, round_, holder, grantor = clock.now(), self._round, self._holder, self._sublessor.grantor
         grantor.confirm(call.holder, call.seen)
         self._keepers.confirm(call.seen)

@@ -70,27 +70,27 @@ class Office:
         ]
         await settle(self._site, term, abandoned)
 
-    async def admit(self, intents: Sequence[Intent]) -> m.Admission:
+    async def admit(self, intents: Sequence[Intent]) -> m.Admitted:
         term = self.term
         if term.ended:
-            return m.Admission("not_me")
+            return m.Admitted("not_me")
         if term.stalled or len(term.open) > _MAX_OPEN or self._site.journal.is_full(term.state.voters):
-            return m.Admission("overloaded")
+            return m.Admitted("overloaded")
         if not intents:
-            return m.Admission("yes")
+            return m.Admitted("yes")
         if any(intent.deleted for intent in intents):
             if term.state.alone:
-                return m.Admission("alone")
+                return m.Admitted("alone")
             if clock.now() < self._deletes_from:
-                return m.Admission("soon")
+                return m.Admitted("soon")
         first = term.intend(intents)
         try:
             await term.make_safe(first + len(intents) - 1, _SAFE_WAIT_S)
         except Deposed:
             # Nobody will be told these versions, so they can never commit.
             term.decide((first + offset, Fate.REFUSED) for offset in range(len(intents)))
-            return m.Admission("unknown")
-        return m.Admission("yes", first)
+            return m.Admitted("unknown")
+        return m.Admitted("yes", first)
 
     async def amend(self, call: m.Amend) -> Version | None:
         term, state = self.term, self.term.state

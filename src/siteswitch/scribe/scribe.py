@@ -43,7 +43,7 @@ class Scribe:
         self._changed = Signal()
         self._opening = asyncio.Lock()
         """Held while this scribe opens an epoch, or is giving one up."""
-        self._attempts: OrderedDict[str, asyncio.Task[m.Admission]] = OrderedDict()
+        self._attempts: OrderedDict[str, asyncio.Task[m.Admitted]] = OrderedDict()
         self._moves: dict[str, Move] = {}
         self._heir: Move | None = None
         self._yielding = False
@@ -82,22 +82,22 @@ class Scribe:
                 return move and move.progress
         raise Unreachable(f"a scribe does not take {type(call).__name__}")
 
-    async def _admit_once(self, call: m.Intend) -> m.Admission:
+    async def _admit_once(self, call: m.Intend) -> m.Admitted:
         if call.attempt not in self._attempts:
             self._attempts[call.attempt] = self._site.tasks.spawn(self._admit(call))
             if len(self._attempts) > _ATTEMPTS_KEPT:
                 self._attempts.popitem(last=False)
         return await asyncio.shield(self._attempts[call.attempt])
 
-    async def _admit(self, call: m.Intend) -> m.Admission:
+    async def _admit(self, call: m.Intend) -> m.Admitted:
         def holding() -> bool:
             return bool(self._heir and self._heir.fenced_at) or bool(self._office and self._office.preparing)
 
         if not await self._changed.until(lambda: not holding(), 1.0):
-            return m.Admission("soon")
+            return m.Admitted("soon")
         if self._yielding:
-            return m.Admission("elsewhere")
-        return await self._office.admit(call.intents) if self._office else m.Admission("not_me")
+            return m.Admitted("elsewhere")
+        return await self._office.admit(call.intents) if self._office else m.Admitted("not_me")
 
     # Holding office.
 
