@@ -30,6 +30,9 @@ Its ASGI mode has the raw path, but was no faster than aiohttp, and granian call
 aiohttp's low-level server, which the controllers' API already depends on. It gives the raw path, and reads and drops the
 rest of a refused upload.
 
+With that choice, one process served 5,700 to 9,000 cached page reads for each second of its CPU time, in 20 runs of
+`wrk -t1 -c128 -d4` over 1,000 pages of about 2 KB, on an overloaded machine.
+
 ## The second look: every server and cache client
 
 Lorewiki served about half of the target, and a profile showed no hot spot: half was aiohttp and its socket writes, and a
