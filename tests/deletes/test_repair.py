@@ -103,6 +103,31 @@ def test_status_counts_what_is_at_risk_and_calls_no_unknown_lag_zero(module_lab,
         module_lab.resume("west")
 
 
+def test_lagging_lists_exactly_the_writes_that_a_site_lacks(module_lab, east, command, drained, wait_for):
+    def listed(site="west"):
+        code, result = module_lab.run("lagging", "--site", site)
+        assert (code, result["site"], result["complete"]) == (0, site, True)
+        return [(write["key"], write["stores"]) for write in result["writes"]]
+
+    east.put("media/arrived")
+    drained()
+    module_lab.stall("blobs")
+    for name in ("late", "late-and-deleted", "late-\x1b[2J"):
+        east.put(f"media/{name}")
+    east.delete("media/late-and-deleted")
+    wait_for(lambda: listed() == [("late", ["blobs"]), ("late-\x1b[2J", ["blobs"])])
+    module_lab.stall("rows")
+    east.put("media/later")
+    assert listed()[2:] == [("later", ["rows", "blobs"])]
+    assert listed("east") == []
+    text = command("lagging", "--site", "west")
+    assert text.startswith(b"west lacks 3 writes.")
+    assert b"\x1b" not in text
+    reconnect(module_lab)
+    drained()
+    assert listed() == []
+
+
 def test_earlier_damage_is_reported_and_does_not_hold_up_a_switch(module_lab, east, west, report, drained):
     older = east.put("media/rotten")
     drained()

@@ -44,6 +44,12 @@ async def status(call: Call, _: Input) -> views.Status:
     return views.Status.of(await call.desk.status(), call.desk.site)
 
 
+@routes.get("/api/lagging")
+async def lagging(call: Call, _: Input) -> views.Lagging:
+    """The writes that this controller's site lacks now, each looked for in its stores."""
+    return views.Lagging.of(await call.desk.lagging(), call.desk.site)
+
+
 class Check(Struct):
     outcome: cases.Outcome
     problems: list[cases.Problem]

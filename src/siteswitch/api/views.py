@@ -70,6 +70,30 @@ class Status(Struct):
         return cls(**{name: fields[name] for name in cls.__struct_fields__})
 
 
+class LaggingWrite(Struct):
+    """`stores` lack it. It is not `committed` if the journal does not yet say how it ended."""
+
+    kind: str
+    key: str
+    version: str
+    stores: tuple[Store, ...]
+    committed: bool
+
+
+class Lagging(Struct):
+    """`reason` says why the list is not `complete`."""
+
+    site: str
+    complete: bool
+    reason: str
+    writes: list[LaggingWrite]
+
+    @classmethod
+    def of(cls, lagging: cases.Lagging, site: str) -> Self:
+        writes = [LaggingWrite(*w.key, show(w.version), w.stores, w.committed) for w in lagging.writes]
+        return cls(site, not lagging.doubt, lagging.doubt, writes)
+
+
 class Finding(Struct):
     kind: str
     key: str

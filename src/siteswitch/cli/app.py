@@ -64,6 +64,7 @@ def siteswitch() -> None:
 
 for _command in (
     look.status,
+    look.lagging,
     orders.switch,
     orders.abort,
     orders.failover,

@@ -9,7 +9,7 @@ import msgspec
 from siteswitch.cli import wording
 from siteswitch.cli.client import NoContact
 from siteswitch.cli.outcome import USAGE_EXIT, Failure, Json, say
-from siteswitch.cli.session import Session, examples, with_session
+from siteswitch.cli.session import Session, complete_site, examples, with_session
 from siteswitch.config import ConfigError
 from siteswitch.config.exposure import exposures
 from siteswitch.config.slips import slips
@@ -34,6 +34,18 @@ def status(session: Session, watch: bool) -> None:
             click.clear()
             say(f"{time.strftime('%H:%M:%S UTC', time.gmtime())}\n{text}\n")
             time.sleep(1)
+
+
+@click.command(epilog=examples("lagging --site west", "lagging --site west --json"))
+@click.option("--site", required=True, metavar="SITE", shell_complete=complete_site, help="Usually the standby.")
+@with_session
+def lagging(session: Session, site: str) -> None:
+    """List the writes that a site lacks now."""
+    if session.via not in (None, session.site("--site", site)):
+        raise click.UsageError(f"Only {site}'s own controllers can say what it lacks. Leave out --via.")
+    session.via = site
+    result = session.controllers.get("/api/lagging", 120)
+    session.finish(result | {"outcome": "done" if result["complete"] else "needs_attention"}, wording.lagging)
 
 
 @click.command(epilog=examples("explain page 'Main Page'", "explain media -- -dash.png"))

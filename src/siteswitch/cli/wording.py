@@ -40,6 +40,26 @@ def step(step: Json, running: bool = False) -> str:
     return f"{line} ..." if running else line
 
 
+def lagging(result: Json) -> str:
+    writes = result["writes"]
+    lines = [f"{result['site']} lacks {len(writes):,} write{'' if len(writes) == 1 else 's'}."]
+    if not result["complete"]:
+        lines.append(f"The list is incomplete: {result['reason']}.")
+    rows = [
+        (
+            w["kind"],
+            w["version"],
+            " ".join(w["stores"]),
+            "yes" if w["committed"] else "unknown",
+            escaping.name(w["key"]),
+        )
+        for w in writes
+    ]
+    return "\n".join(
+        lines + (["", table([("KIND", "VERSION", "LACKED BY", "COMMITTED", "KEY"), *rows])] if rows else [])
+    )
+
+
 def hook(hook: Json) -> str:
     result = f"{duration(hook['seconds'])}, {hook['detail']}" if hook["succeeded"] is not None else "running"
     return f"  {hook['when']} hook {hook['name']}: {result}"

@@ -10,6 +10,7 @@ from typing import Any
 from siteswitch.auditor.strays import sift
 from siteswitch.controller import hooks, inspect
 from siteswitch.controller.dispatch import perform
+from siteswitch.controller.lagging import lagging
 from siteswitch.controller.orphans import Orphans
 from siteswitch.controller.release import release_settled
 from siteswitch.network.calls import NotDelivered, Unreachable
@@ -19,7 +20,7 @@ from siteswitch.operations.run import Ended, Run, notable
 from siteswitch.operations.status import Observer
 from siteswitch.protocol import cases
 from siteswitch.protocol import messages as m
-from siteswitch.protocol.cases import AnyOrder, Finding, FindingState, Operation, Problem, Status
+from siteswitch.protocol.cases import AnyOrder, Finding, FindingState, Lagging, Operation, Problem, Status
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
@@ -244,6 +245,9 @@ class Controller:
 
     async def explain(self, key: Key) -> dict[str, Any]:
         return await inspect.explain(self._site, key)
+
+    async def lagging(self) -> Lagging:
+        return await lagging(self._site)
 
     async def check(self) -> list[Problem]:
         return await inspect.check(self._site)

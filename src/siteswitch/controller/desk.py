@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import Any, Protocol
 
 from siteswitch.operations.conflicts import Sides
-from siteswitch.protocol.cases import AnyOrder, Finding, FindingState, Operation, Problem, Status
+from siteswitch.protocol.cases import AnyOrder, Finding, FindingState, Lagging, Operation, Problem, Status
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version
 
@@ -51,5 +51,8 @@ class Desk(Protocol):
 
     async def explain(self, key: Key) -> dict[str, Any]:
         """The key's versions in every store of both sites, and why each site serves it as it does."""
+
+    async def lagging(self) -> Lagging:
+        """The writes that this site's stores lack now."""
 
     async def check(self) -> list[Problem]: ...

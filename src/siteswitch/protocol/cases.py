@@ -172,6 +172,20 @@ class Status(Struct):
     conflicts: int | None = None
 
 
+class LaggingWrite(Struct, gc=False):
+    key: Key
+    version: Version
+    stores: tuple[Store, ...]
+    committed: bool
+    """Otherwise the journal does not yet say how it ended."""
+
+
+class Lagging(Struct):
+    writes: list[LaggingWrite]
+    doubt: str
+    """What the list cannot know. Empty if it omits nothing."""
+
+
 class Problem(Struct):
     where: str
     problem: str

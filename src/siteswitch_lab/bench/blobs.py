@@ -1,4 +1,4 @@
-"""Finding the few files that have not reached the standby: a failover's report against comparing the buckets."""
+"""Finding the few files that have not reached the standby: asking the journal against comparing the buckets."""
 
 import subprocess
 import time
@@ -13,6 +13,7 @@ from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import Workload, key_at
 
 UPLOADS_AT_ONCE = 50
+LISTINGS = 3
 
 
 def _rclone_check(trial: Trial) -> list[str]:
@@ -33,7 +34,7 @@ def _rclone_check(trial: Trial) -> list[str]:
 @click.option("--files", type=click.IntRange(1, 10_000_000), default=1_000_000, show_default=True, help="In the store.")
 @click.option("--lagging", type=click.IntRange(1, 100_000), default=1000, show_default=True)
 def blobs(files: int, lagging: int) -> Benchmark:
-    """Hold back some new files, and time how long `rclone check` and a failover each take to name them."""
+    """Hold back some new files, and time how long `rclone check`, `lagging` and a failover each take to name them."""
     keys = [key_at("media", files + number) for number in range(lagging)]
 
     def script(trial: Trial) -> Figures:
@@ -45,12 +46,20 @@ def blobs(files: int, lagging: int) -> Benchmark:
         rclone_seconds = time.monotonic() - start
         named = {found[0] for found in map(object_of, missing) if found}
         trial.premise(named == set(keys), "rclone naming exactly the lagging files")
+        listings = [trial.require(trial.command("lagging", "--site", trial.standby), "done") for _ in range(LISTINGS)]
+        for listing in listings:
+            listed = [(write["kind"], write["key"]) for write in listing.result["writes"]]
+            trial.expect(sorted(listed) == sorted(keys), "`lagging` names exactly the lagging files", len(listed))
         failover = trial.require(trial.command("failover", "--to", trial.standby), "done")
         export = trial.report(failover)
         reported = {(line.kind, line.key) for line in export.findings}
         trial.expect(reported == set(keys), "the report names exactly the lagging files", len(reported))
         trial.fault("unstall", "blobs")
         trial.rejoin()
-        return {"report_seconds": round(export.end - failover.start, 3), "rclone_seconds": round(rclone_seconds, 3)}
+        return {
+            "listing_seconds": [round(listing.end - listing.start, 3) for listing in listings],
+            "report_seconds": round(export.end - failover.start, 3),
+            "rclone_seconds": round(rclone_seconds, 3),
+        }
 
     return Benchmark(Workload(range(0), range(files)), script, checks_itself=True)

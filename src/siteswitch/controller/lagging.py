@@ -1,0 +1,85 @@
+"""Lists the writes that this site lacks now, and changes nothing.
+
+It takes the journal's intents above the watermarks and looks for each in the stores, so its cost follows the lag.
+"""
+
+import contextlib
+from collections.abc import Sequence
+
+from siteswitch.catchup.bodies import missing_bodies
+from siteswitch.catchup.tombstones import objects_of
+from siteswitch.config import BodyStore
+from siteswitch.network.calls import Unreachable
+from siteswitch.protocol.cases import Lagging, LaggingWrite
+from siteswitch.protocol.journal import DURABLE, Intent, Lane, Store
+from siteswitch.protocol.ledger import Batch, BrokenChain, Ledger
+from siteswitch.protocol.messages import Page, Read
+from siteswitch.protocol.tips import Tips, newest, voting
+from siteswitch.protocol.versions import Version
+from siteswitch.site import Site
+from siteswitch.stores.sharded import Stores
+from siteswitch.waiting import together
+
+_MOST = 100_000
+_READ_S = 2.0
+
+
+async def lagging(site: Site) -> Lagging:
+    journal, stores = site.journal, site.stores
+    # An acknowledged write is known to some keeper of any quorum. Most can be checked while they are being asked.
+    survey = site.tasks.spawn(journal.survey())
+    marks, start = await stores.proven_marks(), journal.tip.start
+    ledger = Ledger(max(start, min(marks[store] for store in DURABLE)))
+    writes: list[LaggingWrite] = []
+
+    async def check_through(tips: Tips) -> None:
+        while tips and ledger.read < newest(tips).last and len(writes) < _MOST:
+            batch = await _read_on(site, ledger, tips)
+            writes.extend(await _lacking(stores, marks, batch.committed, committed=True))
+
+    await journal.refresh_nearest()
+    near = journal.places[site.name]
+    await check_through({keeper: tip for keeper, tip in voting(journal.tips).items() if keeper in near})
+    await check_through(tips := await survey)
+    writes += await _lacking(stores, marks, list(ledger.open.values()), committed=False)
+    doubts = [
+        not journal.decisive(tips) and "fewer than two places answer, so there may be newer writes",
+        any(marks[store] < start for store in DURABLE) and f"{site.name} is being copied in full",
+        len(writes) >= _MOST and f"the list ends at {_MOST:,} writes",
+    ]
+    return Lagging(sorted(writes, key=lambda write: write.version)[:_MOST], "; ".join(d for d in doubts if d))
+
+
+async def _read_on(site: Site, ledger: Ledger, tips: Tips) -> Batch:
+    """The next entries, safe or not, since the scribe may be dead. The nearest keeper may not have them yet."""
+    call = Read(ledger.read, unsafe=True)
+    page: Page | None = await site.journal.read(call)
+    if not (page and page.entries):
+        page = await site.network.call(max(tips, key=lambda keeper: tips[keeper].last), call, _READ_S)
+    with contextlib.suppress(BrokenChain):
+        if page and page.entries:
+            return ledger.feed(page.entries)
+    raise Unreachable("a new epoch has replaced the end of the journal")
+
+
+async def _lacking(
+    stores: Stores, marks: dict[Lane, Version], intents: Sequence[Intent], *, committed: bool
+) -> list[LaggingWrite]:
+    async def without(store: Store) -> set[Version]:
+        unverified = [intent for intent in intents if intent.version > marks[store]]
+        if store == "rows":
+            return {intent.version for intent in unverified} - await stores.holds(objects_of(unverified))
+        assert store in ("content", "blobs")
+        return await without_body(store, [i for i in unverified if i.body and i.body.store == store])
+
+    async def without_body(store: BodyStore, unverified: list[Intent]) -> set[Version]:
+        missing = await missing_bodies(stores, store, unverified) if unverified else []
+        heads = await stores.heads(intent.key for intent in missing)
+        return {i.version for i in missing if not (i.key in heads and heads[i.key].last_delete > i.version)}
+
+    lacks = dict(zip(DURABLE, await together(map(without, DURABLE)), strict=True))
+    return [
+        LaggingWrite(intent.key, intent.version, at_fault, committed)
+        for intent in intents
+        if (at_fault := tuple(store for store in DURABLE if intent.version in lacks[store]))
+    ]
