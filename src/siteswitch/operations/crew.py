@@ -39,7 +39,8 @@ class Crew:
         return _PAGES_EACH * max(2, len(self._pages))
 
     async def do(self, page: Call[Reply]) -> Reply:
-        member = min(self._pages, key=self._pages.__getitem__)
+        # This process also records what the others find, so it takes half a share.
+        member = min(self._pages, key=lambda name: self._pages[name] * (1 if name else 2))
         self._pages[member] += 1
         try:
             if member:

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable
 from siteswitch import clock
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.run import Run, counted
+from siteswitch.protocol.cases import REPAIR
 from siteswitch.protocol.journal import LANES, Lane, whole_through
 from siteswitch.protocol.messages import Troubles
 from siteswitch.protocol.versions import Version, sequence_of
@@ -35,8 +36,11 @@ async def usable_peer(run: Run, standings: tuple[str, ...] = ("member",)) -> Sto
 
 async def await_peer(run: Run, version: Version, lanes: tuple[Lane, ...] = _DURABLE, *, patient: bool = False) -> None:
     """`await_marks` as an operation's step: it shows its progress, and gives up on a site that has gone silent."""
-    site, step = run.site, run.operation.steps[-1]
-    first, heard_at = None, clock.now()
+    site, first, heard_at = run.site, None, clock.now()
+
+    def show(done: int, total: int) -> None:
+        if run.operation.steps[-1].name != REPAIR:  # A rejoin waits and repairs at once.
+            run.advance(done, total)
 
     def meanwhile(behind: dict[Lane, Version]) -> None:
         nonlocal first, heard_at
@@ -46,12 +50,12 @@ async def await_peer(run: Run, version: Version, lanes: tuple[Lane, ...] = _DURA
             raise Unreachable(_not_catching_up(site, behind))
         reached = sequence_of(min(behind.values()))
         first = min(first or reached, reached)
-        step.done, step.total = reached - first, sequence_of(version) - first
+        show(reached - first, sequence_of(version) - first)
 
     patience_s = _PATIENT_S if patient else _NO_HEADWAY_S
     await await_marks(site, version, patience_s, lanes, through_copy=patient, meanwhile=meanwhile)
     if first is not None:
-        step.done = step.total = sequence_of(version) - first
+        show(sequence_of(version) - first, sequence_of(version) - first)
 
 
 async def await_marks(

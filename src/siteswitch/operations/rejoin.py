@@ -37,25 +37,25 @@ async def rejoin(run: Run, order: cases.Rejoin) -> Ended:
         # Its auditors now follow the journal, whose losses make them set each stranded write aside as they undo it.
         run.step("save the stranded writes")
         version = await run.set_peer_standing("member" if joined else "rejoining", state)
-        await await_peer(run, version, ("tombstones",), patient=True)
-        # Otherwise `_admit` has yet to settle which writes are lost, and what lies beneath them.
-        if not state.voids and not state.sites[order.site].overcollected and await open_count(site):
-            await _repair_early(run, state, version, repaired)
-        run.step("catch up")
-        await _admit(run, state, version)
+        admitting = asyncio.create_task(_admit(run, state, version))
+        try:
+            # Otherwise `_admit` has yet to settle which writes are lost, and what lies beneath them.
+            if not state.voids and not state.sites[order.site].overcollected:
+                await _repair_early(run, version, repaired)
+            run.step("catch up")
+            await admitting
+        finally:
+            admitting.cancel()
+            await asyncio.gather(admitting, return_exceptions=True)
     return await reconcile(run, cases.Reconcile(dry_run=order.dry_run), repaired)
 
 
-async def _repair_early(run: Run, state: State, version: Version, repaired: set[str]) -> None:
+async def _repair_early(run: Run, version: Version, repaired: set[str]) -> None:
     """A repair needs only the old site's stranded writes, so it need not wait for that site to catch up."""
-    admitting = asyncio.create_task(_admit(run, state, version))
-    try:
-        with contextlib.suppress(*FAULTS):
-            if peer := await usable_peer(run, ("member", "rejoining")):
-                await repair_all(run, peer, repaired)
-    finally:
-        admitting.cancel()
-        await asyncio.gather(admitting, return_exceptions=True)  # It is done again, and a failure shows then.
+    await await_peer(run, version, ("tombstones",), patient=True)
+    with contextlib.suppress(*FAULTS):
+        if await open_count(run.site) and (peer := await usable_peer(run, ("member", "rejoining"))):
+            await repair_all(run, peer, repaired)
 
 
 async def _admit(run: Run, state: State, version: Version) -> None:

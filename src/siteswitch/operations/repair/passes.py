@@ -10,7 +10,7 @@ from siteswitch.operations.repair.links import unlink
 from siteswitch.operations.repair.means import Means, repair_writer
 from siteswitch.operations.repair.tables import RowsRepairer
 from siteswitch.operations.run import Ended, Run
-from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.cases import REPAIR, Finding
 from siteswitch.protocol.messages import Repair
 from siteswitch.protocol.transactions import is_row
 from siteswitch.site import Site
@@ -44,7 +44,7 @@ async def repair_all(run: Run, peer: Stores | None, operations: set[str], *, giv
         with repair_writer(site) as writer:
             means = Means(site, writer, peer, give_up)
             while (count := await open_count(site)) and count != before:
-                run.step("repair", before := count)
+                run.step(REPAIR, before := count)
                 await crew.muster()
                 await _pass(run, repair, crew.at_once, operations)
                 await _repair_rows(means, operations)
