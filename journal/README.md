@@ -55,6 +55,7 @@ To see why the system has its shape, read the first five.
 | --- | --- |
 | [first-working](first-working.md) | The version that later ones are measured against |
 | [catching-up](catching-up.md) | How catching up, failing over and repairing were made quicker |
+| [repairing](repairing.md) | The auditors share reports and repairs, and a repair does not wait for the old site to catch up. |
 | [write-gaps](write-gaps.md) | What one failed node costs the writers, and what shortened it |
 | [scale](scale.md) | Relays, hot keys, and what 162 machines showed |
 

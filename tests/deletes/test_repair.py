@@ -112,7 +112,7 @@ def test_lagging_lists_exactly_the_writes_that_a_site_lacks(module_lab, east, co
     east.put("media/arrived")
     drained()
     module_lab.stall("blobs")
-    for name in ("late", "late-and-deleted", "late-\x1b[2J"):
+    for name in ("late", "late-and-deleted", "late-%1B[2J"):
         east.put(f"media/{name}")
     east.delete("media/late-and-deleted")
     wait_for(lambda: listed() == [("late", ["blobs"]), ("late-\x1b[2J", ["blobs"])])
