@@ -37,7 +37,7 @@ What the database costs for each key, from one client on that machine, with 30,0
 | **Read heads in the report only for keys that are lost or whole** | Taken. A dangling key needs none. |
 | `MERGE`, or sorted input, for recording findings | 12.8 to 14.5 µs against 13.5 to 20. Within the noise, so dropped. |
 | Smaller batches of commits | 148 µs at 32 and 125 at 16, but the database's own time rises from 193 to 282. A batch of 100 takes a tenth of the key locks, so batches run in turn. Dropped. |
-| Split each batch by its locks, and commit the parts side by side | Not built. It is the next thing to try with rows stalled. It changes the application's write path too, where commits would then take the connections that reads need. |
+| **Split each batch of replays by its locks, and commit four parts side by side** | Taken: 66 and 77 µs against 166 and 168, and 113 in two parts. Not for the application's writes, whose commits would then take the connections that reads need. |
 | Replay from the old site's live rows, before it has set them aside | Not built. It breaks the rule that the old site sends nothing until it has sealed its past, and that site could apply no replay meanwhile. |
 | Keep the report up to date all the time | Not built. Watermarks already bound it. Asking a stalled store again and again about 60,000 bodies costs more than asking once, and the answer must be fresh. |
 | Batches of inserts in Cassandra | Not built. By default it refuses a batch over several partitions above 50 KiB. |
@@ -50,7 +50,15 @@ The simulator's keys fit in one page, which the controller keeps for itself. We 
 
 ## Results
 
-RESULTS
+Each row is one run of `bench emergency` on a 32-thread machine that ran nothing else. Its host was shared, and the last column says how long
+the machine waited for it. Before, the same benchmark gave 1.1 to 1.8, 3.8 to 9.9 and 27.5 to 46.4 s, and with rows stalled 2.3, 5.7 and 44 s.
+
+| Stalled | Arrangement | Open, s | Report, s | Repair, s | Of which before it starts | Waited, CPU s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Bodies | Shared pages, and an early start | 1.42 | 4.0 | 20.7 | 2.3 | 176 |
+| Rows and bodies | The same | 2.63 | 5.3 | 32.5 | 10.2 | 240 |
+
+On a machine with a load of 160, the second scenario gave 3.1, 6.1 and 48.5 s: sharing gains little when no core is free.
 
 ## Finding what lags
 

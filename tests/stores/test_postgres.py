@@ -18,7 +18,7 @@ from siteswitch.config import RowsConfig, Secret
 from siteswitch.guard import OutcomeUnknown, transactions
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Fate, Intent, Loss
-from siteswitch.protocol.keys import Body, Result, Revision, Write
+from siteswitch.protocol.keys import Body, Condition, Result, Revision, Write
 from siteswitch.protocol.versions import pack
 from siteswitch.stores.base import Floors, Garbage, NotSent, StoreError
 from siteswitch.stores.postgres import PostgresCasebook, PostgresRows, columns
@@ -204,6 +204,29 @@ async def test_settling_and_committing_agree_when_they_race(east):
         order = random.choice([1, -1])
         [verdict], settled = (await asyncio.gather(*racers[::order]))[::order]
         assert verdict.committed == (written.version in settled)
+
+
+async def test_a_batch_of_replays_gets_its_verdicts_in_order_and_a_partial_failure_is_no_refusal(east, monkeypatch):
+    def replays(names):
+        return [Write(revision(name), Condition(below=first), origin=first) for name in names]
+
+    first = revision().version
+    await commit(east.rows, *(revision(f"k{n}") for n in range(0, 100, 3)))
+    verdicts = await east.rows.commit(replays([*(f"k{n}" for n in range(100)), "k1"]), NO_FLOORS)
+    assert [verdict.committed for verdict in verdicts] == [n % 3 != 0 for n in range(100)] + [False]
+
+    commit_part, failures = east.rows._commit, [NotSent("rolled back")]
+
+    async def fail_once(*args):
+        if failures:
+            raise failures.pop()
+        return await commit_part(*args)
+
+    monkeypatch.setattr(east.rows, "_commit", fail_once)
+    with pytest.raises(StoreError) as raised:
+        await east.rows.commit(replays(f"m{n}" for n in range(100)), NO_FLOORS)
+    assert not isinstance(raised.value, NotSent)
+    assert 0 < len((await east.rows.heads([("page", f"m{n}") for n in range(100)]))[1]) < 100
 
 
 async def test_the_fence_ends_a_straggler(east):

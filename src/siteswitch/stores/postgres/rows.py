@@ -1,7 +1,7 @@
 """`Rows` on PostgreSQL. The rules live in the database, in sql/, so that each call is one statement."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from typing import Any
 
@@ -23,7 +23,8 @@ _FORMAT = 1
 _SCHEMA = "siteswitch"
 _SCRIPTS = ("tables", "locks", "arrivals", "commits", "losses", "housekeeping", "audit", "replication")
 _COPY_CHUNK = 1000
-_COPY_STREAMS = 4
+_STREAMS = 4
+_SPLIT_FROM = 40
 _PAGE_BYTES = 4 << 20
 _COLUMNS = "version, key, deleted, conditional, store, size, digest, links, data, source, checksum"
 
@@ -39,6 +40,15 @@ async def _in_pages(fetch: Callable[..., Awaitable[list[Record]]], source: str, 
         page = await fetch(sql, wanted, page[-1]["version"])
         rows = rows + page
     return [row for row in rows if row["intact"]]
+
+
+async def _side_by_side(calls: Iterable[Awaitable[None]], *, one_statement: bool) -> None:
+    """That one of several statements had no effect says nothing of the others."""
+    for failure in await asyncio.gather(*calls, return_exceptions=True):
+        if isinstance(failure, NotSent) and not one_statement:
+            raise StoreError(str(failure)) from failure
+        if failure:
+            raise failure
 
 
 class PostgresRows:
@@ -87,6 +97,22 @@ class PostgresRows:
         return Extent(*row)
 
     async def commit(self, writes: Sequence[Write], floors: Floors) -> list[Verdict]:
+        # Large batches lock keys all over, and so take turns. Split by their locks they go side by side, but take
+        # the connections that an application needs for its reads. So only a repair's are split.
+        if len(writes) < _SPLIT_FROM or not all(write.origin for write in writes):
+            return await self._commit(writes, floors)
+        parts: dict[int, list[int]] = {}
+        for index, write in enumerate(writes):
+            parts.setdefault(columns.stripe(columns.from_key(write.revision.key)) % _STREAMS, []).append(index)
+        verdicts: dict[int, Verdict] = {}
+
+        async def commit_part(part: list[int]) -> None:
+            verdicts.update(zip(part, await self._commit([writes[index] for index in part], floors), strict=True))
+
+        await _side_by_side(map(commit_part, parts.values()), one_statement=False)
+        return [verdicts[index] for index in range(len(writes))]
+
+    async def _commit(self, writes: Sequence[Write], floors: Floors) -> list[Verdict]:
         rows = await self._batch(
             "SELECT * FROM unnest(commit_writes($1, $2, $3))",
             [columns.from_write(write) for write in writes],
@@ -157,11 +183,7 @@ class PostgresRows:
             for chunk in chunks:
                 await self._batch("SELECT copy_in($1)", chunk, size=sum(len(row[8]) for row in chunk))
 
-        for failure in await asyncio.gather(*(stream() for _ in range(_COPY_STREAMS)), return_exceptions=True):
-            if isinstance(failure, NotSent) and len(rows) > _COPY_CHUNK:
-                raise StoreError(str(failure)) from failure
-            if failure:
-                raise failure
+        await _side_by_side((stream() for _ in range(_STREAMS)), one_statement=len(rows) <= _COPY_CHUNK)
 
     async def apply(self, committed: Sequence[Intent]) -> None:
         deletes = [Revision(i.key, i.version, True, conditional=bool(i.expected)) for i in committed if i.deleted]
