@@ -1,4 +1,4 @@
-"""Three Garage nodes in each set-up: the longest gap between uploads while one is frozen, and what overload costs.
+"""Garage in several set-ups: the longest gap between uploads while one is frozen, and what overload costs.
 
 Usage: python frozen_garage.py FOLDER [SET_UP...]
 
@@ -16,12 +16,15 @@ import tomllib
 from pathlib import Path
 
 import tomli_w
+from msgspec.structs import replace
 
 from siteswitch.payload import Payload
 from siteswitch.stores.base import NodeSilent, StoreError
 from siteswitch.stores.s3 import S3Bodies
 from siteswitch.waiting import each
+from siteswitch_lab import lifecycle
 from siteswitch_lab.lab import Lab
+from siteswitch_lab.plan import name_nodes, on_one_machine
 from siteswitch_lab.servers.garage import Garage
 
 SET_UPS = {
@@ -30,10 +33,11 @@ SET_UPS = {
     "150": [{"rpc_timeout_msec": 150}] * 3,
     "1000-150-150": [{"rpc_timeout_msec": timeout} for timeout in (1000, 150, 150)],
     "degraded": [{"rpc_timeout_msec": 1000, "consistency_mode": "degraded"}] * 3,
+    "two-pairs": [{"rpc_timeout_msec": 1000, "replication_factor": 4}] * 4,
 }
 numbers, changes, write_settings = itertools.count(1), [{}] * 3, Garage.write_settings
 Garage.write_settings = lambda self, suffix, text: write_settings(
-    self, suffix, tomli_w.dumps(tomllib.loads(text) | changes[self.node.index])
+    self, suffix, tomli_w.dumps(tomllib.loads(text) | (changes[self.node.index] if self.node.place == "east" else {}))
 )
 
 
@@ -71,7 +75,10 @@ async def gap(lab, store, node, rate):
 
 async def burst(store, count, size, at_once):
     began = time.monotonic()
-    failed = (await each(range(count), lambda _: upload(store, size), at_once)).count(None)
+    try:
+        failed = (await asyncio.wait_for(each(range(count), lambda _: upload(store, size), at_once), 70)).count(None)
+    except TimeoutError:
+        return "unfinished after 70 s"
     return f"{time.monotonic() - began:.1f} s, {failed} failed"
 
 
@@ -85,14 +92,24 @@ async def measure(lab, nodes):
     await store.close()
 
 
-folder = Path(sys.argv[1])
-with Lab.up(folder, size="ha", content=False, cache=False, stores_only=True) as lab:
-    nodes = [node.name for node in lab.nodes("east", "blobs")]
-    for name in sys.argv[2:] or SET_UPS:
-        changes = SET_UPS[name]
-        lab.kill(*nodes)
-        lab.start(*nodes)
-        time.sleep(5)
+def plan_with_four(options, block):
+    plan = on_one_machine(options, block)
+    wanted = [(node.place, node.role, node.host) for node in plan.nodes]
+    fourth = "east", "blobs", f"127.{block[0]}.{block[1]}.{2 + len(wanted)}"
+    return replace(plan, nodes=name_nodes([*wanted, fourth]))
+
+
+def admin_with_pairs(self, endpoint, body=None):
+    if endpoint == "UpdateClusterLayout" and len(body["roles"]) == 4:
+        body = {"roles": [role | {"zone": f"pair-{index // 2}"} for index, role in enumerate(body["roles"])]}
+    return admin(self, endpoint, body)
+
+
+folder, admin, Garage._admin = Path(sys.argv[1]), Garage._admin, admin_with_pairs
+for name in sys.argv[2:] or SET_UPS:
+    changes = SET_UPS[name]
+    lifecycle.on_one_machine = plan_with_four if len(changes) == 4 else on_one_machine
+    with Lab.up(folder, size="ha", content=False, cache=False, stores_only=True) as lab:
         print(f"{name}, at a load average of {os.getloadavg()[0]:.0f}", flush=True)
-        asyncio.run(measure(lab, nodes))
-shutil.rmtree(folder)
+        asyncio.run(measure(lab, [node.name for node in lab.nodes("east", "blobs")]))
+    shutil.rmtree(folder)
