@@ -9,7 +9,7 @@ from collections import Counter
 from siteswitch.auditor import spot_checks
 from siteswitch_lab.simulation.run import run_seeds
 
-spot_checks._MANY, spot_checks._PATIENCE_S = 3, 0.3
+spot_checks._MANY, spot_checks._PATIENCE_S, spot_checks._UNREAD_PATIENCE_S = 3, 0.3, 0.3
 counts = Counter()
 for outcome in run_seeds(range(int(sys.argv[1]), int(sys.argv[2])), jobs=4):
     harmed = any(word in path for path in outcome.reached for word in ("wiped", "worth", "corrupted", "restored from"))

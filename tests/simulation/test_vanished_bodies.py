@@ -15,6 +15,7 @@ from siteswitch_lab.simulation.run import run_script
 
 KINDS = {"content": "page", "blobs": "media"}
 MENDED_S = 25
+MENDED_UNREAD_S = 70
 
 
 def offences(script, layout=None, **arguments):
@@ -76,7 +77,7 @@ async def remove_by_hand(world, clients, faults, operator, count):
     objects, content = await written(clients, many("content")), world.storage.sites["west"].content
     for object_ in objects[:count]:
         content.receive(object_, removal_above(PLAIN), None)
-    await asyncio.sleep(MENDED_S + 5)
+    await asyncio.sleep(10 if count > 25 else MENDED_UNREAD_S)
     assert set(objects) <= content.objects.keys()
     assert any(path.startswith("log: checking all") for path in world.events.reached) == (count > 25)
 
@@ -124,7 +125,7 @@ async def lose_at_both_sites(world, clients, faults, operator):
     [file] = await written(clients, FILES[:1])
     for site in world.storage.sites.values():
         site.bodies["blobs"].lose([file])
-    await asyncio.sleep(MENDED_S)
+    await asyncio.sleep(MENDED_UNREAD_S)
     assert lines(world, "east", DAMAGE) == {FILES[0]: ("dangling", ("blobs",), "open")}
 
 

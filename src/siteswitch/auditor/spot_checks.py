@@ -23,6 +23,7 @@ _MEMORY_S = 3600
 """`_MANY` are those of one store within this time."""
 _PATIENCE_S = 20.0
 """A store may still bring a body back by itself, from a hint or a node that is refilling."""
+_UNREAD_PATIENCE_S = 60.0
 _MOST_SUSPECTS = 200
 _RETRY_S = 3600
 
@@ -30,20 +31,25 @@ _RETRY_S = 3600
 class SpotChecks:
     def __init__(self, site: Site) -> None:
         self._site = site
-        self._suspects: dict[Key, None] = {}
+        self._suspects: dict[Key, float] = {}
+        """Each with its patience."""
         self._due_at: dict[Key, float] = {}
         """The confirmed losses that are yet to be mended."""
         self._found_at: dict[BodyStore, dict[Key, float]] = {store: {} for store in site.stores.bodies}
 
-    def suspect(self, keys: Iterable[Key]) -> list[Key]:
+    def suspect(self, keys: Iterable[Key], *, wanted: bool = True) -> list[Key]:
+        patience_s = _PATIENCE_S if wanted else _UNREAD_PATIENCE_S
         for key in keys:
-            if key not in self._due_at and len(self._suspects) < _MOST_SUSPECTS:
-                self._suspects[key] = None
+            if key in self._due_at:
+                self._due_at[key] = min(self._due_at[key], clock.now() + patience_s)
+            elif len(self._suspects) < _MOST_SUSPECTS:
+                self._suspects[key] = min(self._suspects.get(key, patience_s), patience_s)
         return [*self._suspects, *self._due_at]
 
     async def walk(self, store: BodyStore) -> None:
         async def look(heads: list[Head]) -> None:
-            self.suspect(head.key for head in await glance(self._site.stores, await self._verified(heads)))
+            flawed = await glance(self._site.stores, await self._verified(heads))
+            self.suspect((head.key for head in flawed), wanted=False)
 
         for kind in (name for name, kind in self._site.config.kinds.items() if kind.body == store):
             async for heads in heads_of_kind(self._site.stores, kind, _KEYS_PER_S):
@@ -62,7 +68,7 @@ class SpotChecks:
             log.warning("%s has lost the body of %r", head.body.store, head.key)
             metrics.VANISHED.labels(head.body.store).inc()
             self._found_at[head.body.store][head.key] = clock.now()
-            self._due_at[head.key] = clock.now() + _PATIENCE_S
+            self._due_at[head.key] = clock.now() + self._suspects[head.key]
         for key in suspects:
             del self._suspects[key]
         for store in self._found_at:

@@ -9,7 +9,7 @@ from obstore.exceptions import BaseError
 from siteswitch_lab.drills.backdoor import Backdoor
 from siteswitch_lab.drills.base import COPIED_STORES, ROLES, expect_writes, switch_under_load
 from siteswitch_lab.judge.record import show_version
-from siteswitch_lab.judge.trial import Trial
+from siteswitch_lab.judge.trial import RECOVERY_SECONDS, Trial
 from siteswitch_lab.judge.workload import key_at
 from siteswitch_lab.servers import server_for
 from siteswitch_lab.servers.garage import Garage
@@ -129,7 +129,8 @@ def hasty_wipes(trial: Trial) -> None:
                 time.sleep(DOWN_SECONDS)
                 trial.fault("start", node.name)
                 time.sleep(2)
-        trial.expect(trial.wait_until(partial(_has_every_file, trial, site)), f"{site}'s files come back unread")
+        whole = trial.wait_until(partial(_has_every_file, trial, site), RECOVERY_SECONDS)
+        trial.expect(whole, f"{site}'s files come back unread")
         logs = (trial.lab.log(auditor.name).read_text() for auditor in trial.lab.nodes(site, "auditor"))
         trial.premise(any("blobs has lost the body" in log for log in logs), f"a file with no copy left at {site}")
     switch_under_load(trial)
@@ -140,6 +141,6 @@ def _has_every_file(trial: Trial, site: str) -> bool:
     reads = trial.send("GET", [key_at("media", n) for n in trial.workload.files], trial.target.other(site))
     try:
         stored = {name.rpartition("/")[2] for name in Backdoor(trial.info, site).blobs()}
-    except BaseError:  # An object whose blocks are gone.
+    except BaseError:  # An object's blocks are gone, or the node has yet to reach its peers again.
         return False
     return all(f"{read.key}.{show_version(read.version)}" in stored for read in reads if read.status != 404)
