@@ -31,6 +31,31 @@ The other two nodes wait for it until their `rpc_timeout_msec`; see [store endpo
 
 The shorter timeout misses the target too, and would fail requests on any busy machine. We kept 1000.
 
+We came back to it with Garage's source. A PUT begins by reading the name's old entry at quorum. A node asks itself and one more: of its own
+zone if it can, and else the one with the lowest ping. It turns to the third only after a timeout. Writes go to all at once and never
+wait. Pings are alike both ways, so of three nodes two prefer each other, and one of those is preferred by both others. When it freezes,
+no endpoint is any use.
+
+`storage/frozen_garage.py` freezes each node in turn for 3 s, and uploads through the adapter as a guard does. One run each, on a shared machine
+of 32 threads at load averages of 51 to 115. Arrivals are random, so at 15 a second gaps of 0.2 to 0.45 s show with nothing wrong.
+
+| Set-up | Gaps at 15 uploads/s | At 100/s | 1,500 of 16 KB, 200 at once | 12 of 24 MiB, 6 at once |
+| --- | --- | --- | --- | --- |
+| Timeouts of 1000 ms | 0.29, **1.00**, 0.26 | **0.99**, 0.08, **1.03** | 5.6 s | 4.4 s |
+| 300 ms | 0.25, 0.22, **0.56** | 0.14, 0.27, 0.34 | 6.8 s | 62 s |
+| 150 ms | 0.39, 0.43, 0.44 | 0.08, 0.08, 0.14 | 16.2 s, and 291 failed | Stopped after minutes |
+| One node at 1000 and two at 150 | 0.31, 0.41, 0.47 | 0.08, 0.20, 0.08 | 5.1 s | 61 s, and over 70 in a second run |
+| `consistency_mode = "degraded"` | 0.46, 0.29, 0.26 | 0.11, 0.10, 0.08 | 5.6 s | 2.4 s |
+| Four nodes and four copies, as two zones of two | 0.33, 0.20, 0.33, 0.37 | 0.25, 0.11, 0.11, 0.08 | 9.2 s | 7.0 s |
+
+- With a short timeout, a part of a large upload gets no answer at all, until the client gives up after 60 s. We did not find out why. We had
+  hoped that one patient node would cover for the hasty ones, and it does so only for small files.
+- `degraded` reads from one node. A node that was away would call a stored file absent, and go on serving a removed one.
+- With four copies a read needs two and a write three. Each node reads with its partner, so one pair is always unharmed, and nothing is
+  weakened. It costs a fourth node and a third more disk.
+
+The manual now recommends the pairs to those who need the 0.5 s. The `ha` lab is specified with three nodes, keeps 1000 ms, and misses it.
+
 ## A web process: 3 s for deletes
 
 Any process that reads holds a lease of 3 s, and a delete must wait it out. Pages and files go on. We built no remedy:
