@@ -7,7 +7,7 @@ import pytest
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.node.services import HelpingAuditor
-from siteswitch.operations.repair import passes
+from siteswitch.operations.repair import means, passes
 from siteswitch.operations.report import window
 from siteswitch.protocol.cases import Failover, Rejoin
 from siteswitch.protocol.messages import Examine, Repair
@@ -15,6 +15,7 @@ from siteswitch.protocol.versions import epoch_of
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.stores.rows import MemoryRows
 
 KEYS = [*PAGES, *FILES]
 
@@ -94,3 +95,16 @@ async def rejoin_with_a_hung_content_store(world, clients, faults, operator):
 
 def test_a_repair_does_not_wait_for_the_old_site_to_catch_up():
     assert run_script(rejoin_with_a_hung_content_store, Layout()).offences == []
+
+
+def test_a_page_of_wide_rows_is_read_in_parts(monkeypatch):
+    stranded = MemoryRows.stranded
+
+    def one_page_at_most(rows, keys):
+        assert sum(key in PAGES for key in keys) <= 1
+        return stranded(rows, keys)
+
+    monkeypatch.setattr(MemoryRows, "stranded", one_page_at_most)
+    monkeypatch.setattr(passes, "_PAGE", 600)
+    monkeypatch.setattr(means, "_RUN_BYTES", 1)
+    assert run_script(partial(lose_and_repair_every_key, "none"), Layout(auditors=2)).offences == []

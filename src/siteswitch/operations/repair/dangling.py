@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from siteswitch.catchup.bodies import body_size, missing_bodies
 from siteswitch.guard.errors import ConditionFailed
-from siteswitch.operations.repair.means import OPEN, SMALL_BYTES, Ending, Means
+from siteswitch.operations.repair.means import OPEN, SMALL_BYTES, Ending, Means, runs_of_rows
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.versions import Version, show
@@ -26,7 +26,9 @@ async def make_whole(means: Means, found_at: dict[Key, Version], at_peer: bool) 
     remedies: dict[Key, Ending] = {key: ("removed", "deleted since") for key, head in heads.items() if head.deleted}
     # A head written since the finding is the auditors' to look after, like any other write.
     suspect = [head for key, head in heads.items() if head.version <= found_at[key]]
-    remedies |= await _restore(means, heads, await _lacking(means, suspect, at_peer))
+    lacking = await _lacking(means, suspect, at_peer)
+    for keys in runs_of_rows(lacking, heads.get):
+        remedies |= await _restore(means, heads, {key: lacking[key] for key in keys})
     listing = [head for head in heads.values() if head.links and head.key not in remedies]
     for key in await with_broken_links(here, await _with_doubtful_links(here, listing)):
         remedies[key] = OPEN

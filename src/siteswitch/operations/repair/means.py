@@ -2,32 +2,46 @@
 
 import hashlib
 import pkgutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import cache
+from typing import TypeVar
 
 from siteswitch.guard.errors import ConditionFailed, GuardError, Overtaken, WrongSite
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.writes import Receipt, Writer
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import FindingState
-from siteswitch.protocol.keys import Key, Revision, Write
+from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.keys import Head, Key, Revision, Write
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import load_body
-from siteswitch.waiting import Tasks
+from siteswitch.waiting import Tasks, runs_of
 
+T = TypeVar("T")
 Ending = tuple[FindingState, str]
 """A finding's new state and its note."""
 OPEN: Ending = "open", ""
 SMALL_BYTES = 256 << 10
+_RUN_BYTES = 4 << 20
 _renderer = cache(pkgutil.resolve_name)
 
 
 def request_for(action: str, version: Version) -> bytes:
     return hashlib.sha256(f"{action} {version}".encode()).digest()[:16]
+
+
+def runs_of_rows(items: Iterable[T], write_of: Callable[[T], Intent | Head | None]) -> list[list[T]]:
+    """Rows are read a few megabytes at a time. The size of their content is the only hint that both sites have."""
+
+    def size(item: T) -> int:
+        body = write.body if (write := write_of(item)) else None
+        return body.size if body and body.store == "content" else 0
+
+    return runs_of(items, size, _RUN_BYTES)
 
 
 @contextmanager

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from siteswitch.catchup.bodies import body_size
 from siteswitch.guard.errors import ConditionFailed
-from siteswitch.operations.repair.means import OPEN, SMALL_BYTES, Ending, Means, request_for
+from siteswitch.operations.repair.means import OPEN, SMALL_BYTES, Ending, Means, request_for, runs_of_rows
 from siteswitch.protocol.cases import LOST, Finding
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
@@ -38,8 +38,7 @@ class _Case(NamedTuple):
 
 async def settle_lost(means: Means, findings: Sequence[Finding], replay: Replay) -> list[Finding]:
     """Those that have ended, in their new states."""
-    cases = await _cases(means, findings) if findings else []
-    intents = await _intents(means, [case.revision for case in cases if case.revision])
+    intents = await _intents(means, findings)
     ended: list[Finding] = []
 
     async def one(case: _Case) -> None:
@@ -47,7 +46,11 @@ async def settle_lost(means: Means, findings: Sequence[Finding], replay: Replay)
             if (ending := await _settle(means, case, intents, replay)) != OPEN:
                 ended.append(replace(case.finding, state=ending[0], note=ending[1]))
 
-    await each_by_size(cases, lambda case: body_size(case.revision), one, _AT_ONCE, SMALL_BYTES)
+    for run in runs_of_rows(findings, lambda finding: intents.get(finding.version)):
+        cases = await _cases(means, run)
+        older = [case.revision for case in cases if case.revision and case.revision.version not in intents]
+        intents.update(await _intents(means, older))
+        await each_by_size(cases, lambda case: body_size(case.revision), one, _AT_ONCE, SMALL_BYTES)
     return ended
 
 
@@ -73,10 +76,8 @@ async def _cases(means: Means, findings: Sequence[Finding]) -> list[_Case]:
     return [case(finding) for finding in findings]
 
 
-async def _intents(means: Means, revisions: list[Revision]) -> dict[Version, Intent]:
-    found = await means.site.stores.by_shard(
-        revisions, lambda r: r.key, lambda rows, p: rows.lost([r.version for r in p])
-    )
+async def _intents(means: Means, writes: Sequence[Finding | Revision]) -> dict[Version, Intent]:
+    found = await means.site.stores.by_shard(writes, lambda w: w.key, lambda rows, p: rows.lost([w.version for w in p]))
     return {loss.intent.version: loss.intent for part in found for loss in part}
 
 
