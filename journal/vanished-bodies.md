@@ -23,9 +23,13 @@ covering everything. It is no fair sample of *time*: nodes that all return on a 
 
 ## One body, or a node's worth
 
-A void watermark refuses failovers until the whole store is checked, which for 400 million files takes days. One rotten object must not
+A void watermark refuses a switch until the whole store is checked, which for 400 million files takes days. One rotten object must not
 do that, so single bodies are copied back, and only 25 in an hour void it. The number is a judgement, not a measurement. At 32 a second it means a
 loss of about 2 in 10,000, or fewer that are being read.
+
+At first it refused a failover too, as an empty store does. With the writer gone the check can never end, so 25 lost files would have
+kept the whole site down for good. The mark is therefore set to 2, not 0, which older releases take for void as well. A failover
+accepts that one value once the writer is silent.
 
 A failover cannot rely on the auditors. A standby confirms a loss by the writer's rows, because Cassandra can bring a removal ahead of its
 delete, and the writer is what has gone. So the report samples for itself, after the promotion has applied every delete, beside its

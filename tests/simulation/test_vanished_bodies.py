@@ -63,7 +63,9 @@ async def lose_a_third_with_no_source(world, clients, faults, operator):
         await asyncio.sleep(8)
         status = await world.ask("east-controller-0", world.services["east-controller-0"].status(), 5)
         assert (status.at_risk_keys, status.sites["west"].stores["blobs"].behind_keys) == (None, None)
-        assert (await operator.order(Switch("west"))).outcome == "refused"
+        assert "lost some of its blobs" in status.sites["west"].note
+        for move in (Switch, Failover):
+            assert "lost some of its blobs" in (await operator.order(move("west"))).reason
     await asyncio.sleep(20)
     assert (await operator.order(Switch("west"))).outcome == "done"
     assert set(objects) <= world.storage.sites["west"].bodies["blobs"].objects.keys()
@@ -149,6 +151,25 @@ async def lose_with_the_writer(world, clients, faults, operator):
 
 def test_a_failovers_report_lists_what_vanished_a_moment_before():
     assert offences(lose_with_the_writer, Layout(shards=2)) == []
+
+
+async def lose_the_writer_during_the_repair(world, clients, faults, operator):
+    objects, west = await written(clients, many("blobs", 300)), world.storage.sites["west"].bodies["blobs"]
+    with faults.hung(world.storage.sites["east"].servers["blobs"]):
+        west.lose(objects[-40:])
+        await asyncio.sleep(15)
+        with faults.stopped("east"):
+            await asyncio.sleep(1)
+            failover = await operator.order(Failover("west"))
+            assert (failover.outcome, failover.complete) == ("needs_attention", False)
+            assert lines(world, "west", failover.id).keys() == {key for key, _ in objects[-40:]}
+            assert (await clients.write(clients.new_put(FILES[0]), "west")).outcome == "acknowledged"
+    assert (await operator.order(Rejoin("east"))).outcome == "done"
+    assert set(objects) <= west.objects.keys()
+
+
+def test_a_site_with_holes_still_takes_over_from_a_lost_writer_and_lists_them():
+    assert offences(lose_the_writer_during_the_repair, Layout(journal_records=10)) == []
 
 
 async def fail_over_while_one_waits_for_its_repair(world, clients, faults, operator):

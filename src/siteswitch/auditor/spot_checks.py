@@ -12,6 +12,7 @@ from functools import partial
 from siteswitch import clock, metrics
 from siteswitch.catchup.vanished import glance, heads_of_kind, restore, unexplained, unwhole
 from siteswitch.config import BodyStore
+from siteswitch.protocol.journal import HOLED
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.site import Site
 from siteswitch.waiting import persist, together
@@ -83,7 +84,7 @@ class SpotChecks:
         recent = {key: at for key, at in self._found_at[store].items() if clock.now() - at < _MEMORY_S}
         if len(recent) >= _MANY:
             log.warning("%s has lost %d bodies or more, and is to be checked in full", store, len(recent))
-            await together(rows.rewind(store, 0) for rows in self._site.stores.rows)
+            await together(rows.rewind(store, HOLED) for rows in self._site.stores.rows)
             recent = {}
         self._found_at[store] = recent
 

@@ -108,8 +108,9 @@ async def _check_failover(run: Run, order: cases.Failover) -> None:
     if len(answering) < 2 and not order.accept_missed_deletes:
         await _check_missed_deletes(run)
     if journal.state.writer != site.name:
-        await check_whole(run)
         writer_is_alive = min(tip.silent_s for tip in tips.values()) < _ALIVE_S
+        # Without the writer the holes cannot be filled, and the report lists them.
+        await check_whole(run, holes_will_do=not writer_is_alive)
         if writer_is_alive and not await bodies_answer(run):
             why = f"One of {site.name}'s stores does not answer, and {site.peer_name} is still taking writes."
             raise Ended("refused", why, "Run `check`.")

@@ -16,7 +16,7 @@ from siteswitch.operations.peer import why_stuck
 from siteswitch.operations.run import notable
 from siteswitch.protocol import quorum
 from siteswitch.protocol.cases import Operation, SiteStatus, Status, StoreLag
-from siteswitch.protocol.journal import DURABLE, STORES, Intent, Lane, State, Store
+from siteswitch.protocol.journal import DURABLE, HOLED, STORES, Intent, Lane, State, Store
 from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.versions import Version, sequence_of
 from siteswitch.site import Site
@@ -197,6 +197,8 @@ class Observer:
             for store in STORES:
                 if marks.get(store, 0) >= journal.tip.start:
                     result.stores[store] = self._backlogs[name][store].lag(journal.tip.elapsed_ms + 1000 * silent_s)
+                elif marks.get(store) == HOLED:
+                    result.note = f"it has lost some of its {store}, and is copying them back"
                 else:
                     result.note = f"its first copy of {store} is not finished"
         if result.state not in ("unreachable", "fenced"):

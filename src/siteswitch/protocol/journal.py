@@ -21,6 +21,8 @@ DURABLE = STORES[:3]
 Lane = Literal["tombstones", "rows", "content", "blobs", "cache"]
 """A watermark's name. At a mark of M, every intent up to M is settled, and that lane's work for it is done."""
 LANES: tuple[Lane, ...] = ("tombstones", *STORES)
+HOLED: Version = 2
+"""The mark of a body store that was whole and has lost a part. It is as void as the 0 or 1 of an empty store."""
 
 
 def whole_through(marks: dict[Lane, Version]) -> Version:

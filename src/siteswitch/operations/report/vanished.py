@@ -10,7 +10,7 @@ from functools import partial
 from siteswitch import clock
 from siteswitch.catchup.vanished import glance, heads_of_kind, unexplained, unwhole
 from siteswitch.protocol.cases import Finding
-from siteswitch.protocol.journal import STORES, PendingFailover, Store
+from siteswitch.protocol.journal import HOLED, STORES, PendingFailover, Store
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.messages import Suspect
 from siteswitch.site import Site
@@ -54,6 +54,8 @@ async def _any_vanished(site: Site, failover: PendingFailover) -> bool:
         heads = await site.stores.heads(key for keys in told.values() for key in keys)
         return await unwhole(site.stores, _older(failover, list(heads.values())))
 
+    if HOLED in (await site.stores.marks()).values():
+        return True
     flawed = await together([suspects(), *(sample(name) for name, kind in site.config.kinds.items() if kind.body)])
     return bool(await unexplained(site, [head for heads in flawed for head in heads]))
 
