@@ -1,4 +1,4 @@
-"""A promotion that a store's fault makes start again must come to the same result."""
+"""A promotion undoes an application's transactions whole, whatever was copied of them and however often it starts."""
 
 import asyncio
 
@@ -7,7 +7,7 @@ from siteswitch.protocol.cases import Failover
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.keys import Revision, Write
 from siteswitch.stores.base import StoreError
-from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.layout import SITES, Layout
 from siteswitch_lab.simulation.run import run_script
 
 
@@ -46,3 +46,30 @@ async def fail_after_the_first_losses(world, clients, faults, operator):
 def test_a_second_try_still_undoes_the_transactions_that_followed_a_lost_one(monkeypatch):
     monkeypatch.setattr(chain, "_PAGE_ENTRIES", 1)
     assert run_script(fail_after_the_first_losses, Layout()).offences == []
+
+
+async def copy_most_of_a_transaction(world, clients, faults, operator):
+    [east], [west] = (world.storage.sites[site].rows for site in SITES)
+    keys, transactions = [("page", f"row-{part}") for part in range(300)], world.services["east-web-0"].transactions
+    intents = [Intent(key, part=part) for part, key in enumerate(keys, 1)]
+    revisions = east.revisions
+
+    async def until_the_link_fails(versions):
+        if first + len(keys) - 1 in versions:
+            raise StoreError("the connection was lost")
+        return await revisions(versions)
+
+    first, floors = await world.ask("east-web-0", transactions.intend(intents), 5)
+    east.revisions, west.replicate = until_the_link_fails, lambda *_: None
+    await east.commit([Write(Revision(key, version)) for version, key in enumerate(keys, first)], floors)
+    await world.ask("east-web-0", transactions.settle(first, len(keys), Fate.COMMITTED), 5)
+    await asyncio.sleep(3)
+    assert west.head(keys[0])
+    with faults.stopped("east"):
+        assert (await operator.order(Failover("west"))).outcome == "done"
+        assert [key for key in keys if west.head(key)] == []
+        del east.revisions, west.replicate
+
+
+def test_a_transaction_whose_copy_was_cut_short_is_undone_whole():
+    assert run_script(copy_most_of_a_transaction, Layout()).offences == []

@@ -24,6 +24,7 @@ from siteswitch.journal.client import Collected
 from siteswitch.protocol.journal import Intent, Lane
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages import Distrust
+from siteswitch.protocol.transactions import transaction_of
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch.site import Site
 from siteswitch.stores.base import ObjectId, StoreError
@@ -116,9 +117,9 @@ class LaneRunner:
                     # Copying is several times quicker. The stream would stay behind, bringing rows that are here.
                     skipped_to = site.journal.tip.last
                     site.tasks.spawn(self._rows.follow(site.peer.rows[self._shard], from_now=True))
-                if not await self._advance(
-                    min(batch.through, waiting[0].version - 1 if waiting else batch.through), life
-                ):
+                # A failover undoes only what is above the mark, so the mark must never divide a transaction.
+                done = transaction_of(waiting[0]) - 1 if waiting else batch.through
+                if not await self._advance(min(batch.through, done), life):
                     return
                 if not due:
                     break
