@@ -42,6 +42,7 @@ def _work(
     async def main() -> None:
         worker = Worker(target, workload, writer, index, count, path)
         gc.freeze()
+        gc.set_threshold(20_000)  # The default's pauses, of up to 70 ms, would be counted against the site.
         parent.send("ready")
         parent.recv()
         await worker.run(parent.poll)  # The pipe closes when the parent says stop, and when it dies.
