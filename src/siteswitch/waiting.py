@@ -189,7 +189,7 @@ class Batcher(Generic[T, R]):
             self._tasks.spawn(self._flush())
 
     async def _flush(self) -> None:
-        if self._linger_s:
+        if self._linger_s and len(self._queue) < self._size:
             await asyncio.sleep(self._linger_s)
         batch, self._queue = self._queue[: self._size], self._queue[self._size :]
         self._gathering = False

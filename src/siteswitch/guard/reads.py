@@ -64,7 +64,7 @@ class _CacheNode:
         cache = site.stores.caches[index]
         self.get = Batcher(site.tasks, partial(self._get, cache), at_once=4)
         self.ticket = Batcher(site.tasks, cache.tickets, at_once=2)
-        self.fill = Batcher(site.tasks, partial(self._fill, cache), at_once=2, size=50, linger_s=0.01)
+        self.fill = Batcher(site.tasks, partial(self._fill, cache), at_once=2, size=50, linger_s=0.03)
 
     async def _get(self, cache: Cache, keys: list[Key]) -> list[tuple[Version, bytes | None]]:
         distinct = list(dict.fromkeys(keys))
