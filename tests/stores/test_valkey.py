@@ -1,5 +1,6 @@
 """Cache nodes that are set up otherwise than the lab's."""
 
+import asyncio
 import subprocess
 from contextlib import asynccontextmanager
 
@@ -84,6 +85,7 @@ async def test_a_node_that_restarts_from_its_file_serves_nothing_that_was_evicte
         (["--cluster-enabled", "yes"], "8.8", "cluster mode"),
         (["--user", "default", "on", "nopass", "~*", "+@all", "-@scripting"], "8.8", "run scripts"),
         (["--user", "default", "on", "nopass", "~*", "+@all", "-@write"], "8.8", "write every key"),
+        (["--replicaof", "127.0.0.1", "0"], "8.8", "only primaries"),
         ([], "6.2", "Redis 7"),
     ],
 )
@@ -91,3 +93,30 @@ async def test_a_setting_that_would_break_it_is_named_with_its_fix(tmp_path, opt
     with other_servers.redis(tmp_path, *options, version=version) as config:
         async with opened(config) as cache:
             assert named in str(await cache.problems())
+
+
+async def test_a_late_reply_goes_to_no_other_call(tmp_path):
+    keys = [("page", f"Page-{number}") for number in range(50)]
+    with other_servers.redis(tmp_path) as config:
+        async with opened(config) as cache:
+            await cache.reset(5)
+            tickets = await cache.tickets(keys)
+            await cache.fill([(key, ticket, 3, key[1].encode()) for key, ticket in zip(keys, tickets, strict=True)])
+            await cache.get([])
+            command(config, "CLIENT", "PAUSE", "1000")
+            abandoned, late = [asyncio.create_task(cache.get([key])) for key in keys[:2]]
+            await asyncio.sleep(0.01)
+            abandoned.cancel()
+            with pytest.raises(StoreError, match="Timeout"):
+                await late
+            answers = await persist(lambda: asyncio.gather(*(cache.get([key]) for key in keys)), 30)
+            assert answers == [(5, [key[1].encode()]) for key in keys]
+
+
+async def test_a_connection_that_the_node_closed_while_idle_fails_no_call(tmp_path):
+    with other_servers.redis(tmp_path) as config:
+        async with opened(config) as cache:
+            await cache.reset(5)
+            command(config, "CLIENT", "KILL", "TYPE", "normal")
+            await asyncio.sleep(0.1)
+            assert await asyncio.gather(cache.get([]), cache.get([])) == [(5, [])] * 2

@@ -10,19 +10,18 @@ and a process whose list puts the node elsewhere sees no mark.
 import asyncio
 import os
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Any, TypeVar
+from typing import Any
 
-import glide
+import redis
 
-from siteswitch.config import CacheConfig, authority, split_address
+from siteswitch.config import CacheConfig
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.base import ObjectId, StoreError
 from siteswitch.stores.endpoints import Connection, failed
+from siteswitch.stores.valkey_pipeline import Pipeline
 from siteswitch.waiting import batches
-
-Answer = TypeVar("Answer")
 
 _TIMEOUT_SECONDS = 0.45
 _RECONNECT_AFTER_SECONDS = 2.0
@@ -36,28 +35,25 @@ _MARK = b"v1:mark"
 _RUN = b"v1:run"
 _PLACE = b"v1:place"
 
-glide.Logger.set_logger_config(glide.LogLevel.OFF)  # It writes to the standard output. Failures reach callers anyway.
-_script: Callable[[str], glide.Script] = glide.Script
-
-_TICKETS = _script(f"""
+_TICKETS = f"""
 local tickets = {{}}
 for i, ticket in ipairs(KEYS) do
     tickets[i] = redis.call('SET', ticket, ARGV[1], 'NX', 'GET', 'EX', {_TICKET_SECONDS}) or ARGV[1]
 end
 return tickets
-""")
+"""
 
 # KEYS are pairs of entry and ticket. ARGV are pairs of the reader's ticket and the stamped value.
-_FILL = _script(f"""
+_FILL = f"""
 for i = 1, #KEYS, 2 do
     if redis.call('GET', KEYS[i + 1]) == ARGV[i]
         and redis.call('GETRANGE', KEYS[i], 0, {_WIDTH - 1}) <= string.sub(ARGV[i + 1], 1, {_WIDTH}) then
         redis.call('SET', KEYS[i], ARGV[i + 1], 'EX', {_ENTRY_SECONDS})
     end
 end
-""")
+"""
 
-_EVICT = _script(f"""
+_EVICT = f"""
 local dropped = {{}}
 for i, version in ipairs(ARGV) do
     redis.call('DEL', KEYS[2 * i])
@@ -68,7 +64,7 @@ for i, version in ipairs(ARGV) do
     end
 end
 return dropped
-""")
+"""
 
 # A sample finds another program's keys for certain only before the harness has added its own, so that is when it looks.
 _UNSHARED = f"""
@@ -78,18 +74,17 @@ for _, name in ipairs(redis.call('SCAN', 0, 'COUNT', {_BATCH})[2]) do
     end
 end
 """
-_PROBE = _script(_UNSHARED)
 
 _THIS_RUN = "string.match(redis.call('INFO', 'server'), 'run_id:(%x+)')"
 
 # MGET of all KEYS but the first, which is the run. It gives nothing that an earlier run of the server stored.
-_GET_IN_RUN = _script(f"""
+_GET_IN_RUN = f"""
 local same, values = redis.call('GET', KEYS[1]) == {_THIS_RUN}, {{}}
 for i = 2, #KEYS do values[i - 1] = same and redis.call('GET', KEYS[i]) end
 return values
-""")
+"""
 
-_ADVANCE = _script(f"""
+_ADVANCE = f"""
 if redis.call('EXISTS', KEYS[1]) == 0 then {_UNSHARED} end
 local run = {_THIS_RUN}
 if (redis.call('SET', KEYS[2], run, 'NX', 'GET') or run) ~= run then
@@ -101,13 +96,13 @@ local mark = redis.call('GET', KEYS[1]) or '{0:0{_WIDTH}}'
 if mark < ARGV[1] then return 0 end
 if mark < ARGV[2] then redis.call('SET', KEYS[1], ARGV[2]) end
 return 1
-""")
+"""
 
-_RESET = _script(f"""
+_RESET = f"""
 {_UNSHARED}
 redis.call('FLUSHDB', 'ASYNC')
 redis.call('MSET', KEYS[1], ARGV[1], KEYS[2], ARGV[2], KEYS[3], {_THIS_RUN})
-""")
+"""
 
 
 def _entry(key: Key) -> bytes:
@@ -122,32 +117,32 @@ def _stamp(version: Version) -> bytes:
     return b"%0*d" % (_WIDTH, version)
 
 
-async def _keeps_nothing(client: glide.GlideClient) -> bool:
-    """Whether it can only come back empty, having no files and no replica."""
+async def _keeps_nothing(node: Pipeline) -> bool:
+    """Whether it can only come back empty, having no files, no replica and no primary."""
     try:
-        settings = await client.config_get(["save", "appendonly"])
-    except glide.RequestError as error:
-        if type(error) is not glide.RequestError:  # Its subclasses are failures to ask, and not refusals to tell.
-            raise
+        words = await node.call("CONFIG", "GET", "save", "appendonly")
+    except redis.ResponseError:
         return False
-    return settings == {b"save": b"", b"appendonly": b"no"} and b"connected_slaves:0" in await client.info()
+    settings = dict(zip(words[::2], words[1::2], strict=True))
+    alone = {b"role:master", b"connected_slaves:0"} <= set((await node.call("INFO", "replication")).split())
+    return alone and settings == {b"save": b"", b"appendonly": b"no"}
 
 
 class ValkeyCache:
     def __init__(self, config: CacheConfig, address: str) -> None:
-        self._config, self._address = config, address
+        self._config = config
         self._name = f"cache {address}"
         self._place = b"%d of %d" % (config.nodes.index(address) + 1, len(config.nodes))
-        self._connection = Connection(self._open, glide.GlideClient.close)
+        self._connection = Connection(lambda: Pipeline.open(config, address), Pipeline.close)
         self._failing_since: float | None = None
-        self._asked: tuple[glide.GlideClient | None, bool] = None, False
-        """A client, and whether its node keeps nothing."""
+        self._asked: tuple[Pipeline | None, bool] = None, False
+        """A connection, and whether its node keeps nothing."""
 
     async def problems(self) -> list[Problem]:
         try:
-            text = (await self._call(lambda client: client.info())).decode(errors="replace")
+            text = (await self._call(lambda node: node.call("INFO"))).decode(errors="replace")
         except StoreError as error:
-            fix = "Start the node, and check its address and password. It must be a primary, not in cluster mode."
+            fix = "Start the node, and check its address and password."
             return [Problem(self._name, str(error), fix)]
         info = dict(line.partition(":")[::2] for line in text.splitlines())
         found = []
@@ -155,11 +150,13 @@ class ValkeyCache:
             found.append((f"It is at version {info['redis_version']}.", "Upgrade to Valkey, or Redis 7 or later."))
         if info.get("cluster_enabled") == "1":
             found.append(("It is in cluster mode.", "Use separate nodes, and list each in `cache.nodes`."))
+        if info["role"] != "master":
+            found.append(("It is a replica.", "List only primaries in `cache.nodes`."))
         if not info["maxmemory_policy"].startswith("volatile-"):
             problem = "When its memory is full it will refuse writes, or evict its own watermark."
             found.append((problem, "Set `maxmemory-policy volatile-lru`."))
         try:
-            await self._run(_PROBE, [], [])
+            await self._run(_UNSHARED, [], [])
             if not found:
                 await self.evict([(("", "check"), 0)])
         except StoreError as error:
@@ -171,14 +168,14 @@ class ValkeyCache:
         return [Problem(self._name, problem, fix) for problem, fix in found]
 
     async def get(self, keys: Sequence[Key]) -> tuple[Version, list[bytes | None]]:
-        names: list[Any] = [_MARK, _PLACE, *map(_entry, keys)]
-        mark, place, *entries = await self._call(lambda client: self._read(client, names))
+        names = [_MARK, _PLACE, *map(_entry, keys)]
+        mark, place, *entries = await self._call(lambda node: self._read(node, names))
         if place and place != self._place:
             return 0, [None] * len(keys)
         return int(mark or 0), [entry and entry[_WIDTH:] for entry in entries]
 
     async def keys(self, cursor: str) -> tuple[str, list[Key]]:
-        page: Any = await self._call(lambda client: client.scan(cursor or "0", match=f"{_ENTRY}*", count=_BATCH))
+        page = await self._call(lambda node: node.call("SCAN", cursor or "0", "MATCH", f"{_ENTRY}*", "COUNT", _BATCH))
         parts = (name.decode(errors="replace").removeprefix(_ENTRY).partition("\0") for name in page[1])
         return "" if page[0] == b"0" else page[0].decode(), [(kind, name) for kind, _, name in parts if name]
 
@@ -211,46 +208,33 @@ class ValkeyCache:
     async def close(self) -> None:
         await self._connection.close()
 
-    async def _open(self) -> glide.GlideClient:
-        host, port = split_address(self._address)
-        password = self._config.password.reveal()
-        trusted = authority(self._config.ca_file).encode() if self._config.ca_file else None
-        tls = glide.TlsAdvancedConfiguration(root_pem_cacerts=trusted)
-        return await glide.GlideClient.create(
-            glide.GlideClientConfiguration(
-                [glide.NodeAddress(host, port)],
-                credentials=glide.ServerCredentials(password) if password else None,
-                database_id=self._config.database,
-                use_tls=trusted is not None,
-                advanced_config=glide.AdvancedGlideClientConfiguration(tls_config=tls),
-                request_timeout=int(_TIMEOUT_SECONDS * 1000),
-                reconnect_strategy=glide.BackoffStrategy(num_of_retries=2, factor=50, exponent_base=2),
-                inflight_requests_limit=10_000,
-            )
-        )
+    async def _read(self, node: Pipeline, names: list[bytes]) -> Any:
+        """The node may have started from an older copy that lacks evictions. Looking costs the server twice the time
+        or more, so a node that has no such copy is spared it."""
+        if self._asked[0] is not node:
+            self._asked = node, await _keeps_nothing(node)
+        if self._asked[1]:
+            return await node.call(b"MGET", *names)
+        return await node.call(b"EVAL", _GET_IN_RUN, 1 + len(names), _RUN, *names)
 
-    async def _read(self, client: glide.GlideClient, names: list[Any]) -> Any:
-        """The library reconnects unseen, perhaps to an older copy that lacks evictions. Looking costs the server
-        twice the time or more, so a node that has no such copy is spared it."""
-        if self._asked[0] is not client:
-            self._asked = client, await _keeps_nothing(client)
-        return await (client.mget(names) if self._asked[1] else client.invoke_script(_GET_IN_RUN, [_RUN, *names]))
+    async def _run(self, script: str, keys: Sequence[bytes], arguments: Sequence[bytes]) -> Any:
+        return await self._call(lambda node: node.call(b"EVAL", script, len(keys), *keys, *arguments))
 
-    async def _run(self, script: glide.Script, keys: list[Any], arguments: list[Any]) -> Any:
-        return await self._call(lambda client: client.invoke_script(script, keys, arguments))
-
-    async def _call(self, request: Callable[[glide.GlideClient], Awaitable[Answer]]) -> Answer:
+    async def _call(self, request: Callable[[Pipeline], Awaitable[Any]]) -> Any:
         try:
             async with asyncio.timeout(_TIMEOUT_SECONDS):
-                answer = await request(await self._connection.get())
-        except (glide.GlideError, OSError) as error:
+                if (node := await self._connection.get()).broken:
+                    await self._connection.close()
+                    node = await self._connection.get()
+                answer = await request(node)
+        except (redis.RedisError, OSError) as error:
             self._drop_if_dead()
             raise failed(self._name, error) from error
         self._failing_since = None
         return answer
 
     def _drop_if_dead(self) -> None:
-        """The library keeps a connection whose far end vanished without a word, so replace one that only fails."""
+        """A connection's far end may vanish without a word, so replace one that only fails."""
         now = asyncio.get_running_loop().time()
         if self._failing_since is None:
             self._failing_since = now

@@ -7,7 +7,7 @@ from typing import Any, LiteralString
 
 import acsylla  # type: ignore[import-untyped]
 import psycopg
-from glide import GlideClient, GlideClientConfiguration, NodeAddress, ServerCredentials
+import redis
 from obstore.store import S3Store
 
 from siteswitch_lab.judge import bodies
@@ -108,38 +108,17 @@ class Backdoor:
 
     def copy_cached_bodies(self, target: "Backdoor", writes: set[int]) -> int:
         """Plant in the other site's cache every entry here that holds one of these writes. Returns how many."""
-
-        async def copy(source: GlideClient, sink: GlideClient) -> int:
-            planted, cursor = 0, b"0"
-            while True:
-                page: Any = await source.scan(cursor, count=1000)
-                for key in page[1]:
-                    value = await source.dump(key)
+        planted = 0
+        for ours, theirs in zip(self._stores["cache"]["nodes"], target._stores["cache"]["nodes"], strict=True):
+            with self._valkey(ours) as source, target._valkey(theirs) as sink:
+                source.config_set("rdbcompression", "no")  # So that a dump can be searched.
+                for key in source.scan_iter(count=1000):
+                    value = source.dump(key)
                     if value and bodies.writes_in(value) & writes:
-                        await sink.restore(key, 0, value, replace=True)
+                        sink.restore(key, 0, value, replace=True)
                         planted += 1
-                if (cursor := page[0]) == b"0":
-                    return planted
+        return planted
 
-        async def copy_all() -> int:
-            planted = 0
-            for ours, theirs in zip(self._stores["cache"]["nodes"], target._stores["cache"]["nodes"], strict=True):
-                async with self._valkey(ours) as source, target._valkey(theirs) as sink:
-                    await source.config_set({"rdbcompression": "no"})  # So that a dump can be searched.
-                    planted += await copy(source, sink)
-            return planted
-
-        return asyncio.run(copy_all())
-
-    @asynccontextmanager
-    async def _valkey(self, address: str) -> AsyncIterator[GlideClient]:
+    def _valkey(self, address: str) -> Any:
         host, _, port = address.rpartition(":")
-        credentials = ServerCredentials(self._stores["cache"]["password"])
-        settings = GlideClientConfiguration(
-            [NodeAddress(host, int(port))], credentials=credentials, request_timeout=10_000
-        )
-        client = await GlideClient.create(settings)
-        try:
-            yield client
-        finally:
-            await client.close()
+        return redis.Redis(host, int(port), password=self._stores["cache"]["password"], socket_timeout=10)
