@@ -43,6 +43,7 @@ def certify(folder: Folder) -> None:
     plan = folder.plan
     authority = _authority(folder)
     hosts = {plan.host_from(place, node) for node in plan.nodes for place in plan.places}
+    hosts |= {plan.proxy_host(node.place, node) for node in plan.select(role="cache")}  # As its auditors reach it.
     # etcd also checks the address that a peer calls from, which on one machine is 127.0.0.1.
     leaf = authority.issue_cert("siteswitch", *sorted({"127.0.0.1", *hosts}))
     write_private(folder.cert_file, leaf.cert_chain_pems[0].bytes())
