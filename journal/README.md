@@ -56,6 +56,8 @@ To see why the system has its shape, read the first five.
 | [first-working](first-working.md) | The version that later ones are measured against |
 | [catching-up](catching-up.md) | How catching up, failing over and repairing were made quicker |
 | [repairing](repairing.md) | The auditors share reports and repairs, and a repair does not wait for the old site to catch up. |
+| [write-cost](write-cost.md) | Where a steady write's CPU time goes, and why the cache client changed |
+| [standby-reads](standby-reads.md) | A read at the standby waits for a body that is on its way. |
 | [write-gaps](write-gaps.md) | What one failed node costs the writers, and what shortened it |
 | [scale](scale.md) | Relays, hot keys, and what 162 machines showed |
 
