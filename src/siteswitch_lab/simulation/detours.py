@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 from dataclasses import replace
 
 from siteswitch.payload import Payload
@@ -100,6 +101,40 @@ async def fail_over_around_a_restore(world: World, clients: Clients, faults: Fau
     await operator.order(cases.Rejoin(operator.standby), 25)
 
 
+async def restore_past_an_answer(world: World, clients: Clients, faults: Faults, operator: Operator) -> None:
+    """The guards die with fates untold, and the writer's rows go back a short way, while its marks stand still."""
+    dice, site = world.dice("answer"), faults.forgetful_site
+    faults.loses_data = True
+    if operator.writer != site:
+        await operator.order(cases.Switch(site, drain_timeout_s=5), 10)
+    for name in (auditors := world.named(site, "auditor")):
+        world.kill(name)
+    await asyncio.sleep(0.1)
+    server = dice.choice(world.storage.sites[site].servers["rows"])
+    backup = copy.deepcopy(server.store.tables)
+    await asyncio.sleep(0.5 + dice.random())
+
+    def restart_the_guards() -> None:
+        for name in world.named(site, "web"):
+            world.kill(name)
+            world.start(name)
+
+    def strike() -> None:
+        world.loop.after(0, world.loop.outside, restart_the_guards)
+
+    world.events.tripwires["rows.commit"] = strike
+    changes = [replace(clients.new_put(key), idempotent=True) for key in dice.sample(KEYS, 3)]
+    for resend in (False, True):
+        await asyncio.gather(*(clients.write(change, site, resend=resend) for change in changes))
+        await asyncio.sleep(0.3)
+    for name in world.named(site, "scribe") if dice.random() < 0.4 else ():
+        faults.begin(faults.kill(name))
+    faults.begin(faults.restore(server, backup))
+    await asyncio.sleep(2 * dice.random())
+    for name in auditors:
+        world.start(name)
+
+
 async def restart_behind_a_cut(world: World, clients: Clients, faults: Faults, operator: Operator) -> None:
     """A site goes on alone, perhaps just after it was fenced, and the others return where they cannot reach it."""
     dice = world.dice("rival")
@@ -114,6 +149,7 @@ DETOURS = {
     give_up_on_a_file: 5,
     overtake_a_move: 4,
     fail_over_around_a_restore: 4,
+    restore_past_an_answer: 4,
     restart_behind_a_cut: 3,
     give_mistaken_orders: 2,
     hang_the_writers_database: 1,

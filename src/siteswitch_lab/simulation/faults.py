@@ -41,7 +41,7 @@ class Faults:
     def draw_menu(self) -> None:
         """Each seed uses only some kinds, since a run that has them all is down too much to reach anything subtle."""
         ordinary: list[Fault] = [
-            *(self._kill, self._pause, self._cut, self._rough_links, self._ambush, self._ambush, self._blackout),
+            *(self.kill, self._pause, self._cut, self._rough_links, self._ambush, self._ambush, self._blackout),
             *(self._keeper_disk, self._store_down, self._store_hangs, self._slow_stores, self._cache_restart),
         ]
         self._menu = [fault for fault in ordinary if self._dice.random() < 0.35] + [self._lag]
@@ -140,7 +140,7 @@ class Faults:
     async def _a_while(self) -> None:
         await asyncio.sleep(self._dice.choice([0.3, 2, 5, 12]) * self._dice.random())
 
-    async def _kill(self, name: str = "", *, already: bool = False) -> None:
+    async def kill(self, name: str = "", *, already: bool = False) -> None:
         name = name or self._dice.choice(self._world.named())
         with self._in_force(f"kill a {self._world.nodes[name][1]}", name):
             if not already:
@@ -176,7 +176,7 @@ class Faults:
             world.events.reach(f"ambush at {moment}")
             if luck < 0.4 or moment == "sync":
                 world.kill(victim.name)
-                self.begin(self._kill(victim.name, already=True))
+                self.begin(self.kill(victim.name, already=True))
             else:
                 self.begin(self._pause(victim.name) if luck < 0.7 else self._cut(victim.place))
 
@@ -257,6 +257,9 @@ class Faults:
         if self._dice.random() < 0.3:
             backup = Tables(marks={lane: [0] * len(marks) for lane, marks in backup.marks.items()})
         await self._a_while()
+        await self.restore(server, backup)
+
+    async def restore(self, server: Server, backup: Tables) -> None:
         self.lost_last_copy |= self._is_last_copy()
         with self._in_force("rows restored from a backup", server.process.name), self._down([server]):
             server.store.restore(backup)

@@ -8,6 +8,7 @@ from itertools import pairwise
 from siteswitch.guard.guard import _request
 from siteswitch.protocol import cases
 from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.keys import Key, Write
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch_lab.simulation.clients import Attempt, Change, Read, Record
@@ -66,6 +67,7 @@ class Promises:
         for read in self._record.reads:
             yield from self._true_and_undeleted(read)
         yield from self._nothing_denied()
+        yield from self._no_answer_is_refuted()
         # A store that loses what it had made durable can lose acknowledged writes with no move at all.
         if not self._stores_lost_data:
             for command in self._commands:
@@ -107,6 +109,14 @@ class Promises:
                 request = _request("delete", change.key, str(change.number))
                 if request in self._world.storage.applied_requests if change.deleted else change.data in written:
                     yield "one_writer", f"#{change.number} was refused, yet took effect"
+
+    def _no_answer_is_refuted(self) -> Offences:
+        """Nobody looks for a write that the journal calls refused, so it would be lost with no finding."""
+        entries = (entry for disk in self._world.disks.values() for entry in disk.entries(0))
+        refused = {version for entry in entries for version, fate in entry.records().fates if fate == Fate.REFUSED}
+        for attempt in self._acknowledged:
+            if attempt.version in refused:
+                yield "complete_report", f"{_told(attempt)} was acknowledged, yet the journal has it as refused"
 
     def _born(self, change: Change, at_most: Version) -> Version:
         """The version under which the client's own write took effect. Repairs write the same data again, higher.
