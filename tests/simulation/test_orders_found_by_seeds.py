@@ -200,3 +200,26 @@ async def restart_the_heir_after_it_has_opened(world, clients, faults, operator)
 
 def test_a_restarted_scribe_that_is_told_to_end_a_finished_switch_is_not_believed():
     assert run_script(restart_the_heir_after_it_has_opened, Layout()).offences == []
+
+
+async def lose_the_old_site_in_the_pause(world, clients, faults, operator):
+    """A last write's row never leaves, so the switch cannot finish."""
+    with contextlib.ExitStack() as disaster:
+        [blobs] = world.storage.sites["east"].servers["blobs"]
+        with faults.hung([blobs]):
+            last = asyncio.create_task(clients.write(clients.new_put(FILES[0]), "east"))
+            fenced = asyncio.Event()
+            world.events.tripwires["Yield"] = lambda: world.loop.after(0, world.loop.outside, fenced.set)
+            switch = asyncio.create_task(operator.order(Switch("west"), 70))
+            await fenced.wait()
+            disaster.enter_context(faults.lagging("rows", 30))
+        assert (await last).outcome == "acknowledged"
+        await asyncio.sleep(0.5)
+        disaster.enter_context(faults.stopped("east"))
+        failover = await operator.order(Failover("west"), 10)
+        assert failover and failover.outcome == "done"
+        await switch
+
+
+def test_a_failover_does_not_wait_out_the_pause_of_a_switch_that_cannot_finish():
+    assert run_script(lose_the_old_site_in_the_pause, Layout()).offences == []

@@ -159,3 +159,23 @@ async def restore_the_standby_under_a_switch(world, clients, faults, operator):
 
 def test_a_switch_does_not_open_on_rows_that_went_back_after_it_had_checked_them():
     assert run_script(restore_the_standby_under_a_switch, Layout()).offences == []
+
+
+async def restore_the_new_writer_under_a_failover(moment, outcome, world, clients, faults, operator):
+    faults.loses_data = True
+    [rows] = world.storage.sites["west"].rows
+    backup = copy.deepcopy(rows.tables)
+    world.kill("west-auditor-0")
+    await clients.write(clients.new_put(PAGE), "east")
+    await asyncio.sleep(1)
+    with faults.stopped("east"):
+        world.events.tripwires[moment] = lambda: rows.restore(backup)
+        operation = await operator.order(Failover("west"))
+        listed = [finding.key for finding in world.storage.sites["west"].findings()]
+        assert (operation.outcome, listed, rows.restores) == (outcome, [PAGE] * (outcome == "done"), 1)
+    world.start("west-auditor-0")
+
+
+@pytest.mark.parametrize(("moment", "outcome"), [("rows.advance", "done"), ("casebook.findings", "needs_attention")])
+def test_a_report_lists_what_a_restore_took_during_the_failover_or_is_incomplete(moment, outcome):
+    assert run_script(partial(restore_the_new_writer_under_a_failover, moment, outcome), Layout()).offences == []

@@ -29,6 +29,8 @@ from siteswitch.waiting import FAULTS, Tasks
 log = logging.getLogger(__name__)
 _STRAGGLER_S = 0.1
 _HEIR_SILENT_S = 2.0
+_GRACE_S = 1.0
+"""How long a failover may wait for a switch that has fenced, which would lose nothing."""
 _HUNG_S = 20.0
 _QUICK_ROUND_S = 0.3
 _AUDITORS_BACKLOG = 8_000
@@ -90,7 +92,10 @@ async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[T
         final = handoff.final
         if not final.state or final.state.sites[site.name].standing != "member":
             raise GaveUp(f"{site.name} has not rejoined")
-        if not await drain.reach(final.version, deadline - clock.now()) or not drain.whole_at(final.version):
+        while not await drain.reach(final.version, min(deadline - clock.now(), _GRACE_S)) and clock.now() < deadline:
+            if move.overtaken:
+                raise GaveUp("a failover was ordered")
+        if not drain.whole_at(final.version):
             raise GaveUp(f"{_laggards(drain)} did not catch up within the allowed pause")
         flaw, lives = await asyncio.gather(site.stores.flaw(), site.stores.lives())
         if lives != drain.lives:

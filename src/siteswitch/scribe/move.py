@@ -11,6 +11,8 @@ class Move:
     def __init__(self, operation: str) -> None:
         self.progress = Progress(operation, [cases.CHECK])
         self.cancelled = self.opening_sent = False
+        self.overtaken = False
+        """A failover is waiting for it to end. Unlike `abort`, that counts after the fence too."""
         self.fenced_at: float | None = None
         self._changed = Signal()
 

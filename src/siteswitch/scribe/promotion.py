@@ -19,7 +19,7 @@ from siteswitch.protocol.versions import Version
 from siteswitch.scribe.pulse import take_pulse
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
-from siteswitch.stores.base import Floors
+from siteswitch.stores.base import Floors, StoreError
 from siteswitch.stores.sharded import cache_name
 from siteswitch.waiting import each, each_streamed, together
 
@@ -116,6 +116,8 @@ class Promotion:
         # If this scribe has been replaced meanwhile, the ledger has read on among another's open intents.
         for lane in ("tombstones", "rows", "cache"):
             await stores.advance(lane, since, end, lives)
+        if await stores.lives() != lives:
+            raise StoreError("the database has restarted, and may have lost rows that had been checked")
         here = term.state.sites[site.name]
         if here.standing != "member":
             term.amend_site(site.name, standing="member", floor=max(here.floor, end))

@@ -233,7 +233,8 @@ class Scribe:
 
     async def _seize(self, call: m.Seize, move: Move) -> None:
         for other in self._moves.values():
-            other.cancelled |= other is not move
+            if other is not move:
+                other.cancelled = other.overtaken = True
         mandate = Mandate(call.operation, call.confirm_down, expect_epoch=call.expect_epoch)
         async with self._opening:
             office = self._office

@@ -79,7 +79,14 @@ async def write_report(run: Run, failover: PendingFailover) -> str:
     # From here on the findings, not the watermarks, stand for what is missing.
     await together([move_mark("content"), move_mark("blobs")])
     late = f"a store did not answer, so {unchecked:,} keys are listed as maybe lost unchecked" if unchecked else ""
-    return "; ".join(filter(None, [failover.doubt, unfinished, unsearched, late]))
+    doubt = failover.doubt or await persist(partial(_check_rows, site, failover), _DEADLINE_S)
+    return "; ".join(filter(None, [doubt, unfinished, unsearched, late]))
+
+
+async def _check_rows(site: Site, failover: PendingFailover) -> str:
+    """The report takes the promotion's word for which rows are here, and the promotion moved their mark."""
+    gone_back = (await site.stores.marks())["rows"] < failover.opened
+    return f"{site.name}'s database has gone backwards since it took over, and may lack more" if gone_back else ""
 
 
 async def _check_tables(site: Site, operation: str) -> str:
