@@ -54,3 +54,19 @@ which the guarantees already assume away.
 - A first version of the test on real stores failed with the fix in place. It looked for the findings in `report --json`, which prints only totals.
 
 The four cases in `tests/simulation/test_restored_rows.py`, and `tests/guard/test_restored_database.py`, fail when the pulse's answer is ignored.
+
+## Until the next pulse
+
+A restored database served guards until the scribe next reached it, up to 0.2 s. With its marks standing still, nothing told them. A seed with the detour
+`restore_past_an_answer` showed the harm: the backup lacked a put and the delete after it, and a resend of the put committed 0.1 s after the database returned.
+Clients that retry are waiting for just that moment.
+
+| Option | Verdict |
+| --- | --- |
+| Demand the tombstone's mark for a key that was just deleted | It covers deletes only, and stops such writes while the auditors are down. |
+| Send the journal's pulse with every read and commit | It changes the adapters' interface, the relays' calls and an application's `seal`. |
+| **The shard reports marks of 0 in a new life, until a pulse succeeds** | Taken. Every caller already checks those, so only SQL changed. |
+
+The price is that a writer's database that restarts, or fails over locally, answers up to 0.2 s later, and not until a scribe is in office. A scribe of 0.2.0 takes no
+pulse, so if one takes over from a newer one during an upgrade, a restart of the database holds the site until that scribe is upgraded. Left open is a backup from
+before the site became the writer, which matters only if its marks have not moved since.

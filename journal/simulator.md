@@ -97,7 +97,7 @@ Those seeds are held to fewer rules. As an experiment the other rules were appli
 | --- | --- |
 | A switch said "none was lost" and lacked an acknowledged row (1001652 at `1ffed57`) | A fault. The standby was restored after the drain had checked that row. Its marks had not moved, so nothing showed it. A switch now aborts unless each database is in the life in which the drain began, for one local query inside the pause. |
 | A report was "complete", and lacked an acknowledged row (2001577 at `f8c458e`, 2005366 at `88ca913`) | A fault. The new site was restored during the failover. A promotion now begins again if the database's life has changed, and a report whose rows mark has fallen below the opening is incomplete. |
-| The writer served an older row, or judged a condition by it, just after its restore (2003229 at `f8c458e`) | The backup was as new as the marks, and the next pulse had not come. Closing that needs a check against the journal on every call. It is a stated limit. |
+| The writer served an older row, or judged a condition by it, just after its restore (2003229 at `f8c458e`) | The backup was as new as the marks, and the next pulse had not come. We first wrote that down as a limit. Then a seed showed that it can bring back a delete, and [it was closed](pulse.md#until-the-next-pulse). |
 | A move left a body missing, with no line | A single body had been corrupted below its watermark, which is a stated limit. |
 | A restored database's open intent is `lost`, though it never committed | Left. As `maybe_lost`, a repair would take its absence at the intact site for proof that it never committed. |
 | The writes of a site that wrote alone vanished with its restored rows (2000150 at `1d0b823`) | They had no other copy, and the report was marked incomplete. |

@@ -10,6 +10,7 @@ import pytest
 from siteswitch.guard.admission import Admission
 from siteswitch.protocol.cases import DAMAGE, Failover, Rejoin, Switch
 from siteswitch.protocol.journal import LANES, Fate
+from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, KEYS, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -179,3 +180,34 @@ async def restore_the_new_writer_under_a_failover(moment, outcome, world, client
 @pytest.mark.parametrize(("moment", "outcome"), [("rows.advance", "done"), ("casebook.findings", "needs_attention")])
 def test_a_report_lists_what_a_restore_took_during_the_failover_or_is_incomplete(moment, outcome):
     assert run_script(partial(restore_the_new_writer_under_a_failover, moment, outcome), Layout()).offences == []
+
+
+async def resend_as_the_restored_rows_return(world, clients, faults, operator):
+    faults.loses_data = True
+    [rows] = world.storage.sites["east"].rows
+    world.kill("east-auditor-0")  # The marks stand still, so they will not show that the backup is older.
+    await asyncio.sleep(0.1)
+    backup = copy.deepcopy(rows.tables)
+    await asyncio.sleep(0.5)
+    put = replace(clients.new_put(FILE), idempotent=True)
+    first = await clients.write(put, "east")
+    assert (await clients.write(replace(clients.new_put(FILE), deleted=True), "east")).outcome == "acknowledged"
+    await clients.write(clients.new_put(PAGE), "east")
+    pulse = rows.pulse
+
+    async def late(last, beat):
+        raise StoreError("the scribe has not connected again yet")
+
+    rows.pulse = late
+    rows.restore(backup)
+    assert (await clients.read(PAGE, "east")).outcome == "unavailable"
+    assert (await clients.write(put, "east", resend=True)).outcome == "refused"
+    rows.pulse = pulse
+    world.start("east-auditor-0")
+    await asyncio.sleep(5)
+    assert (await clients.write(put, "east", resend=True)).version == first.version
+    assert (await clients.read(FILE, "east")).outcome == "absent"
+
+
+def test_a_database_that_has_just_returned_is_not_believed_before_its_pulse_is_taken():
+    assert run_script(resend_as_the_restored_rows_return, Layout()).offences == []

@@ -627,6 +627,34 @@ async def pulse(server, last, beat):
     return await server.rows.pulse(last, beat)
 
 
+async def test_a_writer_that_has_restarted_reaches_no_floor_until_its_pulse_is_taken(east):
+    rows, floors = east.rows, Floors(1, 1)
+
+    async def restart():
+        east.stop()
+        await east.start()
+        await until(rows.life)
+
+    async def believed():
+        [verdict] = await rows.commit([Write(revision())], floors)
+        return (await rows.heads([]))[0] == floors, verdict.committed
+
+    for lane in ("tombstones", "rows"):
+        await rows.advance(lane, None, 0, 1)
+    await restart()
+    assert await believed() == (True, True)  # A scribe of 0.2.0 takes no pulse.
+    assert await rows.pulse(0, 1)
+    await restart()
+    assert not await rows.pulse(2, 3)
+    assert await believed() == (False, False)
+    assert await rows.pulse(1, 2)
+    assert await believed() == (True, True)
+    await restart()
+    for epoch, writable in ((1, False), (2, True)):  # As the standby, and then after a switch.
+        await rows.fence(epoch, writable=writable)
+        assert (await rows.heads([]))[0] == floors
+
+
 async def test_the_pulse_tells_a_crash_from_an_old_disk(east, tmp_path):
     assert await pulse(east, 0, 1)
     east.stop()

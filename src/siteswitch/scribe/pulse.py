@@ -14,13 +14,16 @@ from siteswitch.site import Site
 
 log = logging.getLogger(__name__)
 PULSE_S = 0.1
+_CLEARED_S = 5.0
 
 
 async def take_pulse(site: Site, term: Term, shard: int) -> None:
     """If the shard may have lost a commit since the last time, the site's rows are distrusted when this returns."""
     last, beat = term.state.pulses.get(shard, 0), term.last.version
     if not last and (distrusted := term.state.sites[site.name].required.get("rows")):
-        await term.make_safe(distrusted, math.inf)  # Beginning again wipes out the evidence.
+        # Beginning again wipes out the evidence, and lets the shard answer guards that have not heard.
+        await term.make_safe(distrusted, math.inf)
+        await site.journal.await_cleared(distrusted, term.state.voters, _CLEARED_S)
     intact = await site.stores.rows[shard].pulse(last, beat)
     if not intact:
         log.warning("shard %d has gone backwards, or a replica that is not synchronous has taken over", shard + 1)

@@ -155,7 +155,10 @@ class Rows(Protocol):
 
     async def pulse(self, last: Version, beat: Version) -> bool:
         """Durably raise the shard's pulse to `beat`. False, with no change, if it is below `last`, or if a replica that
-        commits did not wait for has taken over since. A `last` of 0 always succeeds."""
+        commits did not wait for has taken over since. A `last` of 0 always succeeds.
+
+        While its fence is open, a shard whose `life` has changed since a pulse has `Floors` of 0 until one succeeds.
+        """
 
     async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version, life: str = "") -> bool:
         """Raise a mark, or with no slice all of the lane's, to at least `to`, but only if it has reached `since`, and

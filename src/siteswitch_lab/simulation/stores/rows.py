@@ -32,6 +32,7 @@ class Tables:
     epoch: int = 0
     writable: bool = False
     pulse: Version = 0
+    pulse_life: int | None = None
     marks: dict[Lane, list[Version]] = field(default_factory=dict)
     revisions: dict[Version, Revision] = field(default_factory=dict)
     versions: dict[Key, list[Version]] = field(default_factory=dict)
@@ -99,6 +100,7 @@ class MemoryRows:
     async def fence(self, epoch: int, *, writable: bool) -> bool:
         tables = self.tables
         if (epoch, not writable) > (tables.epoch, not tables.writable):
+            tables.pulse_life = tables.pulse_life if tables.writable else None
             tables.epoch, tables.writable = epoch, writable
         return (tables.epoch, tables.writable) == (epoch, writable)
 
@@ -194,7 +196,7 @@ class MemoryRows:
 
     async def pulse(self, last: Version, beat: Version) -> bool:
         if intact := self.tables.pulse >= last:
-            self.tables.pulse = max(self.tables.pulse, beat)
+            self.tables.pulse, self.tables.pulse_life = max(self.tables.pulse, beat), self.restores
         return intact
 
     async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version, life: str = "") -> bool:
@@ -278,6 +280,8 @@ class MemoryRows:
         return [self.tables.revisions[version] for version in reversed(self.tables.versions.get(key, []))]
 
     def _floors(self) -> Floors:
+        if self.tables.writable and self.tables.pulse_life not in (None, self.restores):
+            return Floors(0, 0)
         return Floors(min(self.tables.marks["tombstones"]), min(self.tables.marks["rows"]))
 
     def _is_below(self, floors: Floors) -> bool:

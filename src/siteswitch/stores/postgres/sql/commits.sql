@@ -137,6 +137,7 @@ BEGIN
     -- The fence moves only behind a closed gate, so one that already stands there has no commits to wait for.
     IF EXISTS (SELECT FROM fence WHERE (epoch, NOT writable) < (new_epoch, NOT new_writable)) THEN
         PERFORM close_gate();
+        PERFORM setval('pulse_life', 0) FROM fence WHERE NOT writable;
         UPDATE fence SET epoch = new_epoch, writable = new_writable
         WHERE (epoch, NOT writable) < (new_epoch, NOT new_writable);
     END IF;
@@ -154,11 +155,6 @@ BEGIN
     RETURN present;
 END $$;
 
--- A restore into a running server makes its tables anew.
-CREATE FUNCTION life() RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT extract(epoch FROM pg_postmaster_start_time()) || ' ' || pg_relation_filenode('marks')
-$$;
-
 CREATE FUNCTION take_pulse(last_beat bigint, new_beat bigint) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
     timeline bigint := (pg_split_walfile_name(pg_walfile_name(pg_current_wal_lsn()))).timeline_id;
@@ -172,7 +168,7 @@ BEGIN
         RETURN false;
     END IF;
     PERFORM setval('pulse_timeline', CASE WHEN unprotected THEN timeline ELSE 0 END),
-            setval('pulse', greatest(beat, new_beat)), make_durable();
+            setval('pulse', greatest(beat, new_beat)), setval('pulse_life', life_number()), make_durable();
     RETURN true;
 END $$;
 

@@ -13,10 +13,23 @@ CREATE TABLE marks (lane text, slice integer, version bigint NOT NULL, PRIMARY K
 -- They are sequences, which leave no dead rows however often they are set.
 CREATE SEQUENCE pulse MINVALUE 0;
 CREATE SEQUENCE pulse_timeline MINVALUE 0;
+-- The `life_number` at that pulse, or 0 if there has been none since the fence opened.
+CREATE SEQUENCE pulse_life MINVALUE 0;
 
+-- A restore into a running server makes its tables anew.
+CREATE FUNCTION life() RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT extract(epoch FROM pg_postmaster_start_time()) || ' ' || pg_relation_filenode('marks')
+$$;
+
+CREATE FUNCTION life_number() RETURNS bigint LANGUAGE sql STABLE AS $$
+    SELECT hashtextextended(life(), 0) & 9223372036854775807
+$$;
+
+-- A writer's marks can stand still, so in a new life they vouch for nothing until the scribe has taken its pulse.
 CREATE VIEW floors AS
-SELECT (SELECT min(version) FROM marks WHERE lane = 'tombstones') AS tombstones,
-       (SELECT min(version) FROM marks WHERE lane = 'rows') AS rows;
+SELECT CASE WHEN trusted THEN (SELECT min(version) FROM marks WHERE lane = 'tombstones') ELSE 0 END AS tombstones,
+       CASE WHEN trusted THEN (SELECT min(version) FROM marks WHERE lane = 'rows') ELSE 0 END AS rows
+FROM (SELECT last_value IN (0, life_number()) OR NOT (SELECT writable FROM fence) AS trusted FROM pulse_life OFFSET 0) p;
 
 -- The only table that is replicated. It has no unique index, on which replication could fail or make others wait:
 -- whoever adds a revision checks for a copy under the key's lock.
