@@ -70,3 +70,4 @@ Clients that retry are waiting for just that moment.
 The price is that a writer's database that restarts, or fails over locally, answers up to 0.2 s later, and not until a scribe is in office. A scribe of 0.2.0 takes no
 pulse, so if one takes over from a newer one during an upgrade, a restart of the database holds the site until that scribe is upgraded. Left open is a backup from
 before the site became the writer, which matters only if its marks have not moved since.
+The view costs about 6 µs more for each call (17 to 22, from 12 to 15; 20,000 reads in a loop, three times, on a busy machine).
