@@ -8,6 +8,7 @@ import pytest
 from siteswitch.auditor import spot_checks
 from siteswitch.operations.report import vanished
 from siteswitch.protocol.cases import DAMAGE, Failover, Rejoin, Switch
+from siteswitch.stores.base import StoreError
 from siteswitch.stores.cassandra_timestamps import PLAIN, removal_above
 from siteswitch_lab.simulation.clients import FILES, PAGES, Change
 from siteswitch_lab.simulation.layout import Layout
@@ -184,6 +185,72 @@ async def fail_over_while_one_waits_for_its_repair(world, clients, faults, opera
 
 def test_a_report_lists_what_the_auditors_know_of_and_its_sample_misses():
     assert offences(fail_over_while_one_waits_for_its_repair) == []
+
+
+async def lose_a_third_behind_tombstones(world, clients, faults, operator, failover):
+    for start in range(0, 640, 160):
+        old = [("media", f"2019-{number:03}") for number in range(start, start + 160)]
+        await written(clients, old)
+        deletes = [Change(5000 + start + number, key, deleted=True) for number, key in enumerate(old)]
+        await asyncio.gather(*(clients.write(delete, "east") for delete in deletes))
+    objects, west = await written(clients, many("blobs")), world.storage.sites["west"].bodies["blobs"]
+    world.kill("west-auditor-0")
+    west.lose(objects[::3])
+    if failover:
+        with faults.stopped("east"):
+            report = await operator.order(Failover("west"))
+            assert lines(world, "west", report.id).keys() == {key for key, _ in objects[::3]}
+    world.start("west-auditor-0")
+    await asyncio.sleep(10)
+    assert failover or set(objects) <= west.objects.keys()
+
+
+@pytest.mark.parametrize("failover", [False, True])
+def test_the_keys_of_deleted_files_are_no_sample(failover):
+    assert offences(lose_a_third_behind_tombstones, failover=failover) == []
+
+
+async def list_a_file_that_the_sample_misses(world, clients, faults, operator):
+    file = (await written(clients, many("blobs", 300)))[-1]
+    world.kill("west-auditor-0")
+    await clients.write(Change(1000, PAGES[0], links=(file[0],)), "east")
+    await asyncio.sleep(2)
+    with faults.stopped("east"):
+        world.storage.sites["west"].bodies["blobs"].lose([file])
+        failover = await operator.order(Failover("west"))
+        assert lines(world, "west", failover.id).keys() == {PAGES[0], file[0]}
+    world.start("west-auditor-0")
+    assert (await operator.order(Rejoin("east"))).counts == {"restored": 2}
+    assert (await clients.read(PAGES[0], "west")).outcome == "found"
+
+
+def test_a_report_that_lists_a_page_for_its_file_lists_the_file_too():
+    assert offences(list_a_file_that_the_sample_misses) == []
+
+
+async def keep_one_body_unreadable(world, clients, faults, operator):
+    west, objects = world.storage.sites["west"].bodies["blobs"], await written(clients, [FILES[0], *many("blobs")])
+    digests = west.digests
+
+    async def unless_broken(asked):
+        if objects[0] in asked:
+            raise StoreError("its table is damaged")
+        return await digests(asked)
+
+    west.digests = unless_broken
+    west.lose(objects[-1:])
+    await asyncio.sleep(20)
+    deletes = [Change(5000 + number, key, deleted=True) for number, (key, _) in enumerate(objects[1:-1])]
+    await asyncio.gather(*(clients.write(delete, "east") for delete in deletes))
+    await asyncio.sleep(10)
+    assert not west.objects.keys() & set(objects[1:-1])
+    await asyncio.sleep(60)
+    assert objects[-1] in west.objects
+    west.digests = digests
+
+
+def test_a_body_that_always_fails_stops_neither_removals_nor_the_walk():
+    assert offences(keep_one_body_unreadable) == []
 
 
 async def search_for_too_long(world, clients, faults, operator):

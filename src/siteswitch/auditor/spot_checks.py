@@ -5,9 +5,9 @@ watermark is void, as if it had all gone back, and its lanes check every body.
 """
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Collection, Iterable
-from functools import partial
 
 from siteswitch import clock, metrics
 from siteswitch.catchup.vanished import glance, heads_of_kind, restore, unexplained, unwhole
@@ -15,7 +15,7 @@ from siteswitch.config import BodyStore
 from siteswitch.protocol.journal import HOLED
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.site import Site
-from siteswitch.waiting import persist, together
+from siteswitch.waiting import FAULTS, together
 
 log = logging.getLogger(__name__)
 _KEYS_PER_S = 32
@@ -26,7 +26,6 @@ _PATIENCE_S = 20.0
 """A store may still bring a body back by itself, from a hint or a node that is refilling."""
 _UNREAD_PATIENCE_S = 60.0
 _MOST_SUSPECTS = 200
-_RETRY_S = 3600
 
 
 class SpotChecks:
@@ -54,8 +53,9 @@ class SpotChecks:
 
         for kind in (name for name, kind in self._site.config.kinds.items() if kind.body == store):
             async for heads in heads_of_kind(self._site.stores, kind, _KEYS_PER_S):
-                await asyncio.sleep(1)
-                await persist(partial(look, heads), _RETRY_S)
+                await asyncio.sleep(max(1, sum(not head.deleted for head in heads)) / _KEYS_PER_S)
+                with contextlib.suppress(*FAULTS):  # One body that always fails must not end the walk.
+                    await look(heads)
 
     async def mend(self) -> None:
         if not self._suspects and not self._due_at:

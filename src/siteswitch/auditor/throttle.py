@@ -105,6 +105,6 @@ class _Throttled:
             return False
         self._window.limit = max(self._fewest, self._window.limit / max(2, late_s / _SLOW_S))
         self._narrowed_at = clock.now()
-        if self._window.limit == self._fewest:
+        if self._window.limit == self._fewest and late_s > _SLOW_S:  # A quick failure may be one body's own.
             self._swamped_at = clock.now()
         return True

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from siteswitch.catchup.bodies import missing_bodies
+from siteswitch.catchup.vanished import unexplained, unwhole
 from siteswitch.config import BodyStore
 from siteswitch.operations.report.window import Window
 from siteswitch.protocol.cases import LOST, Finding, promotion_notes
@@ -49,6 +50,16 @@ async def _is_moot(site: Site, window: Window, loss: Loss, held: Version) -> boo
     return any(version > lost and epoch_of(version) == epoch_of(lost) for version in later)
 
 
+async def _vanished_among(site: Site, operation: str, keys: set[Key]) -> list[Finding]:
+    """A listed key may be below its watermark, and so outside the window. A repair trusts it unless it has a line."""
+    if not keys:
+        return []
+    marks, heads = await site.stores.marks(), await site.stores.heads(sorted(keys))
+    verified = [head for head in heads.values() if head.body and head.version <= marks[head.body.store]]
+    gone = await unexplained(site, await unwhole(site.stores, verified))
+    return [Finding(operation, h.key, h.version, "dangling", (h.body.store,)) for h in gone if h.body]
+
+
 async def _findings(site: Site, operation: str, window: Window, keys: list[Key]) -> list[Finding]:
     stores = site.stores
     heads = await stores.heads(key for key in window.lost if key not in window.written)
@@ -80,8 +91,9 @@ async def _findings(site: Site, operation: str, window: Window, keys: list[Key])
 
     await together(check_bodies(store) for store in stores.bodies)
     whole = await stores.heads(key for key, intent in newest.items() if key not in faults and not intent.deleted)
-    faults |= await with_broken_links(stores, (h for key, h in whole.items() if h.version == newest[key].version))
-    findings = []
+    broken = await with_broken_links(stores, (h for key, h in whole.items() if h.version == newest[key].version))
+    faults |= broken
+    findings = await _vanished_among(site, operation, {link.key for key in broken for link in whole[key].links})
     for key, intent in newest.items():
         at_fault = tuple(filter(faults[key].__contains__, STORES)) if key in faults else ()
         if key in lost and at_fault == ("rows",):  # A newer write that is here and whole is not affected.

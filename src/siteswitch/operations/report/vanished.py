@@ -18,6 +18,7 @@ from siteswitch.stores.wholeness import with_broken_links
 from siteswitch.waiting import FAULTS, each_streamed, persist, together
 
 _SAMPLE = 128
+_MOST_SCANNED = 10_000
 _PAGE = 1_000
 _AUDITORS_S = 0.3
 _LEAST_S = 10.0
@@ -46,8 +47,12 @@ def _older(failover: PendingFailover, heads: list[Head]) -> list[Head]:
 
 async def _any_vanished(site: Site, failover: PendingFailover) -> bool:
     async def sample(kind: str) -> list[Head]:
-        heads = await anext(heads_of_kind(site.stores, kind, _SAMPLE), list[Head]())
-        return await glance(site.stores, _older(failover, heads))
+        for count in (_SAMPLE, _MOST_SCANNED):  # The first keys may all be deleted, or newly written.
+            heads = await anext(heads_of_kind(site.stores, kind, count), list[Head]())
+            useful = [head for head in _older(failover, heads) if head.body]
+            if len(heads) < count or len(useful) >= _SAMPLE / 2:
+                break
+        return await glance(site.stores, useful[:_SAMPLE])
 
     async def suspects() -> list[Head]:
         told = await site.journal.ask(Suspect([]), _AUDITORS_S, nodes=list(site.config.places[site.name].auditors))
