@@ -1,6 +1,7 @@
 """The writer's database goes back past an acknowledged write whose guard never told the scribe its fate."""
 
 import asyncio
+import contextlib
 import copy
 from dataclasses import replace
 from functools import partial
@@ -85,6 +86,30 @@ async def restore_past_a_put(copied, scribe_dies, world, clients, faults, operat
 @pytest.mark.parametrize("copied", [False, True])
 def test_a_put_that_a_restore_takes_back_is_fetched_or_reported(copied, scribe_dies):
     assert run_script(partial(restore_past_a_put, copied, scribe_dies), Layout(web_processes=1)).offences == []
+
+
+async def restore_while_the_journal_stands_still(world, clients, faults, operator):
+    faults.loses_data = True
+    east = world.storage.sites["east"]
+    [rows] = east.rows
+    with pytest.MonkeyPatch.context() as patch, contextlib.ExitStack() as later:
+        lose_fates(patch)
+        with faults.hung(east.servers["blobs"]):
+            writing = asyncio.create_task(clients.write(clients.new_put(FILE), "east"))
+            await asyncio.sleep(0.2)
+            later.enter_context(faults.isolated("east"))
+            await asyncio.sleep(2.3)  # The scribe makes no more entries, and has not yet given up on the write.
+            backup = copy.deepcopy(rows.tables)
+        put = await writing
+        assert put.outcome == "acknowledged"
+        await asyncio.sleep(0.3)
+        rows.restore(backup)
+    await asyncio.sleep(10)
+    assert [finding.version for finding in await east.casebook.findings(DAMAGE, ["open"], limit=9)] == [put.version]
+
+
+def test_the_pulse_goes_on_while_the_scribe_is_cut_off():
+    assert run_script(restore_while_the_journal_stands_still, Layout()).offences == []
 
 
 async def restore_a_second_shard(world, clients, faults, operator):

@@ -19,7 +19,8 @@ _CLEARED_S = 5.0
 
 async def take_pulse(site: Site, term: Term, shard: int) -> None:
     """If the shard may have lost a commit since the last time, the site's rows are distrusted when this returns."""
-    last, beat = term.state.pulses.get(shard, 0), term.last.version
+    last = term.state.pulses.get(shard, 0)
+    beat = max(term.last.version, last + 1)  # A scribe that is cut off makes no entries, but admitted writes commit.
     if not last and (distrusted := term.state.sites[site.name].required.get("rows")):
         # Beginning again wipes out the evidence, and lets the shard answer guards that have not heard.
         await term.make_safe(distrusted, math.inf)
