@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from siteswitch.stores.base import NodeSilent, StoreError
-from siteswitch.stores.endpoints import Endpoints
+from siteswitch.stores.endpoints import Connection, Endpoints
 from siteswitch_lab.simulation.loop import VirtualLoop
 
 
@@ -108,3 +108,21 @@ def test_an_upload_to_a_frozen_node_is_given_up_quickly_and_not_sent_elsewhere()
         return waits, uploads.events.count("begun")
 
     assert VirtualLoop().run(main()) == ([pytest.approx(0.25, abs=0.02)], 100)
+
+
+def test_a_caller_that_gives_up_on_closing_cancels_nobody_who_waits_for_the_opening():
+    closed = []
+
+    async def close(client):
+        closed.append(client)
+
+    async def main():
+        connection = Connection(lambda: asyncio.sleep(1, "client"), close)
+        waiter = asyncio.create_task(connection.get())
+        await asyncio.sleep(0.1)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(connection.close(), 0.1)
+        await asyncio.sleep(2)
+        return waiter.result()
+
+    assert [VirtualLoop().run(main())] == closed == ["client"]

@@ -174,8 +174,11 @@ class Connection(Generic[Client]):
     async def close(self) -> None:
         opening, self._opening = self._opening, None
         if opening is not None:
-            with contextlib.suppress(Exception):  # It never opened, or is broken already.
-                await self._close(await opening)
+            await asyncio.shield(self._end(opening))  # Or this caller's timeout would cancel all who wait for it.
+
+    async def _end(self, opening: asyncio.Task[Client]) -> None:
+        with contextlib.suppress(Exception):  # It never opened, or is broken already.
+            await self._close(await opening)
 
 
 def failed(store: str, error: BaseException) -> StoreError:
