@@ -56,7 +56,10 @@ first node only, and that node was not yet connected to its restarted peers.
 
 A storm in the simulator has 18 keys and 25 seconds, and never reaches the thresholds. `storage/eager_spot_checks.py 1000 1300` lowers them
 to 3 bodies and 0.3 s. A store was harmed in 58 of the 300 seeds, the spot checks noticed in 26 and voided in 8. They raised no alarm in
-the other 242, and no promise broke.
+the other 242, and no promise broke. Seeds 2000 to 2300, on later code, gave 68, 31 and 11, and again no false alarm or broken promise.
+
+In `stores-go-back`, the spot checks saw 11 losses before the beacon did. A few more would have turned a check of some seconds' writes into a
+check of everything. They now leave alone what the beacon accounts for.
 
 The full check had a hole of its own. Its plain copy loses to a tombstone that someone typed into Cassandra, so the watermark came back with
 the bodies still missing, and would now have been voided again and again. It ends each page by overwriting what is still missing.

@@ -76,6 +76,25 @@ def test_status_and_a_switch_know_of_it_until_it_is_repaired():
     assert offences(lose_a_third_with_no_source) == []
 
 
+async def restore_a_backup(world, clients, faults, operator):
+    await written(clients, FILES)
+    blobs = world.storage.sites["west"].bodies["blobs"]
+    beacon, objects = await blobs.beacon(), await written(clients, many("blobs"))
+    current = await blobs.beacon()
+    while await blobs.beacon() == current:  # So that the alarms come a second before the next look at it.
+        await asyncio.sleep(0.01)
+    blobs.lose(objects)
+    await blobs.set_beacon(beacon)
+    world.services["west-auditor-0"]._spot_checks.suspect(key for key, _ in objects)
+    await asyncio.sleep(5)
+    assert set(objects) <= blobs.objects.keys()
+    assert not any("checked in full" in path for path in world.events.reached)
+
+
+def test_what_the_beacon_accounts_for_needs_no_full_check():
+    assert offences(restore_a_backup) == []
+
+
 async def remove_by_hand(world, clients, faults, operator, count):
     objects, content = await written(clients, many("content")), world.storage.sites["west"].content
     for object_ in objects[:count]:

@@ -93,7 +93,10 @@ class SpotChecks:
             return []
         site = self._site
         heads = await unexplained(site, await self._verified((await site.stores.heads(keys)).values()))
-        return await unexplained(site, await unwhole(site.stores, heads))
+        heads = await unexplained(site, await unwhole(site.stores, heads))
+        # A store that was restored shows it by its beacon, and then only the writes since need checking.
+        marks = await site.stores.proven_marks()
+        return [head for head in heads if head.body and head.version <= marks[head.body.store]]
 
     async def _verified(self, heads: Iterable[Head]) -> list[Head]:
         published = self._site.journal.state.sites[self._site.name]
