@@ -48,6 +48,8 @@ which the guarantees already assume away.
   the scribe begins again only once the distrust is safe in the journal.
 - The numbers are dropped when the writer moves. Otherwise a site that was rebuilt as the standby would be distrusted in the middle of
   the next switch to it.
+- The number was first the version of the journal's last entry. That stands still while the scribe is cut off, though admitted writes still
+  commit, so a restore to that time went unseen. It now rises by at least one each time.
 - The pulse was first a table. Release 0.2.0's `check` calls a table that only one site has a problem, and the manual's rolling restart
   waits for `check` after each node, so an upgrade stopped for good after the first auditor. The upgrade test showed it once it also
   started from 0.2.0. Sequences are not compared, and leave no dead rows.

@@ -63,3 +63,13 @@ check of everything. They now leave alone what the beacon accounts for.
 
 The full check had a hole of its own. Its plain copy loses to a tombstone that someone typed into Cassandra, so the watermark came back with
 the bodies still missing, and would now have been voided again and again. It ends each page by overwriting what is still missing.
+
+## What a review found
+
+Each has a test in `test_vanished_bodies.py` that failed before.
+
+- A run of keys is a fair sample of the nodes only if it has bodies. Tombstones stay for good, and names that begin with a date put them
+  first. 640 of them hid a lost third from a report that called itself complete. Over 10,000 still would, until the walk has passed them.
+- The walk retried a failing body for an hour and then began again, so it never got past one. Those failures also told the throttle that
+  the store was swamped, and removals fell to 16 a minute.
+- A report listed a new page for its vanished file, but not the file. The repair trusted the file's watermark, and called the page restored.

@@ -5,8 +5,9 @@ from collections.abc import AsyncIterator
 from functools import partial
 
 from siteswitch.auditor.strays import unclaimed
+from siteswitch.catchup.bodies import intents_of
 from siteswitch.catchup.ensure import ensure
-from siteswitch.catchup.vanished import intents_of, restore, unexplained, unwhole
+from siteswitch.catchup.vanished import restore, unexplained, unwhole
 from siteswitch.config import BodyStore
 from siteswitch.protocol.keys import Head
 from siteswitch.protocol.versions import ORIGIN, Version

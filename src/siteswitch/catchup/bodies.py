@@ -1,6 +1,6 @@
 """Finds the bodies that a site lacks, and fetches them or records them dangling."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from siteswitch.catchup.tombstones import undeleted
 from siteswitch.config import BodyStore
@@ -23,6 +23,11 @@ _SMALL_BYTES = 64 << 10
 
 def body_size(write: Intent | Revision | Head | None) -> int:
     return write.body.size if write and write.body else 0
+
+
+def intents_of(writes: Iterable[Head | Revision], store: BodyStore) -> list[Intent]:
+    """Those whose bodies are in that store."""
+    return [Intent(w.key, w.version, body=w.body) for w in writes if w.body and w.body.store == store]
 
 
 async def uncollected(site: Site, intents: Sequence[Intent]) -> list[Intent]:

@@ -4,12 +4,10 @@ A store that loses a node's worth may keep its beacon, and S3 cannot be asked ab
 bodies themselves. Stores place them by a hash, which makes any run of keys a fair sample of the nodes.
 """
 
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Sequence
 from functools import partial
 
-from siteswitch.catchup.bodies import body_size, fetch_bodies, missing_bodies
-from siteswitch.config import BodyStore
-from siteswitch.protocol.journal import Intent
+from siteswitch.catchup.bodies import body_size, fetch_bodies, intents_of, missing_bodies
 from siteswitch.protocol.keys import Head
 from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores
@@ -26,10 +24,6 @@ async def heads_of_kind(stores: Stores, kind: str, count: int) -> AsyncIterator[
         while page := [h for h in await persist(partial(rows.scan, after, count), _RETRY_S) if h.key[0] == kind]:
             yield page
             after = page[-1].key
-
-
-def intents_of(heads: Iterable[Head], store: BodyStore) -> list[Intent]:
-    return [Intent(head.key, head.version, body=head.body) for head in heads if head.body and head.body.store == store]
 
 
 async def unwhole(stores: Stores, heads: Sequence[Head]) -> list[Head]:

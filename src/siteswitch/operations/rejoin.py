@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from itertools import product
 
-from siteswitch.catchup.bodies import body_size, copy_body, missing_bodies
+from siteswitch.catchup.bodies import body_size, copy_body, intents_of, missing_bodies
 from siteswitch.catchup.rows import copy_rows
 from siteswitch.catchup.tombstones import lose
 from siteswitch.operations.peer import UNREACHABLE_S, await_peer, usable_peer
@@ -108,5 +108,5 @@ async def _return_collected(run: Run) -> None:
             beneath = [h for h in (await site.stores.heads(lost)).values() if h.version < lost[h.key] and not h.deleted]
             await copy_rows(site.stores, site.peer, beneath)
             for store in site.peer.bodies:
-                bodies = [Intent(h.key, h.version, body=h.body) for h in beneath if h.body and h.body.store == store]
-                await each_by_size(await missing_bodies(site.peer, store, bodies), body_size, copy, 64, SMALL_BYTES)
+                missing = await missing_bodies(site.peer, store, intents_of(beneath, store))
+                await each_by_size(missing, body_size, copy, 64, SMALL_BYTES)

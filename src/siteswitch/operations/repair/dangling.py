@@ -5,10 +5,9 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from siteswitch.catchup.bodies import body_size, missing_bodies
+from siteswitch.catchup.bodies import body_size, intents_of, missing_bodies
 from siteswitch.guard.errors import ConditionFailed
 from siteswitch.operations.repair.means import OPEN, SMALL_BYTES, Ending, Means, runs_of_rows
-from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.versions import Version, show
 from siteswitch.stores.base import Garbage
@@ -66,11 +65,7 @@ async def _lacking(means: Means, heads: list[Head], at_peer: bool) -> dict[Key, 
         # The other site is still being sent what is newer than its watermark.
         mark = await stores.marks() if stores is means.peer else None
         for store in stores.bodies:
-            intents = [
-                Intent(head.key, head.version, body=head.body)
-                for head in heads
-                if head.body and head.body.store == store and (not mark or head.version <= mark[store])
-            ]
+            intents = intents_of((head for head in heads if not mark or head.version <= mark[store]), store)
             for intent in await missing_bodies(stores, store, intents):
                 lacking.setdefault(intent.key, []).append(stores)
     return lacking
@@ -116,7 +111,7 @@ async def _put_back(means: Means, revisions: Sequence[Revision]) -> set[Key]:
                 await means.site.stores.bodies["content"].put((revision.key, revision.version), body)
 
     await each(plain, put, _AT_ONCE)
-    intents = [Intent(revision.key, revision.version, body=revision.body) for revision in plain]
+    intents = intents_of(plain, "content")
     missing = await missing_bodies(means.site.stores, "content", intents) if intents else []
     return {intent.key for intent in intents} - {intent.key for intent in missing}
 
