@@ -2,7 +2,7 @@
 
 import asyncio
 import functools
-import time
+from collections.abc import Awaitable
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote
 
@@ -39,23 +39,23 @@ class Lorewiki(http.Front):
         # One thread, because a hostile 2 MiB text takes up to 600 MiB to render.
         self._renderer = ThreadPoolExecutor(1, "render")
 
-    async def answer(self, request: web.BaseRequest) -> web.StreamResponse:
-        started = time.perf_counter()
-        response = await super().answer(request)
-        _request_seconds(request.method, response.status).observe(time.perf_counter() - started)
-        return response
+    def answered(self, method: str, status: int, seconds: float) -> None:
+        _request_seconds(method, status).observe(seconds)
 
     def wrong_site(self, request: web.BaseRequest, error: WrongSite) -> Problem:
         path = quote(request.rel_url.raw_path_qs, safe="%/?:@!$&'()*+,;=", errors="surrogateescape")
         return Problem(307, str(error), {"Location": error.url.rstrip("/") + path})
 
-    async def route(self, request: web.BaseRequest) -> web.StreamResponse:
+    def route(self, request: web.BaseRequest) -> Awaitable[web.StreamResponse]:
+        """Not a coroutine: each one that a read waits in costs it a few percent."""
         section, slash, rest = request.rel_url.raw_path[1:].partition("/")
         if not slash or section not in _KINDS:
             raise Problem(404, "Lorewiki serves /pages/TITLE, /media/NAME, /readable, /writable and /metrics.")
         kind, name = _KINDS[section], http.parse_name(rest)
+        if request.method in READS:
+            return self._read(request, kind, name)
         http.allow(request, READS + WRITES)
-        return await (self._write if request.method in WRITES else self._read)(request, kind, name)
+        return self._write(request, kind, name)
 
     async def _read(self, request: web.BaseRequest, kind: str, name: str) -> web.StreamResponse:
         found = await self.guard.get(kind, name)

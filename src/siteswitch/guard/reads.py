@@ -105,14 +105,14 @@ class Reader:
         try:
             for attempt in range(_ATTEMPTS):
                 # A part may be missing just because a newer write has replaced it, so look again.
-                if found := await self._try(key, attempt == 0, with_body):
+                row, body = await self._row(key, attempt == 0, with_body=with_body)
+                if found := await self._complete(key, row, body, with_body):
                     return found
         except StoreError as error:
             raise Unavailable("A store at this site does not answer.") from error
         raise Missing("Its content or file is missing at this site.")
 
-    async def _try(self, key: Key, use_cache: bool, with_body: bool) -> Found | None:
-        row, body = await self._row(key, use_cache, with_body=with_body)
+    async def _complete(self, key: Key, row: CachedRow, body: Payload | None, with_body: bool) -> Found | None:
         head, holder = row.head, self._holder
         verdict = "deleted" if head.deleted else holder.judge(key, head.version)
         if verdict == "undecided":

@@ -15,7 +15,7 @@ from typing import Any
 
 with Path(os.environ["SITESWITCH_LAB_CLOCK"]).open("rb") as _file:
     _offset_ns = memoryview(mmap.mmap(_file.fileno(), 8, prot=mmap.PROT_READ)).cast("q")
-_true_ns = time.clock_gettime_ns
+_true, _true_ns = time.clock_gettime, time.clock_gettime_ns
 
 
 def _read_ns(clock: int = time.CLOCK_REALTIME) -> int:
@@ -23,7 +23,7 @@ def _read_ns(clock: int = time.CLOCK_REALTIME) -> int:
 
 
 def _read(clock: int = time.CLOCK_REALTIME) -> float:
-    return _read_ns(clock) / 1e9
+    return _read_ns() / 1e9 if clock == time.CLOCK_REALTIME else _true(clock)
 
 
 def _of_now(convert: Callable[[float], Any]) -> Callable[..., Any]:

@@ -6,8 +6,8 @@ be slow, and then too late.
 
 import asyncio
 import socket
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, suppress
 
 from siteswitch import clock
 from siteswitch.guard import Unavailable
@@ -41,16 +41,18 @@ class Overload:
                     for _ in range(_ACCEPTS_PER_TURN):
                         serve(listener.accept()[0])
 
-    @contextmanager
-    def admit(self) -> Iterator[None]:
+    def admit(self) -> AbstractContextManager[None]:
+        """The request counts as in hand for the length of the block."""
         if self._in_hand >= _ALWAYS_ADMITTED and self._overloaded(now := clock.now()):
             self._refusing_until = now + _BURST_S
             raise Unavailable("This server is overloaded.")
+        return self
+
+    def __enter__(self) -> None:
         self._in_hand += 1
-        try:
-            yield
-        finally:
-            self._in_hand -= 1
+
+    def __exit__(self, *_: object) -> None:
+        self._in_hand -= 1
 
     def _overloaded(self, now: float) -> bool:
         late = self._late or now > self._late_at  # One turn may bring thousands of requests, so this one counts too.

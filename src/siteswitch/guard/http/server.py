@@ -6,8 +6,9 @@ import logging
 import signal
 import socket
 import ssl
+import time
 from abc import ABC, abstractmethod
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 
 import prometheus_client
@@ -47,12 +48,16 @@ class Front(ABC):
         self.overload = Overload()
 
     @abstractmethod
-    async def route(self, request: web.BaseRequest) -> web.StreamResponse: ...
+    def route(self, request: web.BaseRequest) -> Awaitable[web.StreamResponse]: ...
 
     @abstractmethod
     def wrong_site(self, request: web.BaseRequest, error: WrongSite) -> Problem: ...
 
+    def answered(self, method: str, status: int, seconds: float) -> None:  # noqa: B027
+        """Called for each request, for metrics."""
+
     async def answer(self, request: web.BaseRequest) -> web.StreamResponse:
+        started = time.perf_counter()
         try:
             if request.rel_url.raw_path in _PROBES:
                 response = self._probe(request)
@@ -71,6 +76,7 @@ class Front(ABC):
         response.headers[self.site_header] = self.site
         if not request.content.is_eof():
             response.force_close()  # A refused client may never send the rest, so nothing can follow it.
+        self.answered(request.method, response.status, time.perf_counter() - started)
         return response
 
     def _probe(self, request: web.BaseRequest) -> web.StreamResponse:
