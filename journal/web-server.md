@@ -72,6 +72,29 @@ Five earlier rounds on an overloaded machine gave medians, at 64 connections, of
   began, and only deletes wait for readers. So each read must still ask the cache, or each write must wait for every web
   process. Even never asking gains only a fifth.
 
+## The third look: what is left to gain
+
+Each row is one set of processes that ran at the same moment on one busy machine, under `wrk -c128` over 20,000 pages, so compare only within a row.
+The figures are medians of reads for each second of CPU time.
+
+| Set | Reads/s |
+| --- | --- |
+| `web-server/floors.py`: Lorewiki's headers and size, one wait and no guard. Four runs. | aiohttp 15,700; granian 3.0 ASGI 21,400; its RSGI 25,900; **Lorewiki 7,000** |
+| Parts taken out, five runs | Lorewiki 5,700; without the call to the cache 6,300; without the guard 9,100; without the garbage collector 5,000 |
+| Smaller batches and fewer layers, five runs | Lorewiki 10,400; 24 keys to an `MGET` 9,700; one function that does only what a hit needs 13,000 |
+| What we kept, ten runs of each | Before 7,000; **after 7,600**; the one function 8,300 (five runs) |
+
+- **Another server would not give a margin.** ASGI would save 17 of a read's 143 µs, and RSGI 25. RSGI still hands over `/a%FFb` as
+  `/a\ufffdb`, with no raw path. Either would also end `siteswitch.guard.http`, which applications build on with aiohttp.
+- **Bodies held in the process** would save decoding, hashing and a copy: 2.6 µs when timed alone. The call to the cache stays, for freshness.
+  Holding the benchmark's pages would take 80 MB in each process, and add a place that deleted bytes must leave. We did not build it.
+- **The layers cost far more than their instructions.** Timed alone, decoding, hashing, JSON, the metrics and the response come to 9 µs. In place, our
+  part takes 80. We suppose that over a hundred waiting requests outgrow the processor's caches, but the virtual machine has no counters to show it.
+  A read now waits in five of our coroutines, not eight. The one function has no probes, metrics, overload control or checks of the lease, so it is only a bound.
+
+The target is still met on a quick machine and missed on a slow one. An uncached read takes about 1.7 times a cached one's time, with no hot spot.
+The cache client has since [changed](write-cost.md#the-cache-client), for the sake of processes that are not saturated.
+
 ## Uncached reads
 
 Each uncached page was one request to Cassandra. Now the gets of one turn share a request, 16 at most. For 9,935 pages through 64
