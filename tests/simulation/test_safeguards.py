@@ -16,7 +16,8 @@ from siteswitch.operations.report import examine
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Failover, Rejoin, Switch
 from siteswitch.protocol.election import Candidate
-from siteswitch.protocol.keys import Condition
+from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.keys import Condition, Revision, Write
 from siteswitch.scribe import drain, promotion
 from siteswitch.scribe.promotion import Promotion
 from siteswitch_lab.simulation.clients import FILES, PAGES
@@ -109,6 +110,10 @@ def no_rivals_for_a_delete(patch):
 
 def no_return_of_collected_revisions(patch):
     patch(rejoin, "_return_collected", nothing)
+
+
+def no_undoing_of_later_transactions(patch):
+    patch(promotion, "cut_off", lambda *_: [])
 
 
 @asynccontextmanager
@@ -262,6 +267,19 @@ async def fail_over_to_a_restored_standby(world, clients, faults, operator):
         await asyncio.sleep(0.01)
 
 
+async def fail_over_with_transactions_copied_out_of_order(world, clients, faults, operator):
+    [east], [west] = (site.rows for site in world.storage.sites.values())
+    transactions = world.services["east-web-0"].transactions
+    with faults.lagging("rows", 30):
+        for name in ("undecided", "copied"):
+            version, floors = await world.ask("east-web-0", transactions.intend([Intent(("page", name), part=1)]), 5)
+            world.transactions.append(range(version, version + 1))
+            await east.commit([Write(revision := Revision(("page", name), version))], floors)
+        await west.copy_in([revision])
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+
+
 @pytest.mark.parametrize(
     ("remove", "script", "promise"),
     [
@@ -279,6 +297,7 @@ async def fail_over_to_a_restored_standby(world, clients, faults, operator):
         (no_wait_for_a_lone_site, restart_two_places_while_the_third_goes_on, "one_writer"),
         (no_rivals_for_a_delete, resend_two_deletes_of_one_version, "writes_once"),
         (no_return_of_collected_revisions, fail_over_to_a_restored_standby, "no_wrong_data"),
+        (no_undoing_of_later_transactions, fail_over_with_transactions_copied_out_of_order, "no_wrong_data"),
     ],
 )
 def test_a_promise_holds_with_its_safeguard_and_breaks_without(monkeypatch, remove, script, promise):

@@ -78,6 +78,7 @@ class Promises:
             yield from self._no_false_alarm()
             yield from self._once_and_on_condition()
             yield from self._answers_agree_with_conditions()
+            yield from self._transactions_are_whole()
 
     def _one_writer(self) -> Offences:
         writers: dict[int, Attempt] = {}
@@ -287,3 +288,16 @@ class Promises:
                 if expected and earlier.version > max(expected):
                     both = f"{_told(attempt)} expected {show(max(expected))}, yet {_told(earlier)}"
                     yield "writes_once", f"{both} was acknowledged too"
+
+    def _transactions_are_whole(self) -> Offences:
+        """An epoch's transactions are kept up to the first that is lost, since any may have built on those below it."""
+        first_lost: dict[int, Version] = {}
+        committed = (versions for versions in self._world.transactions if versions[0] in self._committed)
+        for versions in sorted(committed, key=min):
+            lost = [version in self._lost for version in versions]
+            if any(lost) != all(lost):
+                yield "no_wrong_data", f"only a part of transaction {show(versions[0])} was kept"
+            elif all(lost):
+                first_lost.setdefault(epoch_of(versions[0]), versions[0])
+            elif earlier := first_lost.get(epoch_of(versions[0])):
+                yield "no_wrong_data", f"transaction {show(versions[0])} was kept without {show(earlier)}"

@@ -18,6 +18,7 @@ from siteswitch import clock
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.versions import ORIGIN
 from siteswitch_lab.simulation import paths
+from siteswitch_lab.simulation.application import run_application
 from siteswitch_lab.simulation.clients import Clients
 from siteswitch_lab.simulation.detours import DETOURS
 from siteswitch_lab.simulation.events import Events
@@ -51,7 +52,7 @@ class Outcome:
 async def storm(world: World, clients: Clients, faults: Faults, operator: Operator) -> None:
     faults.draw_menu()
     world.events.say(f"stores lose data: {faults.loses_data}")
-    background = [asyncio.create_task(clients.run()), asyncio.create_task(faults.run())]
+    background = [asyncio.create_task(work) for work in (clients.run(), faults.run(), run_application(world))]
     dice, end = world.dice("detours"), world.loop.now + _STORM_SECONDS
     if dice.random() < 0.25:
         await operator.work_until(world.loop.now + dice.choice([0, 8]) * dice.random())

@@ -52,6 +52,8 @@ class World:
         """The operations that truly moved the writer."""
         self.opened_by: dict[int, str] = {}
         """For each epoch that acknowledged a write, the operation that gave its site the writing."""
+        self.transactions: list[range] = []
+        """The versions of each that the application tried to commit."""
         self._lives = 0
         self._asked: dict[str, list[asyncio.Future[Any]]] = {}
 
