@@ -9,10 +9,10 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.node.services import HelpingAuditor
 from siteswitch.operations.repair import means, passes
 from siteswitch.operations.report import window
-from siteswitch.protocol.cases import Failover, Rejoin
+from siteswitch.protocol.cases import Failover, Rejoin, Switch
 from siteswitch.protocol.messages import Examine, Repair
 from siteswitch.protocol.versions import epoch_of
-from siteswitch_lab.simulation.clients import FILES, PAGES
+from siteswitch_lab.simulation.clients import FILES, PAGES, Change
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.stores.rows import MemoryRows
@@ -75,6 +75,50 @@ async def lose_and_repair_every_key(mishap, world, clients, faults, operator):
 @pytest.mark.parametrize("mishap", ["none", "refuses", "dies before", "dies after", "its answer is lost"])
 def test_every_lost_write_is_reported_and_replayed_once_whatever_befalls_an_auditor(mishap):
     assert run_script(partial(lose_and_repair_every_key, mishap), Layout(auditors=2)).offences == []
+
+
+async def finish_pages_after_later_moves(conflicting, world, clients, faults, operator):
+    handle, write, held, woken = HelpingAuditor.handle, means.Means.write, [], asyncio.Event()
+
+    async def unheard(self, call):
+        if not isinstance(call, Repair):
+            return await handle(self, call)
+        self._site.tasks.spawn(handle(self, call))
+        raise Unreachable("it has gone silent")
+
+    async def late(self, *arguments):
+        if "auditor" in world.loop.current.name:
+            held.append(arguments)
+            await woken.wait()
+        return await write(self, *arguments)
+
+    HelpingAuditor.handle, means.Means.write = unheard, late
+    for name in world.named("west", "auditor"):
+        world.kill(name)
+        world.start(name)
+    with faults.lagging("rows", 30):
+        for key in KEYS:
+            await clients.write(clients.new_put(key), "east")
+        await asyncio.sleep(1)
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+            for key in KEYS if conflicting else ():
+                await clients.write(clients.new_put(key), "west")
+    await asyncio.sleep(5)
+    assert (await operator.order(Rejoin("east"))).outcome == "done"
+    for number, key in enumerate(KEYS, 1000):
+        assert (await clients.write(Change(number, key, deleted=True), "west")).outcome == "acknowledged"
+    for site in ("east", "west"):
+        assert (await operator.order(Switch(site))).outcome == "done"
+    assert held
+    woken.set()
+    await asyncio.sleep(5)
+    assert {(await clients.read(key, site)).outcome for key in KEYS for site in ("east", "west")} == {"absent"}
+
+
+@pytest.mark.parametrize("conflicting", [False, True])
+def test_a_page_that_an_auditor_finishes_long_after_crosses_no_delete(conflicting):
+    assert run_script(partial(finish_pages_after_later_moves, conflicting), Layout(auditors=2)).offences == []
 
 
 async def rejoin_with_a_hung_content_store(world, clients, faults, operator):
