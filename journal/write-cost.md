@@ -34,8 +34,8 @@ of calls: five for a write, and six for a read that misses the cache.
 | --- | --- | --- | --- |
 | None | 137, 140 | 195, 206 | |
 | redis-py for the cache | 133, 139 | 215, 206 | yes, for its CPU time |
-| That, and Shenandoah for Cassandra | 133, 139 | 233, 220 | no |
-| That, and the parallel collector | 143 | 1,367 | no |
+| That, and Cassandra on `-XX:+UseShenandoahGC -Xms1g` | 133, 139 | 233, 220 | no |
+| That, and Cassandra on `-XX:+UseParallelGC -Xms1g -Xmn500m` | 143 | 1,367 | no |
 | That, and four web processes for six | 161 | 358, and 2,340 refusals | no |
 
 **Cassandra's collector was our wrong guess.** G1 stops for about 20 ms every 1.3 to 3 s, which looks just like a p99. Shenandoah
@@ -45,7 +45,7 @@ The web processes' own collector did not run once in 20 s.
 **The clients were timing their own collector.** In those runs, one request in a hundred left the load generator 28 to 42 ms late, and latency
 counts from when a request is due. On a busy machine the collector took 3 of a client's roughly 12 s of CPU time, in pauses of up to 72 ms that freed
 nothing. The clients now use the product's threshold. This is a gain in the measuring and not in the product, so it flatters any
-comparison with an earlier commit's figures. The table above is from before it.
+comparison with an earlier commit's figures. The table above is from before it, and its effect on the p99 has not been measured on a quiet machine.
 
 ### The cache client
 
