@@ -67,11 +67,25 @@ The seeds that the first release left open are explained in [going alone](going-
   or a report by what happened only afterwards. Someone who had not written them reviewed each changed check.
 - Seed 825105 at `de3cab6` never ended: it took 32 GB and was killed, and its batch is not counted. Both sites had lost their rows, and each lane read the
   journal afresh twenty times a second while it waited for a copy. With the garbage collector off, that piles up. The waiting is a
-  stated limit. The wasted reading is not mended.
+  stated limit. A lane that waits now reads the journal once in 10 s.
 
 The same commit, `ca996fb`, failed 5 of 200 random drills on real stores, and the simulator could have found only one of the four causes. Two drills hit a crash in
 a native driver. One was the drill's haste. One showed that the simulator's check was blind: it dated a body from its newest resend, so a resend that crossed
 a delete looked new. Neither kind of evidence replaces the other.
+
+## What the judge could not see
+
+Three faults were found by other means after 100,000 seeds had passed over them. Each rule below has a case in `test_safeguards.py` that breaks it with the fix taken out.
+
+| Blind to | Why | Now |
+| --- | --- | --- |
+| A rival writer | Every write in a voided epoch was excused, since two sites that each go on alone may count in either order. | Only if the order that gave that site the writing, with `--confirm-down`, came after the higher epoch had opened. |
+| Two successes for one `If-Match` | Conditions were judged by what databases committed. | Also by what clients were told. |
+| "Not found" at a rejoined site | Reads were not judged for freshness once any store had lost data. | A site whose own rows never went back must still hold what it has shown. |
+| Transactions | No client made one. | An application commits them in a third of the seeds. Their keys are ordinary ones, so their repair is not covered. |
+
+The third rule was first too strict, and failed 1001712 at `1ffed57` and 2000475 at `1d0b823`. One of the standby's readers had passed over the cache and seen a new row,
+while the cache still said "not found". The standby may trail, so the rule now also looks at the site's rows.
 
 ## Wrong guesses
 
