@@ -10,6 +10,7 @@ from siteswitch_lab.drills import (
     planned,
     pressure,
     sites,
+    starved,
     zombies,
 )
 from siteswitch_lab.drills.base import NO_FAILOVER, Drill
@@ -53,6 +54,7 @@ DRILLS = (
     Drill("saturated-link", pressure.saturated_link, NO_FAILOVER),
     Drill("overload", pressure.overload, NO_FAILOVER, {"web": 1}),
     Drill("swamped-stores", pressure.swamped_stores, NO_FAILOVER, HA),
+    Drill("starved-content", starved.starved_content, NO_FAILOVER, {"shards": 4}),
     Drill("full-disks", pressure.full_disks, NO_FAILOVER, {"size": "small"}),
     Drill("frozen-site", sites.frozen_site),
     Drill("second-failover", sites.second_failover),

@@ -9,9 +9,14 @@ from contextlib import contextmanager, suppress
 
 import psutil
 
+from siteswitch_lab.drills.base import switch_under_load
+from siteswitch_lab.judge.trial import RECOVERY_SECONDS, Trial
 from siteswitch_lab.lab import Lab
 
 _PERIOD_SECONDS = 0.1
+SHARE = 0.12
+BACKLOG_SECONDS = 20
+MOST_FAILED = 0.05
 
 
 @contextmanager
@@ -39,3 +44,35 @@ def starved(lab: Lab, name: str, share: float) -> Iterator[None]:
         over.set()
         stutterer.join()
         hold_to(processors)
+
+
+def starved_content(trial: Trial) -> None:
+    """The writer's auditors come back to a backlog on a slow Cassandra. They finish, and writes go on meanwhile."""
+    site, pages = trial.writer, {"file_share": 0, "delete_share": 0, "listing_share": 0, "zipf": 0}
+    auditors = [node.name for node in trial.lab.nodes(site, "auditor")]
+
+    def caught_up() -> bool:
+        behind = trial.status().get("sites", {}).get(site, {}).get("stores", {}).get("content", {})
+        return behind.get("behind_seconds") is not None and behind["behind_seconds"] < BACKLOG_SECONDS / 2
+
+    trial.fault("kill", *auditors)
+    with trial.load(writes_per_second=1000, reads_per_write=0, **pages):
+        time.sleep(BACKLOG_SECONDS)
+    with trial.load(writes_per_second=10, **pages):
+        time.sleep(10)  # For Cassandra to put that load away.
+        with starved(trial.lab, f"{site}-content-0", SHARE):
+            alone = trial.now()
+            time.sleep(10)
+            trial.fault("start", *auditors)
+            began = trial.now()
+            done = trial.wait_until(caught_up, RECOVERY_SECONDS)
+            ended = trial.now()
+    writes = [call for call in trial.calls() if call.method == "PUT"]
+    trial.premise(all(c.status < 500 for c in writes if alone < c.start < began), "a store that bore the writes alone")
+    trial.expect(done, f"the auditors catch up while the store is slow: they were given {ended - began:.0f} s")
+    beside = [call for call in writes if began < call.start < ended]
+    failed = sum(call.status >= 500 or call.status <= 0 for call in beside)
+    trial.expect(
+        failed <= MOST_FAILED * len(beside), f"19 writes in 20 succeed meanwhile: {failed} of {len(beside)} failed"
+    )
+    switch_under_load(trial)
