@@ -5,17 +5,12 @@ The lab is from `siteswitch lab up --shards 4 --pages 20000 --media 100`.
 """
 
 import asyncio
-import os
 import re
 import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
 from pathlib import Path
-
-import psutil
 
 from siteswitch.stores.postgres import PostgresRows
 from siteswitch_lab.bench.base import percentiles_ms
@@ -37,22 +32,6 @@ async def rewind(lab: Lab, site: str, to: int | None) -> int:
     return min(stood)
 
 
-@contextmanager
-def first_in_line(lab: Lab, name: str) -> Iterator[None]:
-    """So that other jobs on its processor do not change its share. It needs root."""
-
-    def renice(nice: int) -> None:
-        for thread in psutil.Process(lab.pid(name)).threads():
-            with suppress(ProcessLookupError):
-                os.setpriority(os.PRIO_PROCESS, thread.id, nice)
-
-    renice(-15)
-    try:
-        yield
-    finally:
-        renice(0)
-
-
 def main() -> None:
     lab, site, share, seconds = Lab(sys.argv[1]), sys.argv[2], float(sys.argv[3]), float(sys.argv[4])
     auditors = [node.name for node in lab.nodes(site, "auditor")]
@@ -67,7 +46,7 @@ def main() -> None:
         trial.settle(drained=True)
         time.sleep(10)  # For the sweeping.
         logged = {name: lab.log(name).stat().st_size for name in auditors}
-        with first_in_line(lab, f"{site}-content-0"), starved(lab, f"{site}-content-0", share), trial.load():
+        with starved(lab, f"{site}-content-0", share), trial.load():
             time.sleep(10)
             asyncio.run(rewind(lab, site, mark))
             began, behind, notes = trial.now(), [], set()

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 
 from siteswitch.auditor import lanes
 from siteswitch.protocol.messages import Read
-from siteswitch.stores.base import StoreError
+from siteswitch.stores.base import Busy, StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import SITES, Layout
 from siteswitch_lab.simulation.run import run_script
@@ -88,6 +88,26 @@ async def fail_every_few_hundred_checks(world, clients, faults, operator):
 
 def test_a_lane_keeps_what_it_checked_before_a_failure():
     assert run_script(fail_every_few_hundred_checks, Layout(), 0).offences == []
+
+
+async def time_out_the_beacon(world, clients, faults, operator):
+    content = world.storage.sites["west"].content
+
+    async def too_busy(*_):
+        raise Busy("write timeout")
+
+    content.set_beacon, marks = too_busy, []
+    await write(clients, PAGES)
+    for _ in range(100):
+        await asyncio.sleep(0.05)
+        marks.append(mark(world, "west", "content"))
+    assert marks == sorted(marks)
+    assert marks[0] < marks[-1]
+    del content.set_beacon
+
+
+def test_a_store_that_says_it_is_busy_is_not_checked_again():
+    assert run_script(time_out_the_beacon, Layout(), 0).offences == []
 
 
 async def keep_one_file_unreadable(world, clients, faults, operator):

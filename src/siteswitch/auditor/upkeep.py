@@ -8,7 +8,7 @@ from siteswitch.config import BodyStore
 from siteswitch.protocol.messages import Marks
 from siteswitch.protocol.versions import Version, sequence_of, show
 from siteswitch.site import Site
-from siteswitch.stores.base import StoreError
+from siteswitch.stores.base import Busy, StoreError
 from siteswitch.waiting import together
 
 log = logging.getLogger(__name__)
@@ -54,17 +54,24 @@ class Publisher:
 
 
 async def tend_beacon(site: Site, store: BodyStore) -> None:
-    """Keep the store's watermark inside the store, and take the lane back if the store turns out older than that."""
+    """Keep the store's watermark inside the store, and take the lane back if the store turns out older than that.
+
+    It begins by undoing all that was checked since the last beacon, since a store that failed may have been restored.
+    One that says it is busy has not been, and could least afford to have that checked again.
+    """
     bodies = site.stores.bodies[store]
     expected: Version | None = None
     while True:
-        found = await bodies.beacon()
-        if expected is None or found < expected:
-            if expected is not None:
-                log.warning("%s went back from %s to %s", store, show(expected), show(found))
-            await together(rows.rewind(store, found) for rows in site.stores.rows)
-        expected = max((await site.stores.marks())[store], 1)  # Above what an empty store answers.
-        await bodies.set_beacon(expected)
+        with contextlib.suppress(Busy):
+            found = await bodies.beacon()
+            if expected is None or found < expected:
+                if expected is not None:
+                    log.warning("%s went back from %s to %s", store, show(expected), show(found))
+                await together(rows.rewind(store, found) for rows in site.stores.rows)
+            mark = max((await site.stores.marks())[store], 1)  # Above what an empty store answers.
+            expected = min(found, mark)  # The write may or may not land.
+            await bodies.set_beacon(mark)
+            expected = mark
         await asyncio.sleep(1)
 
 

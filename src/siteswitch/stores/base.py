@@ -28,6 +28,10 @@ class NodeSilent(StoreError):
     """The node that was given a write has frozen, and others have not. The write may still land there."""
 
 
+class Busy(StoreError):
+    """The store itself answered that it could not do this in time. So it is running."""
+
+
 class NotSent(StoreError):
     """The request certainly had no effect: it never left, or the store rolled it back."""
 

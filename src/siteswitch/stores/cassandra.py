@@ -17,7 +17,10 @@ from typing import Any
 import acsylla  # type: ignore[import-untyped]
 from acsylla.errors import (  # type: ignore[import-untyped]
     CassErrorLibNoHostsAvailable,
+    CassErrorServerOverloaded,
+    CassErrorServerReadTimeout,
     CassErrorServerUnauthorized,
+    CassErrorServerWriteTimeout,
     CassException,
 )
 
@@ -25,7 +28,7 @@ from siteswitch.config import ContentConfig, authority, split_address
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
-from siteswitch.stores.base import ObjectId, StoreError
+from siteswitch.stores.base import Busy, ObjectId, StoreError
 from siteswitch.stores.cassandra_timestamps import PLAIN, removal_above
 from siteswitch.stores.endpoints import DEADLINE_SECONDS, Connection, Endpoints
 from siteswitch.stores.object_names import name_of, object_of
@@ -40,6 +43,7 @@ _REMOVALS_AT_ONCE = 2
 _PAGE = 1000
 _LOWEST_TOKEN = -(1 << 63)
 _REOPEN_AFTER_SECONDS = 5.0
+_BUSY = (CassErrorServerOverloaded, CassErrorServerReadTimeout, CassErrorServerWriteTimeout)
 _FORBIDDEN = "forbidden"
 
 TABLES = {
@@ -269,7 +273,12 @@ class CassandraBodies:
         await asyncio.gather(*(host.close() for host in self._hosts))
 
     async def _execute(self, query: str, *values: Any, sent_bytes: int = 0) -> list[tuple[Any, ...]]:
-        return await self._nodes.call(lambda host: host.execute(query, values), sent_bytes)
+        try:
+            return await self._nodes.call(lambda host: host.execute(query, values), sent_bytes)
+        except StoreError as error:
+            if isinstance(error.__cause__, _BUSY):
+                raise Busy(str(error)) from error
+            raise
 
     async def _commit_log_sync(self, host: _Host) -> str | None:
         """Each node has its own setting. None if the node does not answer, which its neighbours make up for."""

@@ -21,13 +21,17 @@ MOST_FAILED = 0.05
 
 @contextmanager
 def starved(lab: Lab, name: str, share: float) -> Iterator[None]:
-    """Hold the node to one processor, and let it run for only this share of each tenth of a second."""
+    """Hold the node to one processor, and let it run for only this share of each tenth of a second.
+
+    Under root it also comes first there, so that other jobs do not shrink that share.
+    """
     process, processors, over = psutil.Process(lab.pid(name)), os.sched_getaffinity(0), threading.Event()
 
-    def hold_to(allowed: set[int]) -> None:
+    def hold_to(allowed: set[int], nice: int) -> None:
         for thread in process.threads():
-            with suppress(ProcessLookupError):
+            with suppress(ProcessLookupError, PermissionError):
                 os.sched_setaffinity(thread.id, allowed)
+                os.setpriority(os.PRIO_PROCESS, thread.id, nice)
 
     def stutter() -> None:
         while not over.wait(share * _PERIOD_SECONDS):
@@ -35,7 +39,7 @@ def starved(lab: Lab, name: str, share: float) -> Iterator[None]:
             time.sleep((1 - share) * _PERIOD_SECONDS)
             process.send_signal(signal.SIGCONT)
 
-    hold_to({sorted(processors)[process.pid % len(processors)]})
+    hold_to({sorted(processors)[process.pid % len(processors)]}, nice=-15)
     stutterer = threading.Thread(target=stutter)
     stutterer.start()
     try:
@@ -43,7 +47,7 @@ def starved(lab: Lab, name: str, share: float) -> Iterator[None]:
     finally:
         over.set()
         stutterer.join()
-        hold_to(processors)
+        hold_to(processors, nice=0)
 
 
 def starved_content(trial: Trial) -> None:
