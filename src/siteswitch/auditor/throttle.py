@@ -24,6 +24,8 @@ T = TypeVar("T")
 _FEWEST: dict[BodyStore, int] = {"content": 50, "blobs": 16}
 """Also how many are checked or removed in one call."""
 _REMOVALS_AT_ONCE: dict[BodyStore, int] = {"content": 2, "blobs": 1}
+_REMOVAL_WEIGHT: dict[BodyStore, int] = {"content": 8, "blobs": 1}
+"""How many checks one removal counts as. In Cassandra it is a read and a synced write."""
 _WIDEST_TIMES = 16
 _SLOW_S = 0.5
 """Beyond the store's quickest answer. Guards begin to refuse writes at three times this."""
@@ -40,6 +42,7 @@ def throttled(stores: dict[BodyStore, Bodies]) -> dict[BodyStore, Bodies]:
 class _Throttled:
     def __init__(self, bodies: Bodies, name: BodyStore) -> None:
         self._bodies, self._fewest, self._removals = bodies, _FEWEST[name], _REMOVALS_AT_ONCE[name]
+        self._removal_weight = _REMOVAL_WEIGHT[name]
         self._window = Window(4 * self._fewest)
         self._quickest_s = math.inf
         self._narrowed_at = self._swamped_at = self._rest_until = -math.inf
@@ -68,7 +71,7 @@ class _Throttled:
                 latest = clock.now() + _MOST_REMOVAL_WAIT_S
                 while (wait_s := min(self._swamped_at + _RECOVERY_S, latest) - clock.now()) > 0:
                     await asyncio.sleep(wait_s + 0.01)
-            await self._call(partial(self._bodies.remove, part), bodies=len(part))
+            await self._call(partial(self._bodies.remove, part), bodies=self._removal_weight * len(part))
 
         await each(batches(objects, self._fewest), remove, self._removals)
 

@@ -14,7 +14,8 @@ from siteswitch_lab.judge.trial import RECOVERY_SECONDS, Trial
 from siteswitch_lab.lab import Lab
 
 _PERIOD_SECONDS = 0.1
-SHARE = 0.12
+SHARE = 0.35
+"""With a third of this, a Cassandra that is still compiling its code fails the writes with no auditor running."""
 BACKLOG_SECONDS = 20
 MOST_FAILED = 0.05
 
