@@ -59,6 +59,7 @@ To see why the system has its shape, read the first five.
 | [write-cost](write-cost.md) | Where a steady write's CPU time goes, and why the cache client changed |
 | [standby-reads](standby-reads.md) | A read at the standby waits for a body that is on its way. |
 | [write-gaps](write-gaps.md) | What one failed node costs the writers, and what shortened it |
+| [congestion](congestion.md) | Auditors back off from a slow store and keep their progress, and their lanes share one reader. |
 | [scale](scale.md) | Relays, hot keys, and what 162 machines showed |
 
 ## Evidence

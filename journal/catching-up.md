@@ -34,6 +34,27 @@ Cassandra, so we halved the copies in flight. That cost no time. We did not run 
 The target of 20 s is still missed. The switch keeps 24 or 25 of the 32 threads busy, and no single process is at its limit.
 Reading the peer's content in batches is the next thing to try.
 
+### With lanes that back off
+
+These runs alternated, between `4657207` and the [new lanes](congestion.md), which also read the peer's content sixteen bodies to a request, with 384 in flight.
+The host was starving the machine, by a different amount in each run. Every verdict was `pass`.
+
+| Lanes | CPU-seconds spent waiting for the host | Command, s | Pause, s | Client errors |
+| --- | --- | --- | --- | --- |
+| Old | 180 | 26.3 | 0.52 | 0 |
+| New | 614 | 49.3 | 0.83 | 2,133 |
+| New | 768 | 48.4 | 1.01 | 72 |
+| New | 840 | 79.1 | 1.31 | 5,854 |
+| Old | 871 | 58.1 | 0.93 | 11,845 |
+| Old | 1,498 | 115.9 | 5.71 | 27,546 |
+
+The times follow the host, and show neither a gain nor a loss. The target is still missed, and the new lanes have no run on a quiet machine.
+
+We had taken content for the limit. But files were last to catch up in all six runs, or tied for it. In the new runs the window on the standby's Garage kept narrowing, so its
+requests took over half a second, while that on its Cassandra was mostly wide open. An auditor used half a core. With no other load, content is copied at 3,000 to 5,000 pages a second
+([copying.py](catching-up/copying.py)), and batched reads saved no processor time there. What to try next is the blob store's rate of uploads, and not letting the
+heir take the files over while they are still seconds behind: their lag rose again at the end of every run.
+
 ### Copying only the newest body: dropped
 
 It saves copies, but lets a watermark pass a body that the site does not hold. Say that a page lists version 1 of a file, and version

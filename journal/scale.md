@@ -71,7 +71,7 @@ We had about 20 minutes of 170 cores. Starting took six, and six machines never 
   cleared in 20 s. Each of 16 lanes allowed itself 16 queries of 50 bodies, and one timeout makes a lane start its batch again. Hints were being replayed too, so the lanes may not be the whole cause.
 - **The fix is unproven.** One process's lanes now share those 16 queries, which is a quarter of the load with four auditors. [digests.py](scale/digests.py) tries the same checks on one
   Cassandra node held to one core. It could not make anything time out: both forms took 0.5 to 0.6 s once warm, and the slowest read beside them took 0.09 to 0.19 s, against 0.21 to 0.28 s
-  without the limit. The first, cold round had the limit and took 1.6 s. A lane should also keep what it has checked, and wait longer after a timeout. Neither is built.
+  without the limit. The first, cold round had the limit and took 1.6 s. A lane should also keep what it has checked, and wait longer after a timeout. Both were [built later](congestion.md), when a slower node did show it.
 - **The rejoin did not end.** After 101 s it was still in its first step, with content 7,683 keys behind for the last 50 and no client load. The machine time was used up, and we had not
   fetched the auditors' logs. We judged the record afterwards, without its closing reads.
 - **The benchmark had a fault of its own.** It took a write from before the failover for the first one after it, and gave a negative time. The published figure is from the corrected code.
