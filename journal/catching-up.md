@@ -50,7 +50,7 @@ The host was starving the machine, by a different amount in each run. Every verd
 
 The times follow the host, and show neither a gain nor a loss. The target is still missed, and the new lanes have no run on a quiet machine.
 
-We had taken content for the limit. But files were last to catch up in all six runs, or tied for it. In the new runs the window on the standby's Garage kept narrowing, so its
+No one store is the limit: content and files both trailed until the last seconds. In the new runs the window on the standby's Garage kept narrowing, so its
 requests took over half a second, while that on its Cassandra was mostly wide open. An auditor used half a core. With no other load, content is copied at 3,000 to 5,000 pages a second
 ([copying.py](catching-up/copying.py)), and batched reads saved no processor time there. What to try next is the blob store's rate of uploads, and not letting the
 heir take the files over while they are still seconds behind: their lag rose again at the end of every run.

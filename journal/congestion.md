@@ -60,7 +60,7 @@ The cost is a slower start. With no other load, [copying.py](catching-up/copying
 Neither is explained. The three causes above can each hold a mark still, and a fourth was found by reading. The pacer halves the copies in flight whenever
 the site's keeper trails by 60 ms, and grows by 5%. A busy machine causes such delays with the link idle, and a few in a hundred pin it at four copies.
 Four auditors would then copy about 160 pages a second, and move no mark until a batch was done: 7,683 keys would take 48 s. That fits, but we never saw it.
-The pacer now allows 300 ms while a witness answers, and counts a small page as an eighth of a copy. In three runs of `bench behind` it then never braked.
+The pacer now allows 300 ms while a witness answers, and counts a small page as an eighth of a copy. In three runs of `bench behind` no sample of it then showed it braking.
 
 We also guessed that an idle journal's sparse entries look like trailing. They cannot, with a heartbeat every 100 ms.
 
