@@ -30,8 +30,6 @@ _QUICK_ROUND_TRIPS = 3
 _UNLIMITED = 1024
 _STARVED_S = 0.06
 """How far the journal may trail, beyond a round trip."""
-_STARVED_WITH_WITNESS_S = 0.3
-"""Then only deletes wait for it. A busy machine or disk delays a keeper by more than the above, with the link idle."""
 _GROWTH = 1.05
 _PAUSE_S = 0.05
 
@@ -83,7 +81,7 @@ class Pacer:
     async def turn(self, size: int) -> AsyncIterator[None]:
         window, weight = self._window, min(8, 1 + 8 * size // _WHOLE_BYTES) / 8
         idle = not window.running and clock.now() - self._ended_at > _IDLE_S
-        if idle and not self._witnessed:
+        if idle and len(quorum.holding(self._journal.places, self._journal.tips)) < 3:
             window.limit, self._doubling = _FIRST, True
         if window.running + weight > _FEWEST and (self._steering is None or self._steering.done()):
             self._steering = self._tasks.spawn(self._steer())
@@ -96,14 +94,10 @@ class Pacer:
         finally:
             self._ended_at = clock.now()
 
-    @property
-    def _witnessed(self) -> bool:
-        return len(quorum.holding(self._journal.places, self._journal.tips)) > 2
-
     async def _steer(self) -> None:
         window = self._window
         while window.running > _FEWEST or window.waiting:
-            if await self._trailing_s() > (_STARVED_WITH_WITNESS_S if self._witnessed else _STARVED_S):
+            if await self._trailing_s() > _STARVED_S:
                 window.limit, self._doubling = max(_FEWEST, min(window.limit, window.running) / 2), False
             elif window.waiting:
                 window.limit = min(_UNLIMITED, window.limit * _GROWTH)
