@@ -98,8 +98,9 @@ class _Throttled:
                     self._slow = True
             elif began >= self._narrowed_at:
                 self._slow = False
-                if window.waiting:
-                    window.limit = min(window.limit + _GROWTH * bodies, _WIDEST_TIMES * self._fewest)
+                if window.waiting and late_s < _SLOW_S / 2:  # Answers lag behind the window, which would overshoot.
+                    growth = _GROWTH * min(bodies, window.limit)
+                    window.limit = min(window.limit + growth, _WIDEST_TIMES * self._fewest)
             return answer
 
     def _narrow(self, began: float, late_s: float) -> bool:
