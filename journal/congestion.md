@@ -46,7 +46,9 @@ so a store too slow to answer anything in 10 s still undoes the work since its l
 | A window that narrows when an answer is 0.5 s late, down to 50 bodies | At 6%, 394 of 603 writes failed and the mark never moved. Removals still timed out. |
 | And rests between requests, and one part of removals in 5 s | At 6%, 229 of 805 failed, and 3,700 keys were passed in 80 s. |
 | And no removals for 10 s after trouble, and no going back on a busy beacon | The drill at 35%: 28 of 335 failed, all in the 8 s when sweeping began. |
-| **And a removal counts as eight checks** | DRILL_FIGURES |
+| **And a removal counts as eight checks** | None of 134 failed, and the lanes had caught up in 13 s. |
+
+Last, the window was made to grow only on answers under 0.25 s late. In the simulator it had overshot, and held a write for 2.1 s. After its first seconds, the worst is now 1.0 s.
 
 At 6% the live writes alone took 0.4 to 5 s at the median, from run to run, so those rows show a direction and no more. We did not run the last two forms there.
 
@@ -60,7 +62,8 @@ The cost is a slower start. With no other load, [copying.py](catching-up/copying
 Neither is explained. The three causes above can each hold a mark still, and a fourth was found by reading. The pacer halves the copies in flight whenever
 the site's keeper trails by 60 ms, and grows by 5%. A busy machine causes such delays with the link idle, and a few in a hundred pin it at four copies.
 Four auditors would then copy about 160 pages a second, and move no mark until a batch was done: 7,683 keys would take 48 s. That fits, but we never saw it.
-The pacer now allows 300 ms while a witness answers, and counts a small page as an eighth of a copy. In three runs of `bench behind` no sample of it then showed it braking.
+The pacer now counts a small page as an eighth of a copy, so its floor is 32 pages. We also let it allow 300 ms while a witness answered, and took that back:
+in `saturated-link`, page writes then had a p99 of 1.6 s once the witness died. The [runs of `bench behind`](catching-up.md#with-lanes-that-back-off) had that allowance.
 
 We also guessed that an idle journal's sparse entries look like trailing. They cannot, with a heartbeat every 100 ms.
 
