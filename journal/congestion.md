@@ -1,7 +1,7 @@
 # Auditors on a store that cannot keep up
 
 On 162 machines the auditors' checks swamped a recovering Cassandra, and later a rejoin stalled ([scale.md](scale.md)). We had no logs of the
-stall, and no second run at that size. Everything here is from one shared 32-thread machine, at load averages of 40 to 160.
+stall, and no second run at that size. Everything here is from one shared 32-thread machine, at load averages of 40 to 180.
 
 ## Making it happen on one machine
 
@@ -46,7 +46,7 @@ so a store too slow to answer anything in 10 s still undoes the work since its l
 | A window that narrows when an answer is 0.5 s late, down to 50 bodies | At 6%, 394 of 603 writes failed and the mark never moved. Removals still timed out. |
 | And rests between requests, and one part of removals in 5 s | At 6%, 229 of 805 failed, and 3,700 keys were passed in 80 s. |
 | And no removals for 10 s after trouble, and no going back on a busy beacon | The drill at 35%: 28 of 335 failed, all in the 8 s when sweeping began. |
-| **And a removal counts as eight checks** | None of 134 failed, and the lanes had caught up in 13 s. |
+| **And a removal counts as eight checks** | None of 134 failed, and the lanes caught up in 13 s. A second run, at a load average of 175: 22 s, and **19 of 227 failed**, over the drill's limit. |
 
 Last, the window was made to grow only on answers under 0.25 s late. In the simulator it had overshot, and held a write for 2.1 s. After its first seconds, the worst is now 1.0 s.
 
@@ -54,6 +54,9 @@ At 6% the live writes alone took 0.4 to 5 s at the median, from run to run, so t
 
 The drill `starved-content` first gave a new Cassandra 12%. It failed three times with the new code and once with the old. In two of the three, writes were
 failing before the auditors had been started, so the drill was not testing them. It now gives 35%. The first of those runs showed lanes going back again and again, which is how we came to mend the third cause.
+
+**What is left.** In both runs that failed at 35%, the failures began with the sweeping. We think that they come from the other site: its Cassandra is quick, so its
+auditors sweep at full speed, and each removal is replicated to the slow one. No window sees that. It is a guess from the logs, and is not mended.
 
 The cost is a slower start. With no other load, [copying.py](catching-up/copying.py) caught up with 20,000 pages in 6.3 s, against 4.2 s before (one run each).
 
