@@ -95,3 +95,9 @@ version, and the delete was applied. The report took a conditional delete to rep
 Coverage-guided runs found nothing in 13 parsers. The configuration's was the weakest, at about 1,000 inputs a second, most of them spent on
 comments. Two inputs written by hand did what it had not: a number of 5,000 digits, and 600 open brackets, each ended in a traceback. They are now
 refused, and are among its examples. The runs do not see inside `msgspec` or `cmark`, so for edits and Markdown they were close to blind.
+
+## An abort in the last round trip
+
+The log of seed 2016324 at `9625a48`, read for another fault, had `abort` answer "is being aborted, before any fence" and the switch then finish. The heir
+had last looked for a cancellation before it connected to the old scribe. It now looks again as it fences. No rule of the judge saw this: it checks an
+operation's own outcome, not what one says of another.

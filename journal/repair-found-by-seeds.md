@@ -21,6 +21,7 @@ loss, removal queue, body), which marks have passed it, and who made the call. E
 | 353983 at `e26b701` | A site that had been given up on came back with an older finding, whose write had been released. | It is given up with the later one. |
 | 718766 at `de3cab6` | Two failovers each reported one write. The second finding was replayed and its write released while the first was away with its site. | It ends as the other finding of that version did. |
 | 830186 at `de3cab6` | A keeper's old disk had an intent without its fate, which the auditor had already used to note the write's request. The failover took the write for a resend of itself, and refused it. | A request vouches only for other versions, so the write is `maybe_lost`. |
+| 2016324 at `9625a48` | A failover declared a write lost, and was voided. The winning site had kept that write, and collected it as replaced while the other was rejoining. The other's finding then had no body to replay. | Neither site collects while one rejoins. |
 | 113960, 128727 | `rejoin` called every voided intent `lost`, and then waited for rows that had never committed. | It says `maybe_lost` where that is all that is known. |
 
 101608 and 128582 showed only as stray bytes, but the same steps can carry the `tombstones` mark past a delete that was not applied.

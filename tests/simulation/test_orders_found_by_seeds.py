@@ -8,7 +8,7 @@ from functools import partial
 import pytest
 
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol.cases import Failover, Reconcile, Switch
+from siteswitch.protocol.cases import Abort, Failover, Reconcile, Switch
 from siteswitch.protocol.messages import Inquire, Intend, Peek, Seize
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES
@@ -223,3 +223,24 @@ async def lose_the_old_site_in_the_pause(world, clients, faults, operator):
 
 def test_a_failover_does_not_wait_out_the_pause_of_a_switch_that_cannot_finish():
     assert run_script(lose_the_old_site_in_the_pause, Layout()).offences == []
+
+
+async def abort_between_the_drain_and_the_fence(world, clients, faults, operator):
+    call, aborts = world.network.call, []
+
+    async def abort_first(node, message, timeout_s):
+        if isinstance(message, Inquire) and node == "east-scribe-0" and world.loop.current.name == "west-scribe-0":
+            aborts.append(world.loop.start(world.loop.outside, operator.order(Abort())))
+            await asyncio.sleep(1)
+        return await call(node, message, timeout_s)
+
+    world.network.call = abort_first
+    switch = await operator.order(Switch("west"))
+    world.network.call = call
+    abort = await aborts[0]
+    assert "is being aborted" in abort.reason
+    assert (switch.outcome, operator.writer) == ("aborted", "east")
+
+
+def test_a_switch_that_abort_has_ended_does_not_fence():
+    assert run_script(abort_between_the_drain_and_the_fence, Layout()).offences == []

@@ -575,3 +575,31 @@ async def fail_over_to_a_full_copy_before_a_moot_loss_is_released(world, clients
 def test_a_full_copy_does_not_revive_a_loss_that_did_not_matter():
     script = fail_over_to_a_full_copy_before_a_moot_loss_is_released
     assert run_script(script, Layout(journal_records=150)).offences == []
+
+
+async def replace_a_write_that_a_voided_failover_took_as_lost(world, clients, faults, operator):
+    with faults.lagging("rows", 30), faults.lagging("blobs", 30):
+        await write(clients)
+        with faults.stopped("east"):
+            await operator.order(Failover("west", confirm_down=("east",)))
+    with faults.stopped("west"):
+        for _ in range(2):  # The second time, it counts past west.
+            for name in world.named("east"):
+                world.kill(name)
+                world.start(name)
+            await operator.order(Failover("east", confirm_down=("west",)))
+        await write(clients)
+        world.kill("west-controller-0")  # So east does not hear of its finding yet.
+    await asyncio.sleep(3)
+    state = world.state()
+    assert state.writer == "east"
+    await world.ask(
+        "east-web-0", world.network.call(state.scribe, Standing("west", "rejoining", state.operation), 3), 5
+    )
+    await asyncio.sleep(10)
+    world.start("west-controller-0")
+
+
+def test_nothing_is_collected_before_a_rejoin_has_seen_what_the_other_site_took_as_lost():
+    script = replace_a_write_that_a_voided_failover_took_as_lost
+    assert run_script(script, Layout(witness=False, revisions=1)).offences == []

@@ -82,7 +82,8 @@ async def retire(site: Site, shard: int) -> None:
     # A repair may have to fall back on an older revision.
     repairing = state.failover or any(s == "open" for _, s in await site.stores.casebook.counts())
     # Until a site has rejoined, what supersedes a revision here may be a lost write that it has yet to set aside.
-    rejoining = state.sites[site.name].standing != "member"
+    # And the other site may turn out to have declared one lost, in a failover that has been voided.
+    rejoining = state.sites[site.name].standing != "member" or state.sites[site.peer_name].standing == "rejoining"
     superseded_through = 0 if repairing or rejoining else state.verified_everywhere()
     while await rows.retire(deleted_through, superseded_through, site.config.retention.revisions, _BATCH) >= _BATCH:
         pass

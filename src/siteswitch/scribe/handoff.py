@@ -78,6 +78,8 @@ async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[T
         drain = await _drain_while_writing(site, order, move, tasks)
         state = _unchanged(site, order)
         await site.network.call(state.scribe, m.Inquire(""), 3.0)  # Connect now, not inside the pause.
+        if move.cancelled:
+            raise GaveUp("an operator ended it")
         move.step(cases.FENCE)
         move.fenced_at = clock.now() + site.journal.round_trip_s / 2
         call = m.Yield(move.progress.operation, state.epoch, scribe, _budget_s(site, order))
