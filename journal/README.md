@@ -4,7 +4,7 @@ Each page records one problem: how we knew of it, the options and their numbers,
 Pages speak of the code as it was then, and the [manual](../README.md#manual) of how it is now. The
 [glossary](../docs/glossary.md) has the terms. The folders hold the scripts and patches behind the figures.
 
-To see why the system has its shape, read the first five.
+To see why the system has its shape, read the first four.
 
 ## The protocol
 
@@ -33,6 +33,7 @@ To see why the system has its shape, read the first five.
 | [object-names](object-names.md) | How any key becomes a name that S3 stores accept |
 | [store-endpoints](store-endpoints.md) | When to give up on a store's node and ask another |
 | [store-tls](store-tls.md) | How the stores' ports are closed to strangers |
+| [vanished-bodies](vanished-bodies.md) | How the auditors notice a store that has lost some of its bodies |
 | [audit](audit.md) | What an audit may judge and remove while writes go on |
 | [collection](collection.md) | What had to change for disk use to level off |
 | [real-stores](real-stores.md), [other-peoples-stores](other-peoples-stores.md), [assumptions](assumptions.md) | Where the adapters were wrong about real servers, and the fix for each |
