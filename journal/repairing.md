@@ -57,11 +57,25 @@ the machine waited for it. Before, the same benchmark gave 1.1 to 1.8, 3.8 to 9.
 | --- | --- | --- | --- | --- | --- | --- |
 | Bodies | Shared pages, and an early start | 1.42 | 4.0 | 20.7 | 2.3 | 176 |
 | Rows and bodies | The same | 2.63 | 5.3 | 32.5 | 10.2 | 240 |
+| Bodies | **And trusted files, half a share for the controller, and split commits** (`7e1f15b`) | 1.16 | 2.9 | 16.7 | 1.6 | 14 |
+| Rows and bodies | The same | 2.76 | 5.0 | 27.6 | 8.7 | 121 |
 
 On a machine with a load of 160, the second scenario gave 3.1, 6.1 and 48.5 s: sharing gains little when no core is free.
+The runs did not alternate, and the later ones waited less for their host, so they do not show what the last three changes gave.
+
+`bench report --rate 3800` took 18.0 s for 600,000 keys at `7e1f15b`, against 28.1 s before. The controller peaked at 242 MiB, and no auditor
+passed 211 MiB in any of these runs. The controller is still busy throughout: it reads the journal three times and records every line.
+
+We aimed at half of each target, and reached it nowhere. With rows stalled, opening writes still misses its 2 s and the report is at its limit.
+The promotion is unchanged. For 57,000 losses its scribe decodes, checks, journals, sets aside and evicts, in 1.6 to 2.1 s against 0.5 with none,
+and no one of those stands out. Only opening writes before the losses are recorded would remove that, and every promise about resends rests on the order.
 
 ## Finding what lags
 
 `bench blobs` could name the lagging files only by failing over, and a dry run only counts keys above the watermarks. `lagging` reads the same
 intents and asks the stores about each. It starts on what the nearest keeper has while it asks a quorum where the journal ends, which hides that
 round trip. It reads entries that are not yet known to be safe, since with the writer dead they never will be.
+
+On the quiet machine, among 10,000 files, three listings of 1,000 took 0.69, 0.51 and 0.47 s. The failover and its export took 2.6 s. Against the
+34.9 s that `rclone` once took for a million, that would be 50 to 75 times, still short of 100. We did not run the million. On the busy machine
+the controller took 0.3 s of 0.65, nearly all of it the 1,000 requests to the blob store, and the command's own start took the rest.
