@@ -24,6 +24,8 @@ PROMISES = (
     "writer_reads_its_writes",
     "conditions_hold",
     "at_most_once",
+    "old_disk_hides_nothing",
+    "bodies_return",
     "repair",
     "recovers",
     "interface",
@@ -78,9 +80,10 @@ class Check:
                 self.tries[event["write"]].append(event)
         self.by_digest = {call["digest"]: call["write"] for call in self.of["write"] if "digest" in call}
         self.first_acks = [call for call in self.of["write"] if acknowledged(call) and "resend" not in call]
-        self.longest_pause = 0
+        self.longest_pause = self.older_reads = 0
         self.epochs()
         self.reports()
+        self.damage()
         self.commands()
         self.sweeps()
         self.trios()
@@ -136,9 +139,12 @@ class Check:
                     self.lines[key].append((version, operation["epoch"], line["finding"]))
             if first:
                 self.expect("interface", len(keys) == len(set(keys)), "two lines for one key", operation)
+                counted = operation["counts"] == collections.Counter(line["finding"] for line in lines)
+                self.expect("interface", counted or not operation["complete"], "counts are not of the lines", operation)
                 self.expect("report_in_time", operation["seconds"] <= 300, "over five minutes", operation)
                 whole = operation["complete"] or operation["order"]["confirm_down"] or operation["complete"] is None
                 self.expect("report_in_time", whole, "incomplete, though enough places answered", operation)
+        gave_up = [command["t0"] for command in self.of["command"] if "--give-up-on" in command["words"]]
         self.report_lines = sum(len(report["lines"]) for report in final.values())
         for report in final.values():
             listings = [c for c in self.of["command"] if c["words"][0] == "conflicts" and c["t0"] > report["t1"]]
@@ -148,7 +154,32 @@ class Check:
             for line in report["lines"]:
                 kept = line["state"] != "conflict" or (line["kind"], line["key"]) in listed
                 self.expect("repair", kept, "a conflict that is not listed", line)
+                calls = self.calls[f"{line['kind']}/{line['key']}"]
+                rivals = {call["write"] for call in calls if "write" in call and not refused(call)}
+                self.expect("repair", line["state"] != "conflict" or len(rivals) > 1, "a conflict with nothing", line)
+                ordered = line["state"] != "given_up" or any(when < report["t1"] for when in gave_up)
+                self.expect("repair", ordered, "given up on nobody's word", line)
                 self.expect("repair", line["state"] != "open", "open, though status counts none", line, report["t1"])
+
+    def damage(self):
+        """A line of the damage report excuses only a key that was written while the writer's database went back."""
+        self.damaged = collections.defaultdict(set)
+        for report in self.of["damage"]:
+            for line in report["lines"]:
+                key, version = f"{line['kind']}/{line['key']}", tuple(map(int, line["version"].split("-")))
+                if self.taken_back(self.calls[key]) and line["finding"] in ("lost", "maybe_lost"):
+                    self.damaged[key].add(version)
+                    self.states[key].append((version, line["state"]))
+        for event in self.of["vanished"]:
+            self.expect("bodies_return", not event["left"], "files stay away with no command", event)
+
+    def taken_back(self, calls):
+        """The times that the writer's database went back past one of these writes."""
+        writes = [call for call in calls if call["event"] == "write" and not refused(call)]
+        return [e for e in self.of["went_back"] if any(e["t0"] < w["t1"] and w["t0"] < e["t1"] for w in writes)]
+
+    def checkpoint_after(self, when):
+        return min((event["t1"] for event in self.of["checkpoint"] if event["t0"] > when), default=math.inf)
 
     def commands(self):
         acks = sorted(self.first_acks, key=lambda call: call["t1"])
@@ -181,6 +212,11 @@ class Check:
                 last[read["sweep"], read["key"]][read["site"]] = read
         checkpoints = {event["t0"] for event in self.of["checkpoint"]}
         read_backs = {event["t0"] for event in self.of["read_back"]}
+        switched = {event["t0"] for event in self.of["switched"]}
+        for read in self.of["read"]:
+            if read.get("sweep") in switched:
+                whole = "missing" not in (read.get("detail") or "")
+                self.expect("switch_loses_nothing", whole, "the new writer lacks a body", read)
         self.settled, self.missing = collections.defaultdict(list), collections.defaultdict(list)
         for (sweep, key), by_site in last.items():
             reads = list(by_site.values())
@@ -280,13 +316,12 @@ class Key:
         return self.check.tries[self.write_at[version]][0]["method"] == "DELETE"
 
     def is_reported(self, version, by_epoch=math.inf):
+        if any(at >= version for at in self.check.damaged[self.key]):
+            return True
         return any(at >= version and version[0] < epoch <= by_epoch for at, epoch, _ in self.check.lines[self.key])
 
-    def is_lost_and_unrepaired(self, settled, read):
-        """The manual lets such a key read as not found. `settled` is from the last checkpoint, so the loss is since."""
-        now = self.check.epoch_seen.before(read["t1"])
-        lines = self.check.lines[self.key]
-        return any(at > settled and epoch <= now and finding == "lost" for at, epoch, finding in lines)
+    def went_back_past(self, version):
+        return self.check.taken_back(self.check.tries[self.write_at[version]])
 
     def ended_as(self, version, *states):
         return any(at >= version and state in states for at, state in self.check.states[self.key])
@@ -318,7 +353,6 @@ class Key:
         if not at_writer and not is_final:
             if call["status"] == 404 and settled != NOTHING and call["event"] == "read":
                 holds = self.may_be_deleted(settled, call["t1"]) or self.ended_as(settled, "given_up")
-                holds = holds or self.is_lost_and_unrepaired(settled, call)
                 self.expect("no_wrong_data", holds, f"not found, though both sites had {settled}", call)
             return
         known, now = self.known.before(call["t0"]), check.epoch_seen.before(call["t1"])
@@ -333,6 +367,12 @@ class Key:
         moves = [op for op in check.failovers.values() if known[0] < op["epoch"] <= now]
         moved = any(site != call["site"] for epoch, site in check.site_of.items() if known[0] <= epoch <= now)
         promise = "report_omits_nothing" if moves else "switch_loses_nothing" if moved else "writer_reads_its_writes"
+        for event in self.went_back_past(known):
+            promise = "old_disk_hides_nothing"
+            if not is_final and event["t0"] < call["t1"] < check.checkpoint_after(event["t1"]) and not shows(known):
+                check.older_reads += 1  # Until it is fetched or reported, the key reads as the old disk has it.
+                if (known := self.known.before(event["t0"])) == NOTHING:
+                    return
         if shows(known):
             self.expect(promise, True, "")
             return
@@ -350,7 +390,10 @@ class Key:
             epoch = max((report["operation"]["epoch"] for report in reports), default=0)
             last = max((call["version"] for call in self.acks if call["t0"] < read["t1"]), default=None)
             if last and any(last[0] <= e < epoch and site != read["site"] for e, site in self.check.site_of.items()):
-                self.expect("report_omits_nothing", self.is_reported(last), "unavailable, and in no report", read)
+                healthy = max((c["t1"] for c in self.check.of["checkpoint"] if c["t1"] < read["t0"]), default=0)
+                since = self.check.epoch_seen.before(healthy)
+                listed = any(at >= last and by > since for at, by, _ in self.check.lines[self.key])
+                self.expect("report_omits_nothing", listed, "unavailable, and in no report", read)
 
     def in_order(self):
         versions = sorted(self.write_at)
@@ -399,6 +442,8 @@ def summary(check):
             "epochs": len(check.site_of),
             "failover reports": len(check.failovers),
             "report lines": check.report_lines,
+            "damage lines": sum(map(len, check.damaged.values())),
+            "older reads after an old disk": check.older_reads,
             "checkpoints": len(check.of["checkpoint"]),
             "episodes": len(check.of["episode"]),
         }

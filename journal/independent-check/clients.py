@@ -21,6 +21,7 @@ from yarl import URL
 SITES = ("east", "west")
 TIMEOUT_S = 12
 MOST_IN_FLIGHT = 700
+FLOODERS = 100
 ODD_ENDINGS = ("", "", "", "", " é/ü", "%2F", ',"x"', "?a#b")
 
 
@@ -167,9 +168,11 @@ class Clients:
         await self.read(site, self.lists[key], base, trio=trio)
         return seen
 
-    def choose(self, number):
+    def choose(self, number, fresh):
         pick = self.random
         kind = "page" if pick.random() < 0.7 else "media"
+        if fresh:
+            return "PUT", f"{kind}/once-{self.prefix}-{number}", "once"
         family = pick.choices(("hot", "warm", "held", "once"), (25, 20, 0 if self.holding else 25, 30))[0]
         if family == "once" and self.doomed and pick.random() < 0.25:
             self.doomed.rotate(pick.randrange(len(self.doomed)))
@@ -178,9 +181,18 @@ class Clients:
         key = f"{kind}/{family}-{self.prefix}-{index}{ODD_ENDINGS[index % len(ODD_ENDINGS)]}"
         return "DELETE" if family != "once" and pick.random() < 0.15 else "PUT", key, family
 
-    async def write(self):
+    async def flood(self, count):
+        """Writes that many new keys, as fast as they are taken."""
+
+        async def some():
+            for _ in range(count // FLOODERS):
+                await self.write(fresh=True)
+
+        await asyncio.gather(*(some() for _ in range(FLOODERS)))
+
+    async def write(self, fresh=False):
         pick, number = self.random, next(self.numbers)
-        method, key, family = self.choose(number)
+        method, key, family = self.choose(number, fresh)
         headers, facts, body = {}, {"write": number}, None
         if method == "PUT" and key.startswith("page/"):
             files = []
@@ -199,7 +211,7 @@ class Clients:
                 headers["If-Match"] = '"{}-{}"'.format(*self.versions[key])
             elif method == "PUT":
                 facts["if_absent"], headers["If-None-Match"] = True, "*"
-        if may_resend := pick.random() < 0.3:
+        if may_resend := not fresh and pick.random() < 0.3:
             headers["Idempotency-Key"] = f"{self.prefix}-{number}"
         for _ in range(4):
             status = await self.send(method, key, headers, body, facts)

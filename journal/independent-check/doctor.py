@@ -160,6 +160,55 @@ def restored_write_is_absent(events, check):
     raise StopIteration
 
 
+def rejoining_site_denies_a_lost_key(events, check):
+    """Both sites had it, and a later write to it was lost."""
+    for report in check.of["report"]:
+        for line in report["lines"]:
+            key = f"{line['kind']}/{line['key']}"
+            had = [read for read in check.settled[key] if read["t1"] < report["t1"]]
+            calm = all(call["method"] != "DELETE" for call in check.calls[key])
+            if line["finding"] == "lost" and calm and had and had[-1]["status"] == 200:
+                if all(state != "given_up" for _, state in check.states[key]):
+                    events.append(read := body_read(had[-1], report["t1"], other(report["operation"]["writer"])))
+                    return vanish(read)
+    raise StopIteration
+
+
+def conflict_has_no_rival(events, check):
+    for report in reversed(check.of["report"]):
+        for line in report["lines"]:
+            calls = check.calls[f"{line['kind']}/{line['key']}"]
+            if line["state"] == "restored" and len({call["write"] for call in calls if "write" in call}) == 1:
+                line["state"] = "conflict"
+                for command in check.of["command"]:
+                    if command["words"][0] == "conflicts":
+                        command["answer"]["conflicts"].append(line)
+                return
+    raise StopIteration
+
+
+def old_disk_loses_a_write_unreported(events, check):
+    for read in undeleted_reads(check):
+        if check.taken_back(check.calls[read["key"]]) and any(read is r for r in check.settled[read["key"]]):
+            return vanish(read)
+    for key, versions in check.damaged.items():
+        if versions and "/once-" in key and any(call in check.first_acks for call in check.calls[key][:2]):
+            for report in check.of["damage"]:
+                report["lines"] = [line for line in report["lines"] if f"{line['kind']}/{line['key']}" != key]
+            return None
+    raise StopIteration
+
+
+def file_stays_away(events, check):
+    next(iter(check.of["vanished"]))["left"] = ["v1/media/once"]
+
+
+def switch_leaves_a_body_behind(events, check):
+    began = next(iter(check.of["switched"]))["t0"]
+    read = next(read for read in check.of["read"] if read.get("sweep") == began)
+    read.update(status=503, version=None, detail="It is missing.")
+
+
 def sites_differ_in_the_end(events, check):
     vanish(next(reads for reads in check.settled.values() if reads and reads[-1]["status"] == 200)[-1])
 
@@ -186,6 +235,11 @@ FORGERIES = {
     condition_is_ignored: "conditions_hold",
     resend_takes_effect_twice: "at_most_once",
     restored_write_is_absent: "repair",
+    conflict_has_no_rival: "repair",
+    rejoining_site_denies_a_lost_key: "no_wrong_data",
+    old_disk_loses_a_write_unreported: "old_disk_hides_nothing",
+    file_stays_away: "bodies_return",
+    switch_leaves_a_body_behind: "switch_loses_nothing",
     sites_differ_in_the_end: "recovers",
     answer_names_another_site: "interface",
 }

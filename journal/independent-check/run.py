@@ -6,16 +6,21 @@ python run.py RECORD --config FILE --east URL,... --west URL,... --minutes 10   
 
 import argparse
 import asyncio
+import contextlib
 import json
+import os
 import random
+import signal
 import sys
 from pathlib import Path
 
 import aiohttp
 from clients import SITES, Clients, Record, other
+from obstore.store import S3Store
 
 COMMAND = str(Path(sys.executable).with_name("siteswitch"))
 STORES = ("rows", "content", "blobs", "cache")
+FLOOD = 3000
 
 
 class StuckError(Exception):
@@ -35,13 +40,28 @@ async def execute(arguments, limit_s):
     return process.returncode, output.decode(), errors.decode()
 
 
+async def describe(folder):
+    return json.loads((await execute(["lab", "info", "--json", "--dir", folder], 60))[1])
+
+
+def bucket(blobs):
+    return S3Store(
+        blobs["bucket"],
+        endpoint=blobs["endpoints"][0],
+        region=blobs["region"],
+        access_key_id=blobs["access_key"],
+        secret_access_key=blobs["secret_key"],
+        client_options={"allow_http": True},
+    )
+
+
 class Operator:
     """What the runbook says to do, through the `siteswitch` command alone."""
 
     def __init__(self, record, clients, config):
         self.record, self.clients, self.config = record, clients, config
         self.reported, self.unsettled = set(), set()
-        self.burnt = None
+        self.burnt, self.went_back = None, False
 
     def say(self, *words):
         print(f"{self.record.now():7.1f}", *words, flush=True)
@@ -57,6 +77,10 @@ class Operator:
             self.say(*words, "->", code, answer.get("epoch"), answer.get("counts"), answer.get("reason", "")[:170])
         return answer
 
+    async def lines(self, name):
+        code, output, _ = await execute(["-c", self.config, "report", "--operation", name, "--format", "jsonl"], 120)
+        return [json.loads(line) for line in output.split("\n") if line] if code in (0, 5) else None
+
     async def fetch_reports(self, again=False):
         for operation in (await self.command("history")).get("operations", []):
             name = operation["operation"]
@@ -64,10 +88,7 @@ class Operator:
                 continue
             if name in self.reported and not (again and name in self.unsettled):
                 continue
-            words = ["-c", self.config, "report", "--operation", name, "--format", "jsonl"]
-            code, output, _ = await execute(words, 120)
-            if code in (0, 5):
-                lines = [json.loads(line) for line in output.split("\n") if line]
+            if (lines := await self.lines(name)) is not None:
                 self.record.add("report", operation=operation, lines=lines)
                 self.reported.add(name)
                 self.unsettled.add(name)
@@ -106,19 +127,28 @@ class Operator:
                 await self.fetch_reports()
                 await self.command("rejoin", "--site", behind[0])
             elif status["open_findings"]:
-                await self.command("reconcile", *["--give-up-on", self.burnt] * bool(self.burnt))
+                answer = await self.command("reconcile", *["--give-up-on", self.burnt] * bool(self.burnt))
+                if self.went_back and answer.get("outcome") == "needs_attention" and await self.has_caught_up():
+                    self.burnt = other(self.clients.writer)
             elif "standby" in states.values() and status["at_risk_keys"] is not None:
                 break
             await asyncio.sleep(1)
-        self.clients.holding, self.burnt = False, None
+        self.clients.holding, self.burnt, self.went_back = False, None, False
         await self.fetch_reports(again=True)
         self.unsettled.clear()
         await self.compare(self.clients.touched)
+
+    async def has_caught_up(self):
+        stores = [
+            s for site in (await self.command("status")).get("sites", {}).values() for s in site["stores"].values()
+        ]
+        return stores and all(store["behind_seconds"] is not None and store["behind_seconds"] < 2 for store in stores)
 
     async def compare(self, keys):
         async with self.clients.quiet():
             await self.command("conflicts", "list")
             left = await self.clients.sweep(SITES, set(keys), 120, "checkpoint")
+            self.record.add("damage", lines=await self.lines("damage") or [])
             self.say("compared", len(keys), "keys;", len(left), "unclear", left[:3])
             self.clients.touched = set(left)
         await asyncio.sleep(1.5)
@@ -161,6 +191,7 @@ class Breaker(Operator):
         self.places = sorted({node["place"] for node in self.nodes})
         self.replicated = any(node["role"] == "etcd" for node in self.nodes)
         self.undo = []
+        self.buckets = {site: bucket(info["sites"][site]["stores"]["blobs"]) for site in SITES}
 
     async def lab(self, *words, undo=None):
         began = self.record.now()
@@ -183,6 +214,9 @@ class Breaker(Operator):
         chosen = [n for n in self.nodes if n["place"] in (places or self.places) and (not roles or n["role"] in roles)]
         role = self.random.choice(sorted({node["role"] for node in chosen}))
         return self.random.choice([node["name"] for node in chosen if node["role"] == role])
+
+    def named(self, place, *roles):
+        return [node["name"] for node in self.nodes if node["place"] == place and node["role"] in roles]
 
     def maybe_killed(self):
         return self.random.uniform(0.4, 1.8) if self.random.random() < 0.3 else None
@@ -325,6 +359,140 @@ class Breaker(Operator):
         options, _ = await asyncio.gather(self.lose(old), self.lab("restore", name))
         await self.failover(other(old), *options)
 
+    async def episode_writer_goes_back(self):
+        """The writer's database loses its last seconds. No auditor runs, and the web processes die with it."""
+        site = self.clients.writer
+        name = self.random.choice(self.named(site, "rows")) if self.replicated else f"{site}-rows-0"
+        self.clients.holding = self.went_back = True
+        await self.stop("kill", *self.named(site, "auditor"))
+        if self.random.random() < 0.6:
+            await self.lab("stall", "rows", undo=("unstall", "rows"))
+        began = self.record.now()
+        await self.lab("snapshot", name)
+        await self.wait(0.2, 2)
+        dying = self.named(site, "web", *["scribe"] * (self.random.random() < 0.3))
+        await self.lab("kill", name, *dying, undo=("start", *dying))
+        await self.lab("restore", name)
+        if not self.replicated:  # There, the synchronous replica has every write.
+            self.record.add("went_back", t0=began, site=site)
+        await self.wait(0, 6)
+
+    async def files_at(self, site):
+        return {found["path"] for found in await self.buckets[site].list("v1/media").collect_async()}
+
+    async def remove_files(self, site):
+        """Takes a third of the files that both sites have out of one site's bucket, and leaves all else there."""
+        shared = await self.files_at(site) & await self.files_at(other(site))
+        names = self.random.sample(sorted(shared), len(shared) // 3)
+        await self.buckets[site].delete_async(names)
+        self.say("removed", len(names), "files at", site)
+        return names
+
+    def read_old_keys_too(self):
+        keys = sorted(self.clients.every_key)
+        self.clients.touched.update(self.random.sample(keys, min(len(keys), FLOOD)))
+
+    async def episode_files_vanish(self):
+        """They must come back with no command, though few of them are read."""
+        site = self.random.choice(SITES)
+        left = names = {name for name in await self.remove_files(site) if "/once" in name}
+        began = self.record.now()
+        while left and self.record.now() - began < 120:
+            await asyncio.sleep(3)
+            left = (left & await self.files_at(other(site))) - await self.files_at(site)
+        self.record.add("vanished", t0=began, site=site, files=len(names), left=sorted(left))
+        self.read_old_keys_too()
+
+    async def episode_files_vanish_with_the_writer(self):
+        old = self.clients.writer
+        self.clients.holding = True
+        options = await self.lose(old)
+        await self.remove_files(other(old))
+        self.read_old_keys_too()
+        await self.failover(other(old), *options)
+
+    async def episode_body_store_lost(self):
+        """All of a store's nodes go back together, or are wiped in quick turn. The other site has every body."""
+        site, role = self.random.choice(SITES), self.random.choice(("blobs", "blobs", "content"))
+        names = self.named(site, role)
+        if old := role == "content" or self.random.random() < 0.3:
+            await self.lab("snapshot", *names)
+        await self.wait(3, 6)
+        async with self.clients.quiet() if site == self.clients.writer else contextlib.nullcontext():
+            await asyncio.sleep(4)
+            if old:
+                await self.lab("restore", *names)
+            for name in names * (not old):
+                await self.lab("wipe", name)
+                await self.lab("start", name)
+        self.read_old_keys_too()
+
+    async def strike(self, how, name, pids):
+        """As `lab kill` or `lab pause`, without the second that the command takes to start."""
+        self.undo.append(("resume" if how == "pause" else "start", name))
+        os.kill(pids[name], signal.SIGSTOP if how == "pause" else signal.SIGKILL)
+        self.record.add("fault", t0=self.record.now(), words=(how, name))
+        self.say(how, name)
+
+    async def end(self, name):
+        for words in [words for words in self.undo if words[1:] == (name,)]:
+            self.undo.remove(words)
+            await self.lab(*words)
+
+    async def harassed(self, work, sites, roles=("auditor", "auditor", "controller"), once=lambda: True):
+        """Kills and freezes nodes while it runs. A frozen auditor may wake only after it has ended."""
+        pids = {node["name"]: node["pid"] for node in (await describe(self.folder))["nodes"]}
+        task, struck = asyncio.create_task(work), set()
+
+        async def strike_one(name):
+            await self.strike(how := self.random.choice(("kill", "pause")), name, pids)
+            if how == "pause" and "auditor" in name and self.random.random() < 0.5:
+                await asyncio.wait([task], timeout=40)
+            await self.wait(0, 3)
+            await self.end(name)
+
+        while not once() and not task.done():
+            await asyncio.sleep(0.02)
+        async with asyncio.TaskGroup() as group:
+            for _ in range(8):
+                if (await asyncio.wait([task], timeout=self.random.expovariate(1.5 if not struck else 0.7)))[0]:
+                    break
+                name = self.node(sites, [self.random.choice(roles)])
+                if name not in struck:
+                    struck.add(name)
+                    group.create_task(strike_one(name))
+        return await task
+
+    async def episode_harassed_repair(self):
+        """Thousands of keys are at risk, and auditors and controllers fail during the report and the repair."""
+        old, new = self.clients.writer, other(self.clients.writer)
+        for store in self.random.choice((["rows"], ["rows", "blobs"], ["content", "blobs"], STORES[:3])):
+            await self.lab("stall", store, undo=("unstall", store))
+        await self.clients.flood(FLOOD)
+        self.clients.holding = True
+        await self.stop("kill", old)
+        failover = self.failover(new, *["--confirm-down", old] * ("witness" not in self.places))
+        await self.harassed(failover, [new], once=lambda: self.clients.writer == new)
+        await self.mend()
+        await self.harassed(self.command("rejoin", "--site", old, kill_after_s=self.maybe_killed()), [new, old])
+        await self.harassed(self.command("reconcile"), [new])
+
+    async def episode_backlog(self):
+        """The standby works off a backlog while its stores and auditors fail, and is made the writer part of the way."""
+        old, new = self.clients.writer, other(self.clients.writer)
+        await self.stop("kill", *self.named(new, "auditor"))
+        await self.lab("stall", "content", undo=("unstall", "content"))
+        await self.clients.flood(FLOOD)
+        await self.mend()
+        await self.stop("pause", store := self.node([new], ("blobs", "content", "cache")))
+        await self.harassed(self.wait(0, 6), [new], ("auditor",))
+        await self.end(store)
+        self.clients.holding = True
+        if self.random.random() < 0.5:
+            await self.failover(new, *await self.lose(old))
+        elif (await self.command("switch", "--to", new, "--drain-timeout-s", "90")).get("outcome") == "done":
+            await self.clients.sweep([new], [key for key in self.clients.touched if "/once-" in key], 3, "switched")
+
     async def episode_full_disk(self):
         name = self.node(roles=("keeper", "rows", "content", "blobs"))
         await self.lab("fill", name, undo=("free", name))
@@ -418,7 +586,7 @@ class Breaker(Operator):
 async def main(options):
     record = Record(options.record)
     if options.lab:
-        info = json.loads((await execute(["lab", "info", "--json", "--dir", options.lab], 60))[1])
+        info = await describe(options.lab)
         clients = Clients(record, {site: info["sites"][site]["urls"] for site in SITES}, options.rate, options.seed)
         operator = Breaker(record, clients, options.lab, info, options.seed)
     else:
