@@ -80,7 +80,7 @@ class Check:
                 self.tries[event["write"]].append(event)
         self.by_digest = {call["digest"]: call["write"] for call in self.of["write"] if "digest" in call}
         self.first_acks = [call for call in self.of["write"] if acknowledged(call) and "resend" not in call]
-        self.longest_pause = self.older_reads = 0
+        self.longest_pause = 0
         self.epochs()
         self.reports()
         self.damage()
@@ -177,9 +177,6 @@ class Check:
         """The times that the writer's database went back past one of these writes."""
         writes = [call for call in calls if call["event"] == "write" and not refused(call)]
         return [e for e in self.of["went_back"] if any(e["t0"] < w["t1"] and w["t0"] < e["t1"] for w in writes)]
-
-    def checkpoint_after(self, when):
-        return min((event["t1"] for event in self.of["checkpoint"] if event["t0"] > when), default=math.inf)
 
     def commands(self):
         acks = sorted(self.first_acks, key=lambda call: call["t1"])
@@ -320,9 +317,6 @@ class Key:
             return True
         return any(at >= version and version[0] < epoch <= by_epoch for at, epoch, _ in self.check.lines[self.key])
 
-    def went_back_past(self, version):
-        return self.check.taken_back(self.check.tries[self.write_at[version]])
-
     def ended_as(self, version, *states):
         return any(at >= version and state in states for at, state in self.check.states[self.key])
 
@@ -367,12 +361,8 @@ class Key:
         moves = [op for op in check.failovers.values() if known[0] < op["epoch"] <= now]
         moved = any(site != call["site"] for epoch, site in check.site_of.items() if known[0] <= epoch <= now)
         promise = "report_omits_nothing" if moves else "switch_loses_nothing" if moved else "writer_reads_its_writes"
-        for event in self.went_back_past(known):
+        if check.taken_back(check.tries[self.write_at[known]]):
             promise = "old_disk_hides_nothing"
-            if not is_final and event["t0"] < call["t1"] < check.checkpoint_after(event["t1"]) and not shows(known):
-                check.older_reads += 1  # Until it is fetched or reported, the key reads as the old disk has it.
-                if (known := self.known.before(event["t0"])) == NOTHING:
-                    return
         if shows(known):
             self.expect(promise, True, "")
             return
@@ -443,7 +433,6 @@ def summary(check):
             "failover reports": len(check.failovers),
             "report lines": check.report_lines,
             "damage lines": sum(map(len, check.damaged.values())),
-            "older reads after an old disk": check.older_reads,
             "checkpoints": len(check.of["checkpoint"]),
             "episodes": len(check.of["episode"]),
         }

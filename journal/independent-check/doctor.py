@@ -167,10 +167,10 @@ def rejoining_site_denies_a_lost_key(events, check):
             key = f"{line['kind']}/{line['key']}"
             had = [read for read in check.settled[key] if read["t1"] < report["t1"]]
             calm = all(call["method"] != "DELETE" for call in check.calls[key])
-            if line["finding"] == "lost" and calm and had and had[-1]["status"] == 200:
-                if all(state != "given_up" for _, state in check.states[key]):
-                    events.append(read := body_read(had[-1], report["t1"], other(report["operation"]["writer"])))
-                    return vanish(read)
+            kept = all(state != "given_up" for _, state in check.states[key])
+            if line["finding"] == "lost" and calm and kept and had and had[-1]["status"] == 200:
+                events.append(read := body_read(had[-1], report["t1"], other(report["operation"]["writer"])))
+                return vanish(read)
     raise StopIteration
 
 

@@ -399,7 +399,9 @@ class Breaker(Operator):
         began = self.record.now()
         while left and self.record.now() - began < 120:
             await asyncio.sleep(3)
+            current = {"{}-{}".format(*version) for version in self.clients.versions.values()}
             left = (left & await self.files_at(other(site))) - await self.files_at(site)
+            left = {name for name in left if name.rpartition(".")[2] in current}  # Not a conflict's body.
         self.record.add("vanished", t0=began, site=site, files=len(names), left=sorted(left))
         self.read_old_keys_too()
 
@@ -439,7 +441,7 @@ class Breaker(Operator):
             self.undo.remove(words)
             await self.lab(*words)
 
-    async def harassed(self, work, sites, roles=("auditor", "auditor", "controller"), once=lambda: True):
+    async def harassed(self, work, sites, roles=("auditor", "auditor", "controller"), once=lambda: True, gap_s=1):
         """Kills and freezes nodes while it runs. A frozen auditor may wake only after it has ended."""
         pids = {node["name"]: node["pid"] for node in (await describe(self.folder))["nodes"]}
         task, struck = asyncio.create_task(work), set()
@@ -455,7 +457,7 @@ class Breaker(Operator):
             await asyncio.sleep(0.02)
         async with asyncio.TaskGroup() as group:
             for _ in range(8):
-                if (await asyncio.wait([task], timeout=self.random.expovariate(1.5 if not struck else 0.7)))[0]:
+                if (await asyncio.wait([task], timeout=self.random.expovariate(1 / gap_s)))[0]:
                     break
                 name = self.node(sites, [self.random.choice(roles)])
                 if name not in struck:
@@ -472,13 +474,17 @@ class Breaker(Operator):
         self.clients.holding = True
         await self.stop("kill", old)
         failover = self.failover(new, *["--confirm-down", old] * ("witness" not in self.places))
-        await self.harassed(failover, [new], once=lambda: self.clients.writer == new)
+        await self.harassed(failover, [new], once=lambda: self.clients.writer == new, gap_s=0.15)
+        if self.random.random() < 0.25:
+            self.burnt = old
+            await self.lab("wipe", old)
+            await self.harassed(self.command("reconcile", "--give-up-on", old), [new])
         await self.mend()
         await self.harassed(self.command("rejoin", "--site", old, kill_after_s=self.maybe_killed()), [new, old])
         await self.harassed(self.command("reconcile"), [new])
 
     async def episode_backlog(self):
-        """The standby works off a backlog while its stores and auditors fail, and is made the writer part of the way."""
+        """The standby works off a backlog while its stores and auditors fail, and takes over part of the way."""
         old, new = self.clients.writer, other(self.clients.writer)
         await self.stop("kill", *self.named(new, "auditor"))
         await self.lab("stall", "content", undo=("unstall", "content"))
