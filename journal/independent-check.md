@@ -1,7 +1,8 @@
 # The independent check
 
 The lab's judge and the simulator were written beside the harness, so they may share its blind spots. This check was written from the
-brief, the interface and the manual, before any source was read. It uses only Lorewiki's HTTP and the `siteswitch` command.
+brief, the interface and the manual, before any source was read. It uses only Lorewiki's HTTP, the `siteswitch` command, and the
+buckets and process ids that `lab info` gives.
 
 ```sh
 siteswitch lab up --dir lab --web 2
@@ -16,19 +17,21 @@ python journal/independent-check/doctor.py record.jsonl    # shows that the chec
 | --- | --- |
 | `one_writer` | Two sites acknowledge in one epoch. A write sent after a later epoch was known is acknowledged or read in an earlier one. |
 | `refused_is_never_seen` | A write that got only 307, 4xx or 503 is read. |
-| `switch_loses_nothing` | After a switch, the writer shows less than anyone had been told or shown. |
+| `switch_loses_nothing` | After a switch, the writer shows less than anyone had been told or shown, or lacks a body. |
 | `switch_pause` | With only stores trailing, writes pause for longer than `--max-pause-s`, or the outcome names the wrong site. |
 | `report_omits_nothing` | After a failover, the writer shows less or says "missing", and the report as first read has no line at that version or above. No line excuses losing what both sites had shown. |
 | `report_in_time` | A report takes over 5 minutes, or is incomplete without `--confirm-down`. |
 | `deletes_last` | A read at either site that began after a delete was acknowledged returns an older body, under any version. |
-| `no_wrong_data` | A body is not, byte for byte, one that was sent to that key. A version names two writes. A site denies a key that both sites had, and that is not reported lost. |
+| `no_wrong_data` | A body is not, byte for byte, one that was sent to that key. A version names two writes. A site denies a key that both sites had, even one that is reported lost. |
 | `page_needs_its_file` | A page is served between two reads that find its file missing. |
 | `writer_reads_its_writes` | With no move, the writer shows less than it had acknowledged, or gives a later write a lower version. |
 | `conditions_hold` | `If-Match` or `If-None-Match` succeeds over another write. |
 | `at_most_once` | A write takes a second version, though its first was in no report. |
-| `repair` | A lost write ends neither restored, as a listed conflict nor given up. A replay passes over a write that lasted. |
+| `old_disk_hides_nothing` | After its database goes back, the writer ever shows less than it had acknowledged, and `report --operation damage` has no line at that version or above. |
+| `bodies_return` | A third of one bucket's files are removed, and a current one is still away 2 minutes later, with no command given. |
+| `repair` | A lost write ends neither restored, as a listed conflict nor given up. A replay passes over a write that lasted. A conflict has no rival write, or a key is given up on nobody's word. |
 | `recovers` | With the faults over, the runbook does not bring both sites to the same answer for every key. |
-| `interface` | A status, header or exit code is not the documented one. |
+| `interface` | A status, header or exit code is not the documented one, or `counts` does not count the lines. |
 
 ## Method
 
@@ -39,7 +42,15 @@ Episodes come in a seeded order. They kill, freeze, wipe, restore and fill nodes
 stores, around switches, failovers, going alone and rejoins. Three switches or failovers in ten have their command killed. After each
 episode the runbook is followed, writes stop, and every key that was touched is read at both sites.
 
-`doctor.py` falsifies a passing record in 19 ways, at least one for each rule. All 19 are caught.
+| Episode | What it adds |
+| --- | --- |
+| `writer_goes_back` | With the writer's auditors down, its database, web processes and often its scribe die together. The database returns on a disk a few seconds old. |
+| `files_vanish`, `body_store_lost` | Files are removed from a bucket, all of a body store's nodes are restored, or they are wiped in quick turn. No `audit` is run. |
+| `files_vanish_with_the_writer` | The standby loses a third of its files just before a failover to it. |
+| `harassed_repair` | 3,000 more keys are at risk. Auditors and controllers are killed and frozen during `failover`, `rejoin` and `reconcile`. |
+| `backlog` | The standby's auditors work off 3,000 keys while they and a store fail, and it takes over part of the way. |
+
+`doctor.py` falsifies a passing record in 24 ways, at least one for each rule.
 
 It cannot see a lost write that was overwritten before anyone read it, or bytes that stay in a store unserved. It does not count false
 alarms, and does not cover adopted tables. A delete that got no answer excuses "not found" for writes sent up to 60 s after it.
@@ -55,11 +66,20 @@ The model had shown it. Its variant `FENCED_STANDBY` had the same election rule 
 assertion was weaker. Reading that change gave the script; no random episode had.
 
 **A rejoining site said "not found" of a page that both sites had held.** This was two reads at `83c132c`, after the standby's rows had been
-restored just before a failover. The key was reported lost, and was restored 6 s later. The rule was relaxed for such keys, and
-that record was not judged again. The simulator later reproduced it: the old site had collected the revision beneath its lost writes, and
+restored just before a failover. The key was reported lost, and was restored 6 s later. The rule was relaxed for such keys until
+release 0.3.0. The simulator reproduced it: the old site had collected the revision beneath its lost writes, and
 the writer served that revision meanwhile. [The rejoin now hands it back](going-alone.md#a-site-that-was-given-up-on).
 
-The checker was also wrong in wanting a report line for a page that was written after the failover and listed a dangling file. And at
+**A writer served an older version after its database went back.** At `ac65095`, a put was acknowledged 0.3 s before the database, the scribe and
+the web processes were killed, so its fate was untold. The auditors restarted first and caught up to the fates that they knew. For 0.6 s after the new
+scribe had noticed the old disk, the site answered four reads with the version before, which the standby had replaced. A first draft of the rule excused reads until
+the repair, and would have missed it. We dropped the excuse on seeing that the site normally answers 503 then.
+
+**A rejoin gives up early if the old site's only controller dies.** It ended `needs_attention` with 1,697 of 3,263 findings open, and a `reconcile`
+repaired them. No promise broke.
+
+The checker was wrong to want the body of a conflict back after it vanished: the manual promises that only of current bodies.
+It was also wrong in wanting a report line for a page that was written after the failover and listed a dangling file. And at
 first its operator never repeated `reconcile --give-up-on`, which had left a finding open at a site that wrote alone.
 
 It missed what the simulator's and the drills' far larger runs found in `83c132c`: rare races among resends, undecided deletes and

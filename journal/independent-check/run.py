@@ -364,17 +364,20 @@ class Breaker(Operator):
         site = self.clients.writer
         name = self.random.choice(self.named(site, "rows")) if self.replicated else f"{site}-rows-0"
         self.clients.holding = self.went_back = True
-        await self.stop("kill", *self.named(site, "auditor"))
-        if self.random.random() < 0.6:
+        await self.stop("kill", *(auditors := self.named(site, "auditor")))
+        if stalled := self.random.random() < 0.4:
             await self.lab("stall", "rows", undo=("unstall", "rows"))
         began = self.record.now()
         await self.lab("snapshot", name)
         await self.wait(0.2, 2)
-        dying = self.named(site, "web", *["scribe"] * (self.random.random() < 0.3))
+        dying = self.named(site, "web", *["scribe"] * (self.random.random() < 0.6))
         await self.lab("kill", name, *dying, undo=("start", *dying))
         await self.lab("restore", name)
         if not self.replicated:  # There, the synchronous replica has every write.
             self.record.add("went_back", t0=began, site=site)
+        if not stalled and self.random.random() < 0.7:  # They catch up, short of the writes whose fate is untold.
+            await self.lab("start", *auditors)
+            await self.wait(2, 4)
         await self.wait(0, 6)
 
     async def files_at(self, site):
