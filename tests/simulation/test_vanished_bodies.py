@@ -66,7 +66,9 @@ async def lose_a_third_with_no_source(world, clients, faults, operator):
         assert (status.at_risk_keys, status.sites["west"].stores["blobs"].behind_keys) == (None, None)
         assert "lost some of its blobs" in status.sites["west"].note
         for move in (Switch, Failover):
-            assert "lost some of its blobs" in (await operator.order(move("west"))).reason
+            order = await operator.order(move("west"))
+            assert order.outcome == "refused"
+            assert "lost some of its blobs" in order.reason
     await asyncio.sleep(20)
     assert (await operator.order(Switch("west"))).outcome == "done"
     assert set(objects) <= world.storage.sites["west"].bodies["blobs"].objects.keys()
