@@ -48,6 +48,8 @@ so a store too slow to answer anything in 10 s still undoes the work since its l
 | And no removals for 10 s after trouble, and no going back on a busy beacon | The drill at 35%: 28 of 335 failed, all in the 8 s when sweeping began. |
 | **And a removal counts as eight checks** | None of 134 failed, and the lanes caught up in 13 s. A second run, at a load average of 175: 22 s, and **19 of 227 failed**, over the drill's limit. |
 
+The old code, in one run of the drill at 35%, caught up in 23 s and failed 85 of 229 writes.
+
 Last, the window was made to grow only on answers under 0.25 s late. In the simulator it had overshot, and held a write for 2.1 s. After its first seconds, the worst is now 1.0 s.
 
 At 6% the live writes alone took 0.4 to 5 s at the median, from run to run, so those rows show a direction and no more. We did not run the last two forms there.
@@ -67,6 +69,7 @@ the site's keeper trails by 60 ms, and grows by 5%. A busy machine causes such d
 Four auditors would then copy about 160 pages a second, and move no mark until a batch was done: 7,683 keys would take 48 s. That fits, but we never saw it.
 The pacer now counts a small page as an eighth of a copy, so its floor is 32 pages. We also let it allow 300 ms while a witness answered, and took that back:
 in `saturated-link`, page writes then had a p99 of 1.6 s once the witness died. The [runs of `bench behind`](catching-up.md#with-lanes-that-back-off) had that allowance.
+After taking it back, our one run of that drill was at a load average of 170. It did not fill the link, and missed its limit of 0.4 s with 0.40 and 0.47 s.
 
 We also guessed that an idle journal's sparse entries look like trailing. They cannot, with a heartbeat every 100 ms.
 
