@@ -73,6 +73,29 @@ The same commit, `ca996fb`, failed 5 of 200 random drills on real stores, and th
 a native driver. One was the drill's haste. One showed that the simulator's check was blind: it dated a body from its newest resend, so a resend that crossed
 a delete looked new. Neither kind of evidence replaces the other.
 
+## Runs for 0.3.0
+
+They followed the source as it changed, on a busy machine. From 2,000,000 on, only the one seed in four that takes a detour was run. At `2c85448`, just before 0.2.0, 1,000 seeds from 900,000 had passed.
+
+| Commit | Seeds | From | Failed |
+| --- | --- | --- | --- |
+| `4ecdfd3` | 775 | 1,000,000 |  |
+| `d60b9ef` | 621 | 1,000,775 |  |
+| `1ffed57` | 348 | 1,001,396 | 1001712 |
+| `1d0b823` | 266 | 2,000,001 | 2000475 |
+| `f8c458e` | 766 | 2,001,120 |  |
+| `88ca913` | 570 | 2,004,223 |  |
+| `aad5ae6` | 1,074 | 2,006,400 |  |
+| `b406bc7`, before a rebase | 538 | 2,010,634 |  |
+| `cdba2ce` | 36 | 2,012,871 |  |
+| `229ea01`, before a rebase | 706 | 2,012,989 |  |
+| `a145c1a` | 160 | 2,015,567 |  |
+| `9625a48` | 209 | 2,016,201 | 2016324 |
+| `cbc672b` | 444 | 2,017,010 |  |
+
+The first two failures were a new rule's, and [the third](repair-found-by-seeds.md) the system's. Plain seeds found little. Most of the faults below came from
+a stricter judge, from new detours, and from reading the logs of seeds that had passed.
+
 ## What the judge could not see
 
 Three faults were found by other means after 100,000 seeds had passed over them. Each rule below has a case in `test_safeguards.py` that breaks it with the fix taken out.
@@ -112,6 +135,7 @@ Those seeds are held to fewer rules. As an experiment the other rules were appli
 | A switch said "none was lost" and lacked an acknowledged row (1001652 at `1ffed57`) | A fault. The standby was restored after the drain had checked that row. Its marks had not moved, so nothing showed it. A switch now aborts unless each database is in the life in which the drain began, for one local query inside the pause. |
 | A report was "complete", and lacked an acknowledged row (2001577 at `f8c458e`, 2005366 at `88ca913`) | A fault. The new site was restored during the failover. A promotion now begins again if the database's life has changed, and a report whose rows mark has fallen below the opening is incomplete. |
 | The writer served an older row, or judged a condition by it, just after its restore (2003229 at `f8c458e`) | The backup was as new as the marks, and the next pulse had not come. We first wrote that down as a limit. Then a seed showed that it can bring back a delete, and [it was closed](pulse.md#until-the-next-pulse). |
+| The writer served an older row just after its cache came back from a snapshot | The simulated cache keeps its mark then. The real adapter ties it to the server's `run_id`. |
 | A move left a body missing, with no line | A single body had been corrupted below its watermark, which is a stated limit. |
 | A restored database's open intent is `lost`, though it never committed | Left. As `maybe_lost`, a repair would take its absence at the intact site for proof that it never committed. |
 | The writes of a site that wrote alone vanished with its restored rows (2000150 at `1d0b823`) | They had no other copy, and the report was marked incomplete. |
