@@ -14,7 +14,7 @@ from siteswitch.protocol.versions import Version, sequence_of
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.sharded import Stores
-from siteswitch.waiting import FAULTS
+from siteswitch.waiting import FAULTS, persist
 
 UNREACHABLE_S = 15.0
 _DURABLE: tuple[Lane, ...] = ("tombstones", "rows", "content", "blobs")
@@ -27,7 +27,7 @@ async def usable_peer(run: Run, standings: tuple[str, ...] = ("member",)) -> Sto
     site = run.site
     if (await run.state()).sites[site.peer_name].standing in standings and run.colleagues.reachable(site.peer_name):
         with contextlib.suppress(*FAULTS):
-            await run.colleagues.exchange()
+            await persist(run.colleagues.exchange, UNREACHABLE_S)  # Its controller may only be restarting.
             # It must have set aside every write that is known lost, or one would be taken for never committed.
             await await_peer(run, site.journal.tip.last, lanes=("tombstones",))
             return site.peer
