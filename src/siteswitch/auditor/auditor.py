@@ -17,6 +17,7 @@ from siteswitch.auditor.feed import Feed
 from siteswitch.auditor.lanes import LaneRunner, run_cache_node
 from siteswitch.auditor.patrol import patrol
 from siteswitch.auditor.spot_checks import SpotChecks
+from siteswitch.auditor.sweep import Sweeper
 from siteswitch.auditor.throttle import throttled
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.keys import Key
@@ -53,7 +54,7 @@ def _duties(site: Site, lanes: list[LaneRunner], spot_checks: SpotChecks) -> lis
         *(_Duty(f"cache node {index}", partial(run_cache_node, site, index), 0.1) for index in caches),
         *(_Duty(f"retiring in shard {shard}", partial(upkeep.retire, site, shard), 0.5) for shard in shards),
         *(
-            _Duty(f"sweeping {store} {shard}", partial(upkeep.sweep, site, shard, store), 0.5, stands_aside="sweeping")
+            _Duty(f"sweeping {store} {shard}", Sweeper(site, shard, store).sweep, 0.5, stands_aside="sweeping")
             for shard in shards
             for store in site.stores.bodies
         ),

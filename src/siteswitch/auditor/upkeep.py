@@ -1,4 +1,4 @@
-"""An auditor's duties besides the lanes: the schema and replication, watermarks, beacons and garbage."""
+"""An auditor's duties besides the lanes: the schema and replication, watermarks, beacons and old revisions."""
 
 import asyncio
 import contextlib
@@ -87,13 +87,3 @@ async def retire(site: Site, shard: int) -> None:
     superseded_through = 0 if repairing or rejoining else state.verified_everywhere()
     while await rows.retire(deleted_through, superseded_through, site.config.retention.revisions, _BATCH) >= _BATCH:
         pass
-
-
-async def sweep(site: Site, shard: int, store: BodyStore) -> None:
-    """Remove the bodies that nothing names any more."""
-    rows = site.stores.rows[shard]
-    while garbage := await rows.garbage(store, _BATCH):
-        await site.stores.bodies[store].remove([item.object for item in garbage])
-        await rows.swept(garbage)
-        if len(garbage) < _BATCH:
-            return
