@@ -9,7 +9,7 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.node.services import HelpingAuditor
 from siteswitch.operations.repair import means, passes
 from siteswitch.operations.report import window
-from siteswitch.protocol.cases import Failover, Rejoin, Switch
+from siteswitch.protocol.cases import Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.messages import Examine, Repair
 from siteswitch.protocol.versions import epoch_of
 from siteswitch_lab.simulation.clients import FILES, PAGES, Change
@@ -152,3 +152,15 @@ def test_a_page_of_wide_rows_is_read_in_parts(monkeypatch):
     monkeypatch.setattr(passes, "_PAGE", 600)
     monkeypatch.setattr(means, "_RUN_BYTES", 1)
     assert run_script(partial(lose_and_repair_every_key, "none"), Layout(auditors=2)).offences == []
+
+
+async def repair_as_the_other_controller_restarts(world, clients, faults, operator):
+    await asyncio.sleep(2)
+    world.kill("west-controller-0")
+    world.loop.after(4, world.loop.outside, world.start, "west-controller-0")
+    assert (await operator.order(Reconcile(give_up_on="west"))).outcome == "done"
+    assert world.state().sites["west"].standing == "member"
+
+
+def test_a_site_whose_controller_is_only_restarting_is_not_given_up_on():
+    assert run_script(repair_as_the_other_controller_restarts, Layout()).offences == []
