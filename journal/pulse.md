@@ -73,3 +73,9 @@ The price is that a writer's database that restarts, or fails over locally, answ
 pulse, so if one takes over from a newer one during an upgrade, a restart of the database holds the site until that scribe is upgraded. Left open is a backup from
 before the site became the writer, which matters only if its marks have not moved since.
 The view costs about 6 µs more for each call (17 to 22, from 12 to 15; 20,000 reads in a loop, three times, on a busy machine).
+
+## At a rejoin
+
+A repair closes a `maybe_lost` write as "never committed" if the old site lacks it and has not gone backwards. That too was judged by the watermarks. A review suspected it,
+and a script then had an acknowledged put closed so. A failover now keeps the old site's last pulses in the journal, and a repair checks them before it believes that site.
+The finding stays open.

@@ -236,3 +236,30 @@ async def resend_as_the_restored_rows_return(world, clients, faults, operator):
 
 def test_a_database_that_has_just_returned_is_not_believed_before_its_pulse_is_taken():
     assert run_script(resend_as_the_restored_rows_return, Layout()).offences == []
+
+
+async def restore_the_old_site(restored, world, clients, faults, operator):
+    faults.loses_data = True
+    await clients.write(clients.new_put(FILE), "east")
+    await asyncio.sleep(2)
+    world.kill("east-auditor-0")
+    [rows] = world.storage.sites["east"].rows
+    await asyncio.sleep(0.1)
+    backup = copy.deepcopy(rows.tables)
+    await asyncio.sleep(0.5)
+    with pytest.MonkeyPatch.context() as patch, faults.lagging("rows", 30):
+        lose_fates(patch)
+        assert (await clients.write(clients.new_put(FILE), "east")).outcome == "acknowledged"
+        patch.undo()
+        with faults.stopped("east"):
+            assert (await operator.order(Failover("west"))).counts == {"maybe_lost": 1}
+            if restored:
+                rows.restore(backup)
+    world.start("east-auditor-0")
+    await asyncio.sleep(5)
+    assert (await operator.order(Rejoin("east"))).counts == {"open" if restored else "restored": 1}
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_an_old_site_that_was_restored_cannot_say_that_a_write_never_committed(restored):
+    assert run_script(partial(restore_the_old_site, restored), Layout(web_processes=1)).offences == []

@@ -9,12 +9,12 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.operations.run import Run, counted
 from siteswitch.protocol.cases import REPAIR
 from siteswitch.protocol.journal import LANES, Lane, whole_through
-from siteswitch.protocol.messages import Troubles
+from siteswitch.protocol.messages import Distrust, Troubles
 from siteswitch.protocol.versions import Version, sequence_of
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.sharded import Stores
-from siteswitch.waiting import FAULTS, persist
+from siteswitch.waiting import FAULTS, persist, together
 
 UNREACHABLE_S = 15.0
 _DURABLE: tuple[Lane, ...] = ("tombstones", "rows", "content", "blobs")
@@ -30,8 +30,17 @@ async def usable_peer(run: Run, standings: tuple[str, ...] = ("member",)) -> Sto
             await persist(run.colleagues.exchange, UNREACHABLE_S)  # Its controller may only be restarting.
             # It must have set aside every write that is known lost, or one would be taken for never committed.
             await await_peer(run, site.journal.tip.last, lanes=("tombstones",))
+            if not await _has_its_pulses(site):
+                version = await site.journal.amend(Distrust(site.peer_name, "rows"))
+                await await_peer(run, version, lanes=("tombstones",))
             return site.peer
     return None
+
+
+async def _has_its_pulses(site: Site) -> bool:
+    """A backup from while the other site's watermarks stood still has those, but not its scribe's last pulse."""
+    pulses = site.journal.state.sites[site.peer_name].pulses
+    return all(await together(site.peer.rows[shard].pulse(last, 0) for shard, last in pulses.items()))
 
 
 async def await_peer(run: Run, version: Version, lanes: tuple[Lane, ...] = _DURABLE, *, patient: bool = False) -> None:

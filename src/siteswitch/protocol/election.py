@@ -172,12 +172,13 @@ class Ballot:
         stayed = state.writer == site and (state.promoted or bool(state.failover and state.failover.stayed))
         since, theirs = whole_through(state.sites[site].marks), state.sites[peer]
         overcollected = theirs.overcollected or state.sites[site].standing != "member" or bool(self.doubt)
+        pulses = state.pulses if state.writer == peer and state.pulses else theirs.pulses
         return replace(
             state,
             writer=site,
             cause="failover",
             operation=operation,
-            sites={**state.sites, peer: replace(theirs, standing="fenced", overcollected=overcollected)},
+            sites={**state.sites, peer: replace(theirs, standing="fenced", overcollected=overcollected, pulses=pulses)},
             failover=PendingFailover(operation, state.opened, self.doubt, since=since, stayed=stayed),
             pulses=state.pulses if stayed else {},
             voids=(*state.voids, (base, state.opened)) if self.doubt else state.voids,

@@ -113,6 +113,8 @@ class SiteState(Struct, frozen=True):
     """Higher marks that readers demand of `rows`, or of cache node `cache-N`, after it missed something."""
     overcollected: bool = False
     """It may have dropped what its lost writes replaced: the site that took over had been given up on, or restored."""
+    pulses: dict[int, Version] = field(default_factory=dict)
+    """The state's `pulses` when a failover took the writes from it, until its rows are next distrusted."""
 
 
 class State(Struct, frozen=True):

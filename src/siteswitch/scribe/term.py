@@ -144,7 +144,9 @@ class Term:
         return self.amend(urgent=urgent, sites={**self.state.sites, name: replace(self.state.sites[name], **changes)})
 
     def distrust(self, site: str, store: str) -> Version:
-        return self.amend_site(site, urgent=True, required={**self.state.sites[site].required, store: self._next})
+        before = self.state.sites[site]
+        pulses = {} if store == "rows" else before.pulses
+        return self.amend_site(site, urgent=True, required={**before.required, store: self._next}, pulses=pulses)
 
     # Entries.
 
