@@ -40,6 +40,8 @@ _PROPERTIES = {
     "chronicle.analytics.disable": "true",
     "cassandra.skip_wait_for_gossip_to_settle": "0",
     "cassandra.ring_delay_ms": "1000",
+    # This would follow the ring delay down. Nodes that are slow to join would then drop each other as seeds, for good.
+    "cassandra.gossip_quarantine_delay_ms": "60000",
     "cassandra.superuser_setup_delay_ms": "200",
     # A node must start even if the link is cut, and so cannot agree on the schema first.
     "cassandra.skip_schema_check": "true",
