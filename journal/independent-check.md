@@ -50,7 +50,7 @@ episode the runbook is followed, writes stop, and every key that was touched is 
 | `harassed_repair` | 3,000 more keys are at risk. Auditors and controllers are killed and frozen during `failover`, `rejoin` and `reconcile`. |
 | `backlog` | The standby's auditors work off 3,000 keys while they and a store fail, and it takes over part of the way. |
 
-`doctor.py` falsifies a passing record in 24 ways, at least one for each rule.
+`doctor.py` falsifies a passing record in 24 ways, at least one for each rule. All 24 are caught.
 
 It cannot see a lost write that was overwritten before anyone read it, or bytes that stay in a store unserved. It does not count false
 alarms, and does not cover adopted tables. A delete that got no answer excuses "not found" for writes sent up to 60 s after it.
@@ -73,10 +73,16 @@ the writer served that revision meanwhile. [The rejoin now hands it back](going-
 **A writer served an older version after its database went back.** At `ac65095`, a put was acknowledged 0.3 s before the database, the scribe and
 the web processes were killed, so its fate was untold. The auditors restarted first and caught up to the fates that they knew. For 0.6 s after the new
 scribe had noticed the old disk, the site answered four reads with the version before, which the standby had replaced. A first draft of the rule excused reads until
-the repair, and would have missed it. We dropped the excuse on seeing that the site normally answers 503 then.
+the repair, and would have missed it. We dropped the excuse on seeing that the site normally answers 503 then. The simulator found the same gap that hour,
+and a restored database now serves nothing until a pulse succeeds. It did not recur in 14 more old disks on the `small` lab, though few had that very order.
 
 **A rejoin gives up early if the old site's only controller dies.** It ended `needs_attention` with 1,697 of 3,263 findings open, and a `reconcile`
-repaired them. No promise broke.
+repaired them. No promise broke, and a repair now waits for that controller.
+
+**Two rejoins on the `ha` lab took over 5 minutes, which breaks `recovers`. This is open.** They ended `done` after about 321 s and 354 s, with no finding open. Each time
+a site was catching up on files, and its three Garage nodes kept losing their quorum. Several labs shared one disk, on which tasks stalled 65 to 80% of the time.
+A `small` lab took 280 s during the first. With the disk at about 10%, the whole of the first one's episode took 135 s. We did not separate the disk's share from the auditors'
+own load on Garage. The check stops at such a failure, so the sites were not compared after either.
 
 The checker was wrong to want the body of a conflict back after it vanished: the manual promises that only of current bodies.
 It was also wrong in wanting a report line for a page that was written after the failover and listed a dangling file. And at
@@ -100,6 +106,14 @@ which were overloaded (load averages of 15 to 190), and the power cuts on seven 
 | `e7640bd` | Seven machines, and `--no-witness`; both stopped early | 252,885 | 4 power cuts, and 7 | 7 | Held |
 | `14878ce` | `small` | 358,286 | 15 | 16 | Held |
 | `e258674` | `small` | 145,760 | 6 | 6 | Held |
+| `4c7e013` | `small`, stopped early | 382,089 | 12 | 10 | Held |
+| `4c7e013` | `ha` | 382,357 | 9 | 6 | **`recovers` broke once.** The rest held. |
+| `5d47d3b` | `small` | 477,533 | 10 | 5 | Held, and all 17 rules were tested |
+| `5d47d3b` | `ha` | 367,081 | 6 | 3 | **`recovers` broke once.** The rest held. |
+| `5d47d3b` | `--no-witness` | 95,594 | 3 | 2 | Held |
+
+The last five shared a 32-core machine with other work, at load averages of 150 to 260. Their slowest report took 18 s. Neither `ha` run reached a switch with only
+stores trailing. The first `small` one was stopped 75 s into the refill of a wiped blob store, and that episode was not judged.
 
 At `83c132c` there were 375,915 acknowledged writes, of which 63,693 were deletes; 30 switches done and 12 aborted; 25 killed commands; and 62 cuts,
 47 stalls, 24 kills, 17 freezes, 6 wipes, 5 old disks and 2 full ones. The longest pause of a switch with only stores trailing was 2.7 s, and
