@@ -110,3 +110,24 @@ once more, unchanged, among four labs: it passed. `make drills` now runs a third
 At `ca996fb`, 5 of 200 drills from seed 7000 failed, in 987 switches and 301 failovers, half of them with `--hot`. One let a resend undo a
 delete, and one confirmed two deletes with the same condition: see [losses.md](losses.md). Two [crashed in Cassandra's driver](assumptions.md#a-fix-that-crashed),
 and one was the drill's own fault. With those fixed, the next 108 passed.
+
+## The long drills for 0.3.0, on one shared disk
+
+We ran 40 of the long drills on one 32-thread machine, at `a2498a9` to `166f128`, beside other labs and at load averages of up to 260. That was a mistake: the disk stalled for
+half to four fifths of the time in three stretches. 35 passed at the first try, the twelve seeds that had once failed among them. These did not:
+
+| Drill | Runs, in order | What failed |
+| --- | --- | --- |
+| `full-disks` | fail, fail, pass | Uploads took 3 to 15 s or failed, for minutes. Page writes went on. |
+| `killed-nodes` | fail, fail, pass | Almost no upload succeeded for a minute and more, while the node that was down was one of the standby that holds no files. |
+| `orphaned-switches` | fail, pass | Uploads failed for 81 s, and a switch fell in that time, so the checker counts the promise of 60 s as broken. |
+| `stranded-resends` | lab did not start, pass | A fault of the lab, below. |
+| `saturated-link` | fail, pass | Without the witness, page writes had a p99 of 518 ms, and then 360. Release 0.2.0, run beside the second, had 522 and failed. **Not mended.** |
+
+No drill was changed between runs. We put the first three down to the disk, because the uploads of unrelated labs failed and recovered in the same minutes: `full-disks` and
+`killed-nodes` both from 11:58 to 12:00, for one. Each of those two passed once only two labs ran, with the disk stalled under 16% of the time. No run showed a lost write or a wrong answer.
+
+The lab shortens Cassandra's ring delay to start quickly. That also cut to one second how long a node that is still joining may be silent. On the slow disk the nodes dropped each other
+from their lists of seeds, and never met again. The lab now sets that limit by itself.
+
+`saturated-link` has spikes of 0.2 to 0.6 s every few seconds once the witness is gone, in both releases. We did not find what starts them.
