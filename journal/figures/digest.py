@@ -1,19 +1,20 @@
 """Run `siteswitch bench ARGUMENTS` in the current checkout, and print its verdict and main figures on one line."""
 
 import json
+import re
 import subprocess
 import sys
 import time
 
 LEFT_OUT = """format name verdict promises requests switches failovers write_gaps record page options cores
 pause_by_kind_seconds claimed_pause_seconds group_pause_seconds patroni_pause_seconds cores_under_load
-write_latency_ms writes_acknowledged generator_p99_lateness_ms stages_ms load_average_before""".split()  # noqa: SIM905
+write_latency_ms writes_acknowledged generator_p99_lateness_ms load_average_before""".split()  # noqa: SIM905
+UNITS = re.compile("_seconds|_latency_ms")
 
 
 def brief(value: object) -> str:
     if isinstance(value, dict):
-        pairs = ((name, part) for name, part in value.items() if name not in LEFT_OUT)
-        return "{" + " ".join(f"{name.replace('_seconds', '')}={brief(part)}" for name, part in pairs) + "}"
+        return "{" + " ".join(f"{UNITS.sub('', name)}={brief(part)}" for name, part in value.items()) + "}"
     return ",".join(map(brief, value)) if isinstance(value, list) else str(value)
 
 
@@ -21,7 +22,7 @@ start = time.monotonic()
 done = subprocess.run([".venv/bin/siteswitch", "bench", *sys.argv[1:], "--json"], capture_output=True, text=True)
 result = json.loads(done.stdout or '{"verdict": "none"}')
 busy = sum(role["all"] for role in result.get("cores_under_load", {}).values())
-print(brief(result))
+print(brief({name: part for name, part in result.items() if name not in LEFT_OUT}))
 print(*sys.argv[1:], f"verdict={result['verdict']} took={time.monotonic() - start:.0f} busy_cores={busy:.1f}")
 if result["verdict"] != "pass":
     broken = [each for each in result.get("promises", []) if each["verdict"] in ("fail", "inconclusive")]
