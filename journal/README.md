@@ -55,6 +55,7 @@ To see why the system has its shape, read the first four.
 | Page | What it decided |
 | --- | --- |
 | [first-working](first-working.md) | The version that later ones are measured against |
+| [figures](figures.md) | The runs behind the published figures, the failed ones, and earlier comparisons |
 | [catching-up](catching-up.md) | How catching up, failing over and repairing were made quicker |
 | [repairing](repairing.md) | The auditors share reports and repairs, and a repair does not wait for the old site to catch up. |
 | [write-cost](write-cost.md) | Where a steady write's CPU time goes, and why the cache client changed |
