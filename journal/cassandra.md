@@ -54,3 +54,9 @@ Tests start many labs, and Cassandra is nearly all of the wait. Two nodes on two
 | The archive alone | 30 | 19 |
 
 Only the compiler tier mattered. It costs peak speed, so the lab sets it only on two cores or fewer.
+
+## Freeing a closed session
+
+The test that drops 60 sessions to a dead node aborted now and then with "pure virtual method called", in 0.2.0 too: twice in 21 runs. Both times the main thread was
+letting go of a session that it had just closed. We take it that the driver's own thread was still giving up a reconnection. The last 64 closed sessions are now kept, so each is
+freed much later. 36 runs then passed. That is some evidence, and no proof.

@@ -10,6 +10,7 @@ import asyncio
 import hashlib
 import socket
 import uuid
+from collections import deque
 from collections.abc import AsyncIterator, Callable, Sequence
 from functools import partial
 from typing import Any
@@ -67,6 +68,15 @@ def _has_neighbours(replication: dict[str, str]) -> bool:
     return any(copies != "1" for datacenter, copies in replication.items() if datacenter != "class")
 
 
+_closed: deque[Any] = deque(maxlen=64)
+
+
+async def _close(session: Any) -> None:
+    """The driver aborts the process if a session is freed while it is still giving up a reconnection."""
+    _closed.append(session)
+    await session.close()
+
+
 class _Host:
     def __init__(self, address: str, config: ContentConfig, consistency: str) -> None:
         self._consistency = consistency
@@ -78,7 +88,7 @@ class _Host:
         self._down_since: float | None = None
 
     def _new_session(self) -> Connection[Any]:
-        return Connection(self._open, lambda session: session.close())
+        return Connection(self._open, _close)
 
     async def _open(self) -> Any:
         host, port = split_address(self._address)

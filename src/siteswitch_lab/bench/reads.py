@@ -1,5 +1,7 @@
 """Page reads through one web process, which has one core: first from the stores, and then from the cache."""
 
+from collections import Counter
+
 import click
 
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, latency_ms
@@ -21,7 +23,8 @@ def _read(trial: Trial, keys: list[Key]) -> Figures:
     reads = clients.sweep(Target({site: [f"http://{web.address}"]}, trial.target.origin), site, "load", keys)
     used = cpu_seconds(pid) - before
     right = sum(read.status == 200 and not read.flaw for read in reads)
-    trial.expect(right == len(keys), f"each of {len(keys)} reads gives its page", right)
+    answers = Counter(read.flaw or read.status for read in reads)
+    trial.expect(right == len(keys), f"each of {len(keys)} reads gives its page", dict(answers))
     seconds = max(read.end for read in reads) - min(read.start for read in reads)
     return {
         "per_second": round(right / seconds),
