@@ -67,3 +67,6 @@ After the last fixes, `bench pause --switches 7` ran in turn again, on a quieter
 | Write p99 in that time, ms | 1,895, 524, 472 | 441, 450, 384 |
 | Write p99 between switches, ms | 1,244, 331, 229 | 244, 265, 218 |
 | CPU-seconds spent waiting for the host | 71, 18, 1 | 9, 43, 1 |
+
+At `705eb8d` we tried three times to bring the failure of `reads` about again, with 40,000 to 60,000 cached reads each. The web process shared its core with busy loops, or was stopped for
+over half of the time, and served as few as 2,700 a second. All three passed, which counts against our guess that it was shedding load.
