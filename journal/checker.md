@@ -124,6 +124,8 @@ half to four fifths of the time in three stretches. 35 passed at the first try, 
 | `stranded-resends` | lab did not start, pass | A fault of the lab, below. |
 | `saturated-link` | fail, pass | Without the witness, page writes had a p99 of 518 ms, and then 360. Release 0.2.0, run beside the second, had 522 and failed. **Not mended.** |
 
+`overload`, `frozen-site` and `standby-away` then passed at `705eb8d`, on a quiet machine.
+
 No drill was changed between runs. We put the first three down to the disk, because the uploads of unrelated labs failed and recovered in the same minutes: `full-disks` and
 `killed-nodes` both from 11:58 to 12:00, for one. Each of those two passed once only two labs ran, with the disk stalled under 16% of the time. No run showed a lost write or a wrong answer.
 

@@ -112,8 +112,9 @@ which were overloaded (load averages of 15 to 190), and the power cuts on seven 
 | `5d47d3b` | `ha` | 367,081 | 6 | 3 | **`recovers` broke once.** The rest held. |
 | `5d47d3b` | `--no-witness` | 95,594 | 3 | 2 | Held |
 | `166f128` | `ha`, only `alone`, `switches` and `backlog` | 260,802 | 4 | 3 | Held |
+| `705eb8d` | `small` | 121,287 | 8 | 5 | Held; two rules were not tested |
 
-The last six shared a 32-core machine with other work, at load averages of 150 to 260. Their slowest report took 18 s. The last repeats the two kinds of episode in which
+The six before the last shared a 32-core machine with other work, at load averages of 150 to 260. Their slowest report took 18 s. The one at `166f128` repeats the two kinds of episode in which
 `recovers` broke, with fewer other labs on the disk, and its rejoins took 36 s at most. Neither earlier `ha` run reached a switch with only
 stores trailing. The first `small` one was stopped 75 s into the refill of a wiped blob store, and that episode was not judged.
 
