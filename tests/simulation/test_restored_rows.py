@@ -25,14 +25,18 @@ def lose_fates(patch):
     patch.setattr(Admission, "settle", lambda *_: None)
 
 
-async def restore_past_a_delete(resent, world, clients, faults, operator):
+async def back_up_as_the_marks_stand_still(world, clients, faults):
     faults.loses_data = True
     await clients.write(clients.new_put(FILE), "east")
     await asyncio.sleep(2)
     world.kill("east-auditor-0")  # The marks stand still, so they will not show that the backup is older.
     [rows] = world.storage.sites["east"].rows
     await asyncio.sleep(0.1)
-    backup = copy.deepcopy(rows.tables)
+    return rows, copy.deepcopy(rows.tables)
+
+
+async def restore_past_a_delete(resent, world, clients, faults, operator):
+    rows, backup = await back_up_as_the_marks_stand_still(world, clients, faults)
     if resent:
         world.events.tripwires["rows.commit"] = lambda: world.loop.after(
             0, world.loop.outside, world.kill, "east-web-0"
@@ -59,13 +63,7 @@ def test_a_restored_database_cannot_refuse_a_delete_that_was_acknowledged(resent
 
 
 async def restore_past_a_put(copied, scribe_dies, world, clients, faults, operator):
-    faults.loses_data = True
-    await clients.write(clients.new_put(FILE), "east")
-    await asyncio.sleep(2)
-    world.kill("east-auditor-0")
-    [rows] = world.storage.sites["east"].rows
-    await asyncio.sleep(0.1)
-    backup = copy.deepcopy(rows.tables)
+    rows, backup = await back_up_as_the_marks_stand_still(world, clients, faults)
     with pytest.MonkeyPatch.context() as patch, faults.lagging("rows", 0 if copied else 30):
         lose_fates(patch)
         put = await clients.write(clients.new_put(FILE), "east")
@@ -239,13 +237,7 @@ def test_a_database_that_has_just_returned_is_not_believed_before_its_pulse_is_t
 
 
 async def restore_the_old_site(restored, world, clients, faults, operator):
-    faults.loses_data = True
-    await clients.write(clients.new_put(FILE), "east")
-    await asyncio.sleep(2)
-    world.kill("east-auditor-0")
-    [rows] = world.storage.sites["east"].rows
-    await asyncio.sleep(0.1)
-    backup = copy.deepcopy(rows.tables)
+    rows, backup = await back_up_as_the_marks_stand_still(world, clients, faults)
     await asyncio.sleep(0.5)
     with pytest.MonkeyPatch.context() as patch, faults.lagging("rows", 30):
         lose_fates(patch)

@@ -101,6 +101,6 @@ class SpotChecks:
     async def _verified(self, heads: Iterable[Head]) -> list[Head]:
         published = self._site.journal.state.sites[self._site.name]
         marks = await self._site.stores.marks()
-        if marks["rows"] < max(published.marks.get("rows", 0), published.required.get("rows", 0)):
+        if marks["rows"] < published.rows_floor:
             return []  # Rows that have gone back name bodies that were rightly removed.
         return [head for head in heads if head.body and head.version <= marks[head.body.store]]

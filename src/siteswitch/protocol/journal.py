@@ -116,6 +116,11 @@ class SiteState(Struct, frozen=True):
     pulses: dict[int, Version] = field(default_factory=dict)
     """The state's `pulses` when a failover took the writes from it, until its rows are next distrusted."""
 
+    @property
+    def rows_floor(self) -> Version:
+        """Rows whose mark is below this have gone backwards, and are not yet whole again."""
+        return max(self.marks.get("rows", 0), self.required.get("rows", 0))
+
 
 class State(Struct, frozen=True):
     """Everything about the journal that is not a write. It is small, so entries carry it whole."""

@@ -29,7 +29,7 @@ async def bridge(site: Site, state: State, last: Version) -> Version:
     await stores.fence(epoch := max(extent.epoch for extent in before), writable=False)
     marks = await stores.marks()
     whole = min(marks["rows"], marks["tombstones"])
-    intact = marks["rows"] >= max(published.marks.get("rows", 0), published.required.get("rows", 0))
+    intact = marks["rows"] >= published.rows_floor
     if intact and all(extent.writable and extent.epoch == epoch for extent in before):
         # A writer's database holds every commit, however far its auditors trail.
         whole = max(whole, *(extent.newest for extent in await _extents(site)))

@@ -91,8 +91,7 @@ class Promotion:
         site, term, stores = self._site, self._term, self._site.stores
         lives, marks = await stores.lives(), await stores.proven_marks()
         self._arrived = marks["rows"]
-        published = term.state.sites[site.name]
-        if self._arrived < max(published.marks.get("rows", 0), published.required.get("rows", 0)):
+        if self._arrived < term.state.sites[site.name].rows_floor:
             term.amend_site(site.peer_name, overcollected=True)  # It trusted marks that these rows have gone back on.
         if marks["cache"] < site.journal.tip.start:
             self._failed_caches = {cache_name(index) for index in range(len(stores.caches))}
