@@ -96,3 +96,23 @@ database. In the simulator, idle and at 80 ms, the median of 100 deletes went fr
 dies now waits for the next one.
 
 Puts do not wait, since it would double their time. [A pulse](pulse.md) covers them.
+
+## One loss with two findings
+
+A test of adopted tables failed once in CI: 10,254 of 10,502 rows were restored. Under load it failed in two tries of two, with 498 conflicts.
+We first suspected that the repair had begun before the old site had set its rows aside. The numbers said otherwise: 248 and 498 are one and
+two first steps of the rows lane, 250 each, less the transaction's two other rows.
+
+The standby's lane had asked for those rows while their link was stalled. The failover declared them lost, and the rejoin set them aside.
+Only then did the request get through. It found nothing, and the lane recorded the rows as `damage`. A repair takes one operation at a time,
+so it saw a transaction of 500 rows, one of which had a later write waiting, and made them all conflicts. Without that later write it would have
+replayed the 500 alone. For an ordinary key, the second finding made a needless conflict.
+
+| Option | Verdict |
+| --- | --- |
+| Cancel the lanes' steps when the writer changes | A loss can also be declared with no change of writer. |
+| Look at this site's losses again before recording | An old site that is still connected can apply the loss first. |
+| Merge findings of one version in the repair | Two findings of one key with different versions would remain. |
+| Look at both sites' losses before recording | Taken. A row is set aside and its loss stored in one transaction, so whoever misses the row sees the loss. |
+
+The simulator's calls time out long before a failover and a rejoin are over, which is why no seed found it.

@@ -1,7 +1,9 @@
 """What a report must and must not list when failovers follow each other, or meet resends and stalled caches."""
 
 import asyncio
+from unittest.mock import patch
 
+from siteswitch.catchup import ensure
 from siteswitch.protocol.cases import Audit, Failover, Reconcile, Rejoin
 from siteswitch.protocol.versions import show
 from siteswitch.stores.base import StoreError
@@ -90,3 +92,30 @@ async def lose_the_record_of_a_rollback(world, clients, faults, operator):
 
 def test_a_rollback_whose_first_record_was_lost_is_not_called_restored():
     assert run_script(lose_the_record_of_a_rollback, Layout()).offences == []
+
+
+async def hold_a_copy_up_until_the_rejoin(world, clients, faults, operator):
+    fetch_rows, fetched = ensure.fetch_rows, []
+
+    async def held_up(site, peer, intents):
+        while not world.storage.sites["east"].rows[0].tables.losses:
+            await asyncio.sleep(0.01)
+        await fetch_rows(site, peer, intents)
+        fetched.extend(intent.key for intent in intents)
+
+    with patch.object(ensure, "fetch_rows", held_up):
+        with faults.lagging("rows", 30):
+            for _ in range(2):
+                assert (await clients.write(clients.new_put(PAGE), "east")).outcome == "acknowledged"
+                await asyncio.sleep(2)
+            with faults.isolated("east"):
+                failover = await operator.order(Failover("west"))
+        await operator.order(Rejoin("east"))
+        await operator.order(Reconcile())
+    assert PAGE in fetched
+    found = [(f.operation, f.state) for f in world.storage.sites["west"].findings() if f.finding == "lost"]
+    assert found == [(failover.id, "restored")]
+
+
+def test_a_copy_that_outlasts_the_failover_reports_no_loss_again():
+    assert run_script(hold_a_copy_up_until_the_rejoin, Layout(shards=1)).offences == []

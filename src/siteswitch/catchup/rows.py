@@ -56,5 +56,13 @@ async def fetch_rows(site: Site, peer: Stores | None, intents: Sequence[Intent])
     # The peer has collected these rows, so none here will ever name a body that was copied ahead of them.
     await discard_bodies(site.stores, [i for i in lacking if i.key in heads and heads[i.key].version > i.version])
     if gone := [i for i in lacking if i.key not in heads or heads[i.key].version < i.version]:
-        await site.stores.casebook.record([Finding(DAMAGE, i.key, i.version, "lost", ("rows",)) for i in gone])
-        await lose(site, [Loss(intent, certain=True) for intent in gone])
+        await _record_lost(site, peer, gone)
+
+
+async def _record_lost(site: Site, peer: Stores | None, gone: list[Intent]) -> None:
+    """One that a site has set aside meanwhile has its finding. A second would be repaired apart from the first."""
+    losses = await together(stores.lost(objects_of(gone)) for stores in (site.stores, peer) if stores)
+    known = {loss.intent.version for part in losses for loss in part}
+    unknown = [intent for intent in gone if intent.version not in known]
+    await site.stores.casebook.record([Finding(DAMAGE, i.key, i.version, "lost", ("rows",)) for i in unknown])
+    await lose(site, [Loss(intent, certain=True) for intent in gone])

@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, TypeVar
 
-from siteswitch.protocol.journal import LANES, Lane
+from siteswitch.protocol.journal import LANES, Lane, Loss
 from siteswitch.protocol.keys import Head, Key, Revision, key_hash
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.base import Garbage, ObjectId, Rows, StoreError
@@ -73,6 +73,10 @@ class Stores:
 
     async def holds(self, objects: Iterable[ObjectId]) -> set[Version]:
         return set().union(*await self.by_shard(objects, lambda o: o[0], lambda rows, part: rows.holds(part)))
+
+    async def lost(self, objects: Iterable[ObjectId]) -> list[Loss]:
+        found = await self.by_shard(objects, lambda o: o[0], lambda rows, part: rows.lost([o[1] for o in part]))
+        return [loss for part in found for loss in part]
 
     async def revisions(self, objects: Iterable[ObjectId]) -> list[Revision]:
         found = await self.by_shard(objects, lambda o: o[0], lambda rows, part: rows.revisions([o[1] for o in part]))

@@ -77,8 +77,8 @@ async def _cases(means: Means, findings: Sequence[Finding]) -> list[_Case]:
 
 
 async def _intents(means: Means, writes: Sequence[Finding | Revision]) -> dict[Version, Intent]:
-    found = await means.site.stores.by_shard(writes, lambda w: w.key, lambda rows, p: rows.lost([w.version for w in p]))
-    return {loss.intent.version: loss.intent for part in found for loss in part}
+    losses = await means.site.stores.lost((write.key, write.version) for write in writes)
+    return {loss.intent.version: loss.intent for loss in losses}
 
 
 async def _settle(means: Means, case: _Case, intents: dict[Version, Intent], replay: Replay) -> Ending:
