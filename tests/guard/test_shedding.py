@@ -2,12 +2,16 @@
 
 import asyncio
 import socket
+from collections import Counter
 from contextlib import ExitStack
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import make_mocked_request
 
 from siteswitch import clock
 from siteswitch.guard import Unavailable
+from siteswitch.guard.http import Front
 from siteswitch.guard.http.overload import Overload
 from siteswitch.guard.shedding import StoreQueue
 
@@ -19,11 +23,11 @@ def skip(monkeypatch):
     return lambda seconds: now.__setitem__(0, now[0] + seconds)
 
 
-def admitted(overload, held, offered):
+def admitted(admit, held, offered):
     count = 0
     for _ in range(offered):
         try:
-            held.enter_context(overload.admit())
+            held.enter_context(admit())
             count += 1
         except Unavailable:
             pass
@@ -35,7 +39,39 @@ def test_a_burst_is_taken_and_a_flood_is_not(skip, late_s, taken):
     overload = Overload()
     skip(late_s)
     with ExitStack() as held:
-        assert admitted(overload, held, 3000) == taken
+        assert admitted(overload.admit_write, held, 3000) == taken
+
+
+@pytest.mark.parametrize(("late_s", "taken"), [(0, 3000), (0.5, 1000), (5, 1000)])
+def test_reads_are_refused_only_in_a_flood_and_take_no_room_from_writes(skip, late_s, taken):
+    overload = Overload()
+    skip(late_s)
+    with ExitStack() as held:
+        assert admitted(overload.admit_read, held, 3000) == taken
+        assert admitted(overload.admit_write, held, 64) == 64
+    with ExitStack() as held:
+        admitted(overload.admit_write, held, 3000)
+        assert admitted(overload.admit_read, held, 3000) == taken
+
+
+class Waiting(Front):
+    site_header = "Site"
+    wrong_site = None
+
+    async def route(self, request):
+        await asyncio.sleep(0)
+        return web.Response()
+
+
+@pytest.mark.parametrize(
+    ("method", "answers"), [("GET", {200: 256}), ("HEAD", {200: 256}), ("PUT", {200: 64, 503: 192})]
+)
+async def test_the_reads_that_waited_out_a_stall_are_all_answered(skip, method, answers):
+    front = Waiting(None, "east")
+    request = make_mocked_request(method, "/pages/Moon")
+    skip(1.2)
+    responses = await asyncio.gather(*(front.answer(request) for _ in range(256)))
+    assert Counter(response.status for response in responses) == answers
 
 
 async def test_waiting_connections_are_accepted_and_a_calm_turn_ends_the_refusals(skip):
@@ -45,12 +81,12 @@ async def test_waiting_connections_are_accepted_and_a_calm_turn_ends_the_refusal
         for _ in range(20):
             held.enter_context(socket.create_connection(listener.getsockname()))
         skip(5)
-        assert admitted(overload, held, 100) == 64
+        assert admitted(overload.admit_write, held, 100) == 64
         watching = asyncio.create_task(overload.watch([listener], accepted.put_nowait))
         for _ in range(20):
             held.enter_context(await accepted.get())
         watching.cancel()
-        assert admitted(overload, held, 100) == 100
+        assert admitted(overload.admit_write, held, 100) == 100
 
 
 def test_a_store_stays_jammed_after_its_requests_time_out_until_one_is_answered_in_time(skip):

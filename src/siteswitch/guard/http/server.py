@@ -62,7 +62,7 @@ class Front(ABC):
             if request.rel_url.raw_path in _PROBES:
                 response = self._probe(request)
             else:
-                with self.overload.admit():
+                with self.overload.admit_read() if request.method in READS else self.overload.admit_write():
                     response = await self.route(request)
         except Problem as problem:
             response = problem.response()
