@@ -1,10 +1,12 @@
 import re
+import ssl
 import sys
 from importlib.resources import files
 from pathlib import Path
 
 import msgspec
 import pytest
+import trustme
 
 from siteswitch import config
 from siteswitch.cli.look import check
@@ -97,6 +99,16 @@ def test_a_secret_saved_on_windows_reads_the_same_or_is_refused_unquoted(tmp_pat
     for source, cause in [("file:powershell", "save it as UTF-8"), ("file:no", "No such file"), ("env:NO", "not set")]:
         with pytest.raises(config.ConfigError, match=f"^The secret {source} cannot be read: [^:]*{cause}"):
             config.Secret(source, tmp_path).reveal()
+
+
+def test_an_authority_may_have_comments_in_any_script_but_must_have_a_certificate(tmp_path):
+    pem, path = trustme.CA().cert_pem.bytes().decode(), tmp_path / "ca.pem"
+    path.write_text(f"# Főtanúsítvány\n{pem}", encoding="utf-8-sig", newline="\r\n")
+    assert len(ssl.create_default_context(cadata=config.authority(path)).get_ca_certs()) == 1
+    for unusable in (b"", pem.encode("utf-16"), ssl.PEM_cert_to_DER_cert(pem)):
+        path.write_bytes(unusable)
+        with pytest.raises(config.ConfigError, match="holds no certificate"):
+            config.authority(path)
 
 
 def test_the_manual_names_every_setting():

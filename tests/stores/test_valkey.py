@@ -8,7 +8,9 @@ import other_servers
 import pytest
 from msgspec.structs import replace
 
+from siteswitch.config import Place, RowsConfig, Secret
 from siteswitch.stores.base import StoreError
+from siteswitch.stores.connect import connect
 from siteswitch.stores.valkey import ValkeyCache
 from siteswitch.waiting import persist
 from siteswitch_lab.binaries import fetch_other
@@ -120,3 +122,24 @@ async def test_a_connection_that_the_node_closed_while_idle_fails_no_call(tmp_pa
             command(config, "CLIENT", "KILL", "TYPE", "normal")
             await asyncio.sleep(0.1)
             assert await asyncio.gather(cache.get([]), cache.get([])) == [(5, [])] * 2
+
+
+async def test_nothing_is_written_to_a_connection_that_has_just_been_lost(tmp_path):
+    with other_servers.redis(tmp_path) as config:
+        async with opened(config) as cache:
+            await cache.reset(5)
+            # As a reset leaves it, until the listener's next turn.
+            (await cache._connection.get())._connection._writer.transport.abort()
+            assert await cache.get([]) == (5, [])
+
+
+async def test_the_other_sites_node_may_take_longer_than_a_reader_would_wait(tmp_path):
+    with other_servers.redis(tmp_path) as config:
+        unused = RowsConfig("postgresql://unused", Secret(""))
+        stores = connect(Place(keepers={}, rows=[unused], cache=config), far=True)
+        try:
+            await stores.caches[0].reset(5)
+            command(config, "CLIENT", "PAUSE", "700")
+            assert await stores.caches[0].get([]) == (5, [])
+        finally:
+            await stores.close()

@@ -182,7 +182,7 @@ def outline(tree: Json) -> str:
             return ", ".join(map(plain, value)) or "none"
         if isinstance(value, bool):
             return "yes" if value else "no"
-        return "none" if value is None else escaping.name(str(value))
+        return "unknown" if value is None else escaping.name(str(value))
 
     def lines(tree: Json) -> Iterator[str]:
         width = max(map(len, tree), default=0)
@@ -192,7 +192,7 @@ def outline(tree: Json) -> str:
                 yield f"{label}\n{indent(outline(value), '  ')}"
             elif isinstance(value, list) and value and isinstance(value[0], dict):
                 columns = list(dict.fromkeys(column for row in value for column in row))
-                rows = [[plain(row.get(column)) for column in columns] for row in value]
+                rows = [[plain(row.get(column, "none")) for column in columns] for row in value]
                 yield f"{label}\n{indent(table([[column.upper() for column in columns], *rows]), '  ')}"
             else:
                 yield f"{label:<{width}}  {plain(value)}"

@@ -32,7 +32,11 @@ class Secret:
 
 
 def authority(ca_file: Path) -> str:
+    """Certificates are ASCII, and `ssl` takes nothing else. The comments in a bundle often are not."""
     try:
-        return ca_file.read_text(encoding="utf-8-sig")
-    except (OSError, ValueError) as error:
-        raise ConfigError(f"The `ca_file` {ca_file} cannot be read: {error!r}") from error
+        text = ca_file.read_text(encoding="ascii", errors="ignore")
+    except OSError as error:
+        raise ConfigError(f"The `ca_file` {ca_file} cannot be read: {error.strerror}.") from error
+    if "CERTIFICATE-----" not in text:  # Given none, `ssl` would trust the machine's own authorities.
+        raise ConfigError(f"The `ca_file` {ca_file} holds no certificate. Save it as PEM, in UTF-8.")
+    return text

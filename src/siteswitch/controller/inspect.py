@@ -18,12 +18,14 @@ from siteswitch.stores.wholeness import is_whole, with_broken_links
 from siteswitch.waiting import FAULTS, together
 
 _TIMEOUT_S = 4.0
+_EXPLAIN_S = 15.0
+"""It asks one thing after another, and may first have to connect to each store across the link."""
 
 
 async def explain(site: Site, key: Key) -> dict[str, Any]:
     async def at(name: str) -> dict[str, Any]:
         try:
-            async with asyncio.timeout(_TIMEOUT_S):
+            async with asyncio.timeout(_EXPLAIN_S):
                 seen = await _look(site.stores_of(name), key)
             if (standing := site.journal.state.sites[name].standing) != "member":
                 seen |= {"served_as": "unavailable", "why": f"the site is {standing}"}
@@ -57,7 +59,9 @@ async def _look(stores: Stores, key: Key) -> dict[str, Any]:
         served_as, why = "unavailable", "a key that it lists is missing"
     else:
         served_as, why = show(head.version), "that is its newest revision here, and it is whole"
-    cached = any([(await stores.caches[index].get([key]))[1][0] for index in stores.cache_homes(key)])
+    cached = None
+    with contextlib.suppress(*FAULTS):  # A site serves without its cache.
+        cached = any([(await stores.caches[index].get([key]))[1][0] for index in stores.cache_homes(key)])
     stranded = [show(revision.version) for revision in await stores.stranded([key])]
     return {"served_as": served_as, "why": why, "revisions": revisions, "stranded": stranded, "cached": cached}
 

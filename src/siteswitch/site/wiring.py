@@ -14,7 +14,8 @@ from siteswitch.stores.connect import connect
 async def open_site(config: Config, name: str) -> AsyncIterator[Site]:
     if exposed := list(exposures(config)):
         raise ConfigError("\n".join(exposed))
-    network, own, peer = TlsNetwork(config), connect(config.site(name)), connect(config.places[config.peer_of(name)])
+    network, own = TlsNetwork(config), connect(config.site(name))
+    peer = connect(config.places[config.peer_of(name)], far=True)
     site = Site.assemble(config, name, network, own, peer)
     async with AsyncExitStack() as stack:
         for part in (network, own, peer):

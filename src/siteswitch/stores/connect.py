@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from importlib.metadata import entry_points
 from typing import Any
 
-from siteswitch.config import BodyStore, ConfigError, Place, RowsConfig, Store
+from siteswitch.config import BodyStore, CacheConfig, ConfigError, Place, RowsConfig, Store
 from siteswitch.config.mistakes import suggest
 from siteswitch.stores.base import Bodies, Cache, Casebook, Rows
 
@@ -34,8 +34,8 @@ class SiteStores:
         await asyncio.gather(*(store.close() for store in stores))
 
 
-def connect(place: Place) -> SiteStores:
-    """Opens nothing: each adapter connects on first use, and again after a failure."""
+def connect(place: Place, *, far: bool = False) -> SiteStores:
+    """Opens nothing: each adapter connects on first use, and again after a failure. `far` is across the link."""
     bodies: dict[BodyStore, Bodies] = {}
     if place.content:
         bodies["content"] = _adapter("bodies", place.content, "cassandra:CassandraBodies")(place.content)
@@ -45,7 +45,7 @@ def connect(place: Place) -> SiteStores:
     return SiteStores(
         [_shard(shard, number, len(place.rows)) for number, shard in enumerate(place.rows, 1)],
         bodies,
-        [_adapter("cache", cache, "valkey:ValkeyCache")(cache, node) for node in cache.nodes] if cache else [],
+        [_cache(cache, node, far) for node in cache.nodes] if cache else [],
         _adapter("casebook", place.rows[0], "postgres:PostgresCasebook")(place.rows[0]),
     )
 
@@ -53,6 +53,11 @@ def connect(place: Place) -> SiteStores:
 def _shard(config: RowsConfig, number: int, of: int) -> Any:
     adapter = _adapter("rows", config, "postgres:PostgresRows")
     return adapter(config) if config.adapter else adapter(config, number, of)
+
+
+def _cache(config: CacheConfig, node: str, far: bool) -> Any:
+    adapter = _adapter("cache", config, "valkey:ValkeyCache")
+    return adapter(config, node) if config.adapter else adapter(config, node, far)
 
 
 def _adapter(kind: str, store: Store, built_in: str) -> Any:

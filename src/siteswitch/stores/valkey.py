@@ -24,6 +24,8 @@ from siteswitch.stores.valkey_pipeline import Pipeline
 from siteswitch.waiting import batches
 
 _TIMEOUT_SECONDS = 0.45
+_FAR_TIMEOUT_SECONDS = 5.0
+"""For the other site's nodes. No reader waits for those, and a first call takes seven round trips."""
 _RECONNECT_AFTER_SECONDS = 2.0
 _ENTRY_SECONDS = 86_400
 _TICKET_SECONDS = 30
@@ -129,8 +131,9 @@ async def _keeps_nothing(node: Pipeline) -> bool:
 
 
 class ValkeyCache:
-    def __init__(self, config: CacheConfig, address: str) -> None:
+    def __init__(self, config: CacheConfig, address: str, far: bool = False) -> None:
         self._config = config
+        self._timeout_s = _FAR_TIMEOUT_SECONDS if far else _TIMEOUT_SECONDS
         self._name = f"cache {address}"
         self._place = b"%d of %d" % (config.nodes.index(address) + 1, len(config.nodes))
         self._connection = Connection(lambda: Pipeline.open(config, address), Pipeline.close)
@@ -222,7 +225,7 @@ class ValkeyCache:
 
     async def _call(self, request: Callable[[Pipeline], Awaitable[Any]]) -> Any:
         try:
-            async with asyncio.timeout(_TIMEOUT_SECONDS):
+            async with asyncio.timeout(self._timeout_s):
                 if (node := await self._connection.get()).broken:
                     await self._connection.close()
                     node = await self._connection.get()

@@ -38,11 +38,16 @@ class _Connection(redis.Connection):
         """With the default limit, a large reply would take many turns of the event loop."""
         return {"host": self.host, "port": self.port, "ssl": self._tls, "limit": _READ_BYTES}
 
+    @property
+    def writable(self) -> bool:
+        """Before 8.2, the library writes to a transport that has been lost, and lets uvloop's `RuntimeError` out."""
+        return self._writer is not None and not self._writer.is_closing()
+
 
 class Pipeline:
     """Replies come in the order of the calls. It never reconnects, so all of them come from one run of the server."""
 
-    def __init__(self, connection: redis.Connection) -> None:
+    def __init__(self, connection: _Connection) -> None:
         self._connection = connection
         self._unanswered: deque[asyncio.Future[Any]] = deque()
         self._listening = asyncio.create_task(self._listen())
@@ -56,7 +61,7 @@ class Pipeline:
 
     @property
     def broken(self) -> bool:
-        return self._listening.done() or not self._connection.is_connected
+        return self._listening.done() or not self._connection.writable
 
     async def call(self, *command: bytes | str | int) -> Any:
         if self.broken:
