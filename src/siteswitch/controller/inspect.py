@@ -18,14 +18,14 @@ from siteswitch.stores.wholeness import is_whole, with_broken_links
 from siteswitch.waiting import FAULTS, together
 
 _TIMEOUT_S = 4.0
-_EXPLAIN_S = 15.0
-"""It asks one thing after another, and may first have to connect to each store across the link."""
+_STORE_S = 15.0
+"""A first look at the other site's stores takes about 40 round trips, most of them to connect."""
 
 
 async def explain(site: Site, key: Key) -> dict[str, Any]:
     async def at(name: str) -> dict[str, Any]:
         try:
-            async with asyncio.timeout(_EXPLAIN_S):
+            async with asyncio.timeout(_STORE_S):
                 seen = await _look(site.stores_of(name), key)
             if (standing := site.journal.state.sites[name].standing) != "member":
                 seen |= {"served_as": "unavailable", "why": f"the site is {standing}"}
@@ -69,8 +69,8 @@ async def _look(stores: Stores, key: Key) -> dict[str, Any]:
 async def check(site: Site) -> list[Problem]:
     async def store(where: str, problems: Callable[[], Awaitable[list[Problem]]]) -> list[Problem]:
         try:
-            async with asyncio.timeout(_TIMEOUT_S):
-                # Connecting across the link can outlast a cache's short timeout, so a problem must show twice.
+            async with asyncio.timeout(_STORE_S):
+                # Connecting can outlast a cache's short timeout, so a problem must show twice.
                 return [Problem(where, found.problem, found.fix) for found in await problems() and await problems()]
         except ConfigError as error:
             return [Problem(where, str(error), "Give the secret to every node, and to `check` if none runs.")]
