@@ -6,6 +6,8 @@ from collections import Counter
 from contextlib import contextmanager
 
 from siteswitch.auditor import lanes
+from siteswitch.network.calls import Unreachable
+from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.messages import Read
 from siteswitch.stores.base import Busy, StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES
@@ -138,6 +140,49 @@ async def keep_one_file_unreadable(world, clients, faults, operator):
 
 def test_a_file_that_cannot_be_read_holds_the_mark_but_not_the_other_files_and_is_named():
     assert run_script(keep_one_file_unreadable, Layout(revisions=20)).offences == []
+
+
+async def let_a_cancellation_out(world, clients, faults, operator):
+    ensure, cancelled = lanes.ensure, []
+
+    async def cancelled_once(site, store, *rest, **options):
+        if (site.name, store) == ("west", "content") and not cancelled:
+            cancelled.append(store)
+            raise asyncio.CancelledError
+        return await ensure(site, store, *rest, **options)
+
+    lanes.ensure = cancelled_once  # The script has a process of its own.
+    last = (await write(clients, PAGES))[-1]
+    await asyncio.sleep(3)
+    assert cancelled
+    assert mark(world, "west", "content") >= last
+
+
+def test_a_lane_that_a_driver_cancels_starts_again():
+    assert run_script(let_a_cancellation_out, Layout(), 0).offences == []
+
+
+async def hide_one_auditor_from_another_and_kill_a_third(world, clients, faults, operator):
+    call = world.network.call
+
+    async def cut(node, message, timeout_s):
+        if (world.loop.current.name, node) == ("west-auditor-1", "west-auditor-2"):
+            raise Unreachable("cut")
+        return await call(node, message, timeout_s)
+
+    world.network.call = cut
+    world.kill("west-auditor-0")
+    await asyncio.sleep(3)
+    last = (await write(clients, PAGES + FILES))[-1]
+    await asyncio.sleep(3)
+    assert all(mark(world, "west", lane) >= last for lane in LANES)
+    world.network.call = call
+    world.start("west-auditor-0")
+
+
+def test_auditors_that_disagree_on_who_is_alive_leave_no_lane_to_each_other():
+    layout = Layout(auditors=4, shards=4, slices=2)
+    assert run_script(hide_one_auditor_from_another_and_kill_a_third, layout, 0).offences == []
 
 
 async def lose_both_sites_rows(world, clients, faults, operator):

@@ -5,7 +5,8 @@ Every duty is safe to do twice, so the auditors need not agree on who is alive.
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections import deque
+from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
 from functools import partial
 from itertools import product
@@ -21,7 +22,7 @@ from siteswitch.auditor.sweep import Sweeper
 from siteswitch.auditor.throttle import throttled
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.keys import Key
-from siteswitch.protocol.messages import Call, Ping, StandAside, Suspect, Troubles
+from siteswitch.protocol.messages import Call, Ping, StandAside, Suspect, Trouble, Troubles
 from siteswitch.site import Site
 from siteswitch.waiting import repeat
 
@@ -68,6 +69,15 @@ def _duties(site: Site, lanes: list[LaneRunner], spot_checks: SpotChecks) -> lis
     ]
 
 
+def owner_of(duty: int, everyone: list[str], alive: Collection[str]) -> str:
+    """The first that is alive, in an order that is fixed for each duty. So auditors that disagree on who is alive may
+    do a duty twice, but never leave it to each other."""
+    turn, first = divmod(duty, len(everyone))
+    others = deque(everyone[:first] + everyone[first + 1 :])
+    others.rotate(-turn)
+    return next(name for name in (everyone[first], *others) if name in alive)
+
+
 class Auditor:
     def __init__(self, site: Site, name: str) -> None:
         self._site, self._name = site, name
@@ -94,7 +104,7 @@ class Auditor:
         finally:
             self._site.tasks.cancel()
 
-    async def handle(self, call: Call[Any]) -> list[str] | list[Key] | None:
+    async def handle(self, call: Call[Any]) -> list[str] | list[Key] | list[Trouble] | None:
         if isinstance(call, Suspect):
             return self._spot_checks.suspect(call.keys)
         if isinstance(call, StandAside):
@@ -104,12 +114,12 @@ class Auditor:
             return None
         return self._troubles() if isinstance(call, Troubles) else [duty.name for duty in self._running]
 
-    def _troubles(self) -> list[str]:
-        return [trouble for lane in self._lanes if (trouble := lane.trouble())]
+    def _troubles(self) -> list[Trouble]:
+        return [Trouble(lane.lane, why) for lane in self._lanes if (why := lane.trouble())]
 
     async def _complain(self) -> None:
         for trouble in self._troubles():
-            log.warning("%s", trouble)
+            log.warning("%s", trouble.why)
 
     async def _ping(self, name: str) -> None:
         await self._site.network.call(name, Ping(), _SILENT_S)
@@ -120,12 +130,10 @@ class Auditor:
         alive = [name for name in everyone if name == self._name or clock.now() - self._heard_at[name] < _SILENT_S]
         fenced = self._site.journal.state.sites[self._site.name].standing in ("fenced", "abandoned")
         for index, duty in enumerate(self._duties):
-            owner = everyone[index % len(everyone)]
-            if owner not in alive:
-                owner = alive[index // len(everyone) % len(alive)]
-            mine = owner == self._name and (duty.while_fenced or not fenced)
+            mine = owner_of(index, everyone, alive) == self._name and (duty.while_fenced or not fenced)
             mine &= not duty.stands_aside or clock.now() >= self._aside_until[duty.stands_aside]
-            if mine and duty not in self._running:
+            # `repeat` outlives any error, but not a cancellation that a store's driver lets out.
+            if mine and (duty not in self._running or self._running[duty].done()):
                 self._running[duty] = self._site.tasks.spawn(repeat(duty.name, duty.work, duty.pause_s))
             elif not mine and duty in self._running:
                 self._running.pop(duty).cancel()

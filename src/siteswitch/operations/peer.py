@@ -102,13 +102,10 @@ async def why_stuck(site: Site, name: str) -> str:
     told = await site.journal.ask(Troubles(), 1.0, nodes=list(site.config.places[name].auditors))
     if not told:
         return "none of its auditors answers"
-    first, *others = sorted((t for troubles in told.values() for t in troubles), key=_lane_order) or [""]
+    # The later lanes may only be waiting for the earlier.
+    troubles = sorted((trouble for part in told.values() for trouble in part), key=lambda t: LANES.index(t.lane))
+    first, *others = [trouble.why for trouble in troubles] or [""]
     return first + (f" (and {counted(len(others), 'more lane')})" if others else "")
-
-
-def _lane_order(trouble: str) -> int:
-    """The later lanes may only be waiting for the earlier."""
-    return next((index for index, lane in enumerate(LANES) if trouble.startswith(lane)), len(LANES))
 
 
 async def _behind(site: Site, version: Version, lanes: tuple[Lane, ...]) -> dict[Lane, Version]:

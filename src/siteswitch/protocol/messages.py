@@ -296,7 +296,12 @@ class Suspect(Call[list[Key]]):
     keys: list[Key]
 
 
-class Troubles(Call[list[str]]):
+class Trouble(Struct):
+    lane: Lane
+    why: str
+
+
+class Troubles(Call[list[Trouble]]):
     """Asks an auditor why each of its lanes that stands still does so."""
 
 
