@@ -107,7 +107,7 @@ def _start_new(folder: Folder, link: Conditions | None) -> None:
     stores = Nodes(folder, [node for node in plan.local if node.role not in PRODUCT_ROLES])
     unsynced = [s for s in stores.servers if isinstance(s, Garage) and plan.block and plan.options.media > _BULK_FILES]
     for server in unsynced:
-        server.fsync = False
+        server.loading = True
     for content in (server for server in stores.servers if isinstance(server, Cassandra) and plan.here):
         binaries.fetch()
         content.preload()
@@ -118,6 +118,7 @@ def _start_new(folder: Folder, link: Conditions | None) -> None:
         _load(folder)
     if unsynced:
         with step("Syncing the files"):
+            in_parallel(Garage.finish_index, unsynced)
             blobs = Nodes(folder, [server.node for server in unsynced])
             blobs.kill()
             os.sync()

@@ -6,8 +6,9 @@ The watermarks are set last, so a load that fails leaves both sites saying that 
 import asyncio
 import math
 import sys
-from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+import threading
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import partial
 from typing import Any
 
@@ -31,12 +32,14 @@ from siteswitch_lab.errors import LabError
 from siteswitch_lab.folder import Folder, run
 from siteswitch_lab.plan import SITES, cores
 from siteswitch_lab.processes import python_environment
+from siteswitch_lab.progress import console
 from siteswitch_lab.waiting import in_parallel, wait_for
 
 _BATCH = 500
 _PUTS_PER_NODE = {"content": 256, "blobs": 128}
 """In flight from all the workers together, counting each of a body's three copies."""
 _MOST_WORKERS = 8
+_PROGRESS_S = 30
 _PATIENCE_S = 300
 """A server that has only just started, or is compacting, may miss deadlines."""
 
@@ -59,7 +62,8 @@ def load(folder: Folder, *, leads: bool) -> None:
         workers = min(_MOST_WORKERS, cores(), -(-max(plan.options.pages, plan.options.media) // _BATCH))
         ours = list(range(workers))
     worker = [sys.executable, "-m", __name__, str(folder.path), str(workers)]
-    in_parallel(lambda number: run([*worker, str(number)], environment=python_environment()), ours)
+    with _telling_progress(folder):
+        in_parallel(lambda number: run([*worker, str(number)], environment=python_environment()), ours)
     if leads:
         others = [number for number in range(workers) if number not in ours]
         done = partial(_shares_are_done, folder, workers, others)
@@ -78,6 +82,29 @@ def is_loaded(folder: Folder) -> bool:
         return any(isinstance(lanes, dict) and min(lanes.get(LANES[-1], [0])) >= ORIGIN for lanes in marks)
 
     return asyncio.run(ask())
+
+
+@contextmanager
+def _telling_progress(folder: Folder) -> Iterator[None]:
+    """Going by how many of a hundred evenly spaced keys of each kind have their rows."""
+    options, ended = folder.plan.options, threading.Event()
+    kinds = ((seed.page_name, options.pages), (seed.file_name, options.media))
+    sample = {name(count * share // 100) for name, count in kinds if count for share in range(100)}
+
+    async def loaded() -> float:
+        async with _sites(folder) as sites:
+            return len(await Stores(sites[0]).holds(sample)) / len(sample)
+
+    def tell() -> None:
+        while sample and not ended.wait(_PROGRESS_S):
+            with suppress(StoreError):
+                console.print(f"Loaded {asyncio.run(loaded()):.0%}")
+
+    threading.Thread(target=tell, daemon=True).start()
+    try:
+        yield
+    finally:
+        ended.set()
 
 
 @asynccontextmanager

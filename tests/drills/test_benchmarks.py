@@ -60,7 +60,9 @@ def test_sizes_writes_large_pages_and_a_file(bench):
 
 def test_blobs_times_the_report_and_rclone(bench):
     result = bench("blobs", "--files", "100", "--lagging", "10")
-    assert min(*result["listing_seconds"], result["report_seconds"], result["rclone_seconds"]) > 0
+    seconds = *result["listing_seconds"], *result["api_seconds"], result["report_seconds"], result["rclone_seconds"]
+    assert min(seconds) > 0
+    assert len(result["rclone_matching_files"]) == 3
 
 
 def test_holders_keep_their_leases(bench):

@@ -69,6 +69,17 @@ async def test_a_killed_site_keeps_its_data_and_a_wiped_one_comes_back_empty(loa
     assert await eventually(lambda: west.bodies["content"].get(sent))
 
 
+async def test_a_blob_store_that_was_loaded_in_bulk_holds_every_file_and_can_be_wiped(make_lab, stores):
+    lab = await asyncio.to_thread(make_lab, stores_only=True, content=False, media=2001)
+    blobs = stores(lab, "west").bodies["blobs"]
+    assert {found async for _, page in blobs.scan() for found in page} == {seed.file_name(i) for i in range(2001)}
+    assert (await blobs.get(FILE)).read() == seed.file_bytes(1)
+
+    lab.wipe("west-blobs-0")
+    lab.start("west-blobs-0")
+    assert await stores(lab, "west").bodies["blobs"].get(FILE) is None
+
+
 async def test_a_replica_follows_its_primary_back_in_time_and_through_a_wipe(loaded, eventually):
     await sql(loaded, "east", "CREATE TABLE before AS SELECT 1")
     loaded.snapshot("east-rows-0")

@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from siteswitch_lab.binaries import program
 from siteswitch_lab.configs import BUCKET, REGION
 from siteswitch_lab.credentials import member_tls
-from siteswitch_lab.folder import write_private
+from siteswitch_lab.folder import remove, run, sync_disk, write_private
 from siteswitch_lab.http import call, put_to_s3
 from siteswitch_lab.plan import Node
 from siteswitch_lab.processes import python_environment
@@ -34,7 +34,8 @@ _DROP_UNFINISHED_UPLOADS = b"""<LifecycleConfiguration><Rule><Status>Enabled</St
 
 
 class Garage(ClusterMember):
-    fsync = True
+    loading = False
+    """It then syncs nothing, and keeps its index in LMDB, which takes small objects faster."""
 
     @property
     def _members(self) -> list[Node]:
@@ -47,18 +48,20 @@ class Garage(ClusterMember):
             key = self._key(self.node)
             write_private(metadata / "node_key", key.private_bytes_raw() + key.public_key().public_bytes_raw())
         # LMDB syncs each commit, one at a time, which a disk shared by the whole lab cannot keep up with.
-        engine, index = ("sqlite", "db.sqlite-wal") if self.plan.block else ("lmdb", "db.lmdb/data.mdb")
+        fsync = not self.loading
+        engine, index = ("sqlite", "db.sqlite-wal") if self.plan.block and fsync else ("lmdb", "db.lmdb/data.mdb")
         if engine == "sqlite":
+            self._convert_loaded_index()
             with closing(sqlite3.connect(metadata / "db.sqlite")) as database:
                 database.executescript(_QUICK_COUNT)
         socket = f"/proc/self/cwd/{self.node.name}.socket"  # The folder's own path may be too long for a socket.
-        fronted = self.fsync or self.plan.options.store_tls
+        fronted = fsync or self.plan.options.store_tls
         settings = {
             "metadata_dir": str(metadata),
             "data_dir": str(self.disk / "blocks"),
             "db_engine": engine,
-            "metadata_fsync": self.fsync,
-            "data_fsync": self.fsync,
+            "metadata_fsync": fsync,
+            "data_fsync": fsync,
             "replication_factor": min(3, len(self._members)),
             "rpc_bind_addr": self.node.at("peer"),
             "rpc_public_addr": self.node.at("peer"),
@@ -77,6 +80,17 @@ class Garage(ClusterMember):
         garage = [program("garage"), "--config", str(self.write_settings("toml", tomli_w.dumps(settings))), "server"]
         front = [sys.executable, "-m", "siteswitch_lab.garage_front", self.node.address, socket, str(metadata / index)]
         return front + garage if fronted else garage
+
+    def _convert_loaded_index(self) -> None:
+        """A wiped node has one again, since its blank disk was copied while it was loading."""
+        loaded, converted = self.disk / "metadata/db.lmdb", self.disk / "metadata/db.sqlite"
+        if (loaded / "data.mdb").exists():
+            for unfinished in converted.parent.glob(f"{converted.name}*"):
+                unfinished.unlink()
+            engines = ["-a", "lmdb", "-i", str(loaded), "-b", "sqlite", "-o", str(converted)]
+            run([program("garage"), "convert-db", *engines])
+            remove(loaded)
+            sync_disk(converted.parent)
 
     def environment(self) -> dict[str, str]:
         tls = {"CERT_FILE": str(self.folder.cert_file), "KEY_FILE": str(self.folder.key_file)}
@@ -107,13 +121,17 @@ class Garage(ClusterMember):
             time.sleep(1)
             return False
 
-        def has_blocks() -> bool:
-            [workers] = self._admin("ListWorkers?node=self", {})["success"].values()
-            return all(worker["state"] == "idle" for worker in workers if "resync" in worker["name"])
-
         self.wait("to have its peers' tables", has_tables)
         time.sleep(3 * _RPC_TIMEOUT_MS / 1000)  # It asks for a block two timeouts after hearing of it.
-        self.wait("to have its peers' blocks", has_blocks)
+        self.wait("to have its peers' blocks", lambda: self._is_idle("resync"))
+
+    def finish_index(self) -> None:
+        """Its Merkle trees trail a large load, and would take a processor from whatever is measured next."""
+        self.wait("to finish its index", lambda: self._is_idle("Merkle"))
+
+    def _is_idle(self, job: str) -> bool:
+        [workers] = self._admin("ListWorkers?node=self", {})["success"].values()
+        return all(worker["state"] == "idle" for worker in workers if job in worker["name"])
 
     def _table_sizes(self) -> dict[str, int]:
         [statistics] = self._admin("GetNodeStatistics?node=self")["success"].values()
