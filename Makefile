@@ -42,4 +42,5 @@ lock: $(INSTALLED) ## Bring constraints.txt in line with pyproject.toml
 $(INSTALLED): pyproject.toml constraints.txt
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt --editable ".[lab,dev]"
+	$(BIN)/python -m compileall -q src
 	touch $@
