@@ -7,9 +7,8 @@ from aiohttp import web
 from msgspec import Meta, Struct
 
 from siteswitch.api import views
-from siteswitch.api.operations import KeyQuery
 from siteswitch.api.paging import BATCH, cursor_after, cursor_from
-from siteswitch.api.routing import Call, Input, Refusal, Routes, stream, version_from
+from siteswitch.api.routing import Call, Input, KeyQuery, Refusal, Routes, stream, version_from
 from siteswitch.operations.conflicts import Sides
 from siteswitch.payload import Payload
 from siteswitch.protocol.versions import show

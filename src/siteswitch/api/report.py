@@ -12,9 +12,8 @@ from msgspec import Meta, Struct
 
 from siteswitch import escaping
 from siteswitch.api import views
-from siteswitch.api.operations import OperationId
 from siteswitch.api.paging import BATCH, Cursor, cursor_after, cursor_from
-from siteswitch.api.routing import Call, Input, Refusal, Routes, stream
+from siteswitch.api.routing import Call, Input, OperationId, Refusal, Routes, stream
 from siteswitch.protocol.cases import Finding, FindingName, FindingState
 from siteswitch.protocol.keys import MAX_NAME_BYTES
 

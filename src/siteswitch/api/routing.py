@@ -6,7 +6,7 @@ Tokens travel only in the Authorization header, never in a cookie, so another si
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
-from typing import Any, Literal, get_type_hints
+from typing import Annotated, Any, Literal, get_type_hints
 
 import msgspec
 from aiohttp import web
@@ -22,6 +22,8 @@ from siteswitch.protocol.versions import Version, parse
 log = logging.getLogger(__name__)
 
 Right = Literal["viewer", "operator"]
+ID_PATTERN = r"^[A-Za-z0-9._-]{1,64}\Z"
+OperationId = Annotated[str, msgspec.Meta(pattern=ID_PATTERN.replace(r"\Z", "$"))]
 
 
 class Refusal(Exception):
@@ -32,6 +34,11 @@ class Refusal(Exception):
 
 class Input(msgspec.Struct, forbid_unknown_fields=True):
     """A GET's path and query, or a POST's body."""
+
+
+class KeyQuery(Input):
+    kind: str
+    key: str
 
 
 @dataclass(frozen=True)
@@ -110,7 +117,7 @@ async def _read(request: web.Request, input_: type[msgspec.Struct]) -> msgspec.S
             if request.query:
                 # A `?dry_run=1` that was ignored would move the site.
                 raise Refusal(400, "An order's options go in its JSON body, not in the query.")
-            return msgspec.json.decode(await request.read() or b"{}", type=input_)
+            return msgspec.json.decode((await request.read()).decode("utf-8-sig") or "{}", type=input_)
         return msgspec.convert({**request.query, **request.match_info}, input_, strict=False)
     except (msgspec.DecodeError, UnicodeError) as error:
         raise Refusal(400, f"The request cannot be read: {error}. /openapi.json describes it.") from error

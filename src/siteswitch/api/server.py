@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from siteswitch.api import conflicts, metrics, openapi, operations, report
+from siteswitch.api import conflicts, looking, metrics, openapi, orders, report
 from siteswitch.api.routing import Gate, Refusal
 from siteswitch.config import Config, Node, split_address
 from siteswitch.controller.desk import Desk
@@ -54,7 +54,7 @@ def _application(config: Config, desk: Desk | None) -> web.Application:
     app.router.add_get("/metrics", metrics.handler(desk, len(config.places)))
     if desk is None:
         return app
-    gate, routes = Gate(config, desk), [*operations.routes, *report.routes, *conflicts.routes]
+    gate, routes = Gate(config, desk), [*looking.routes, *orders.routes, *report.routes, *conflicts.routes]
     for route in routes:
         app.router.add_route(route.method, route.path, gate.handler(route))
     app.router.add_get("/openapi.json", _fixed(msgspec.json.encode(openapi.describe(routes)), "application/json"))

@@ -1,106 +1,31 @@
-"""Routes that look at the sites, give orders and follow them."""
+"""Routes that start operations."""
 
 import re
 import secrets
 from functools import partial
-from typing import Annotated, Any, Literal
+from typing import Literal
 
 from aiohttp import web
-from msgspec import Meta, Struct
 
 from siteswitch.api import views
-from siteswitch.api.routing import Call, Input, Refusal, Right, Route, Routes, json_response, version_from
+from siteswitch.api.routing import (
+    ID_PATTERN,
+    Call,
+    KeyQuery,
+    Refusal,
+    Route,
+    Routes,
+    json_response,
+    version_from,
+)
 from siteswitch.config import Config
 from siteswitch.protocol import cases
 
-ID_PATTERN = r"^[A-Za-z0-9._-]{1,64}\Z"
-OperationId = Annotated[str, Meta(pattern=ID_PATTERN.replace(r"\Z", "$"))]
 _MAX_WHY = 1000
 _MOST = {"max_pause_s": cases.MAX_WAIT_S, "drain_timeout_s": cases.MAX_WAIT_S, "keys_per_s": 10**9}
 _WATCH_S = 5
 
 routes = Routes()
-
-
-class Session(Struct):
-    who: str
-    role: Right
-    site: str
-    sites: list[str]
-    places: list[str]
-    kinds: list[str]
-
-
-@routes.get("/api/session")
-async def session(call: Call, _: Input) -> Session:
-    """Who the token belongs to, and the names that orders may use."""
-    config = call.config
-    return Session(call.who, call.right, call.desk.site, config.sites, list(config.places), list(config.kinds))
-
-
-@routes.get("/api/status")
-async def status(call: Call, _: Input) -> views.Status:
-    """Who writes, how far each store trails, and what a failover would lose now."""
-    return views.Status.of(await call.desk.status(), call.desk.site)
-
-
-@routes.get("/api/lagging")
-async def lagging(call: Call, _: Input) -> views.Lagging:
-    """The writes that this controller's site lacks now, each looked for in its stores."""
-    return views.Lagging.of(await call.desk.lagging(), call.desk.site)
-
-
-class Check(Struct):
-    outcome: cases.Outcome
-    problems: list[cases.Problem]
-
-
-@routes.get("/api/check")
-async def check(call: Call, _: Input) -> Check:
-    """Problems with the live stores, each with its fix."""
-    problems = await call.desk.check()
-    return Check("needs_attention" if problems else "done", problems)
-
-
-class KeyQuery(Input):
-    kind: str
-    key: str
-
-
-@routes.get("/api/explain")
-async def explain(call: Call, query: KeyQuery) -> dict[str, Any]:
-    """One key's versions in every store of both sites, and why each site serves it as it does."""
-    return await call.desk.explain(call.key(query.kind, query.key))
-
-
-class HistoryQuery(Input):
-    limit: Annotated[int, Meta(ge=1, le=100_000)] = 1000
-
-
-class History(Struct):
-    operations: list[views.Operation]
-
-
-@routes.get("/api/operations")
-async def history(call: Call, query: HistoryQuery) -> History:
-    """The latest operations, oldest first."""
-    operations = sorted(await call.desk.history(query.limit), key=lambda operation: operation.started)
-    return History([views.Operation.of(operation) for operation in operations])
-
-
-class WatchQuery(Input):
-    id: OperationId
-    revision: Annotated[int, Meta(ge=-1, le=1 << 53)] = -1
-    wait_s: Annotated[float, Meta(ge=0, le=30)] = 0
-
-
-@routes.get("/api/operations/{id}")
-async def watch(call: Call, query: WatchQuery) -> views.Operation:
-    """One operation, as soon as it has passed `revision` or ended, or after `wait_s`."""
-    operation = await call.desk.watch(query.id, query.revision, query.wait_s)
-    if operation is None:
-        raise Refusal(404, f"No operation {query.id} is known in {call.desk.site}.")
-    return views.Operation.of(operation)
 
 
 class Resolve(KeyQuery):
@@ -118,7 +43,7 @@ async def _order(call: Call, order: cases.AnyOrder) -> web.Response:
     _validate(order, call.config)
     id_ = call.request.headers.get("Idempotency-Key") or secrets.token_hex(6)
     if not re.match(ID_PATTERN, id_) or id_ == cases.DAMAGE:
-        raise Refusal(400, f"An Idempotency-Key is 1 to 64 letters, digits, dots or dashes, and not `{cases.DAMAGE}`.")
+        raise Refusal(400, f"An Idempotency-Key is 1 to 64 letters, digits or `._-`, and not `{cases.DAMAGE}`.")
     only_copy = not call.request.headers.get("Idempotency-Key") or call.request.headers.get("Siteswitch-Attempt") == "1"
     operation = await call.desk.start(id_, order, call.who, only_copy=only_copy)
     if operation.id == id_ and operation.order != order:

@@ -1,0 +1,87 @@
+"""Routes that look at the sites and at their operations."""
+
+from typing import Annotated, Any
+
+from msgspec import Meta, Struct
+
+from siteswitch.api import views
+from siteswitch.api.routing import Call, Input, KeyQuery, OperationId, Refusal, Right, Routes
+from siteswitch.protocol import cases
+
+routes = Routes()
+
+
+class Session(Struct):
+    who: str
+    role: Right
+    site: str
+    sites: list[str]
+    places: list[str]
+    kinds: list[str]
+
+
+@routes.get("/api/session")
+async def session(call: Call, _: Input) -> Session:
+    """Who the token belongs to, and the names that orders may use."""
+    config = call.config
+    return Session(call.who, call.right, call.desk.site, config.sites, list(config.places), list(config.kinds))
+
+
+@routes.get("/api/status")
+async def status(call: Call, _: Input) -> views.Status:
+    """Who writes, how far each store trails, and what a failover would lose now."""
+    return views.Status.of(await call.desk.status(), call.desk.site)
+
+
+@routes.get("/api/lagging")
+async def lagging(call: Call, _: Input) -> views.Lagging:
+    """The writes that this controller's site lacks now, each looked for in its stores."""
+    return views.Lagging.of(await call.desk.lagging(), call.desk.site)
+
+
+class Check(Struct):
+    outcome: cases.Outcome
+    problems: list[cases.Problem]
+
+
+@routes.get("/api/check")
+async def check(call: Call, _: Input) -> Check:
+    """Problems with the live stores, each with its fix."""
+    problems = await call.desk.check()
+    return Check("needs_attention" if problems else "done", problems)
+
+
+@routes.get("/api/explain")
+async def explain(call: Call, query: KeyQuery) -> dict[str, Any]:
+    """One key's versions in every store of both sites, and why each site serves it as it does."""
+    return await call.desk.explain(call.key(query.kind, query.key))
+
+
+class HistoryQuery(Input):
+    limit: Annotated[int, Meta(ge=1, le=100_000)] = 1000
+
+
+class History(Struct):
+    operations: list[views.Operation]
+
+
+@routes.get("/api/operations")
+async def history(call: Call, query: HistoryQuery) -> History:
+    """The latest operations, oldest first."""
+    operations = sorted(await call.desk.history(query.limit), key=lambda operation: operation.started)
+    return History([views.Operation.of(operation) for operation in operations])
+
+
+class WatchQuery(Input):
+    id: OperationId
+    revision: Annotated[int, Meta(ge=-1, le=1 << 53)] = -1
+    wait_s: Annotated[float, Meta(ge=0, le=30)] = 0
+
+
+@routes.get("/api/operations/{id}")
+async def watch(call: Call, query: WatchQuery) -> views.Operation:
+    """One operation, as soon as it has passed `revision` or ended, or after `wait_s`."""
+    operation = await call.desk.watch(query.id, query.revision, query.wait_s)
+    if operation is None:
+        raise Refusal(404, f"No operation {query.id} is known in {call.desk.site}.")
+    return views.Operation.of(operation)
