@@ -1,10 +1,7 @@
 """The lab's own few HTTP calls. They never go through a proxy that the environment names."""
 
-import hashlib
-import hmac
 import json
 import ssl
-import time
 import urllib.request
 from http.client import HTTPException
 from typing import Any
@@ -42,19 +39,10 @@ def put_to_s3(
     key: str,
     secret: str,
 ) -> None:
-    """For a bucket's settings, which the S3 client cannot reach. Signed with AWS Signature Version 4."""
-    now, digest = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime()), hashlib.sha256(body).hexdigest()
-    headers = {"host": address, "x-amz-content-sha256": digest, "x-amz-date": now}
-    names, scope = ";".join(headers), f"{now[:8]}/{region}/s3/aws4_request"
-    request = "\n".join(
-        ["PUT", path, query, *(f"{name}:{value}" for name, value in headers.items()), "", names, digest]
-    )
-    signature = f"AWS4{secret}".encode()
-    for part in (
-        *scope.split("/"),
-        f"AWS4-HMAC-SHA256\n{now}\n{scope}\n{hashlib.sha256(request.encode()).hexdigest()}",
-    ):
-        signature = hmac.digest(signature, part.encode(), "sha256")
-    proof = f"AWS4-HMAC-SHA256 Credential={key}/{scope}, SignedHeaders={names}, Signature={signature.hex()}"
-    url = f"{'https' if tls else 'http'}://{address}{path}?{query}"
-    get(urllib.request.Request(url, body, headers | {"authorization": proof}, method="PUT"), tls)
+    """For what the S3 client cannot reach, such as a bucket's settings."""
+    # Slow to load, and only a store's first start needs it.
+    from botocore import auth, awsrequest, credentials  # type: ignore[import-untyped]
+
+    request = awsrequest.AWSRequest("PUT", f"{'https' if tls else 'http'}://{address}{path}?{query}", data=body)
+    auth.S3SigV4Auth(credentials.Credentials(key, secret), "s3", region).add_auth(request)
+    get(urllib.request.Request(request.url, body, dict(request.headers), method="PUT"), tls)
