@@ -1,5 +1,7 @@
 """What an edit asks for. Anything malformed is refused here, before the guard hears of it."""
 
+import codecs
+
 import msgspec
 
 from siteswitch.guard.http import Problem, checked_name
@@ -22,7 +24,7 @@ _decode_edit = msgspec.json.Decoder(_Edit).decode
 def parse_edit(body: bytes) -> tuple[bytes, list[str]]:
     """A page's text, as UTF-8, and the names of its files."""
     try:
-        edit = _decode_edit(body)
+        edit = _decode_edit(body.removeprefix(codecs.BOM_UTF8))
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise Problem(400, f"The body must be JSON with `text` and, optionally, `media`: {error}") from None
     text, media = edit.text.encode(), edit.media or []

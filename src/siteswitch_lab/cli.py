@@ -72,6 +72,8 @@ def _show(info: dict[str, Any]) -> None:
     lines = {f"Lorewiki, {site}": info["sites"][site]["urls"][0] for site in SITES}
     lines["Console"] = f"{info['console']}/#token={info['tokens']['operator']}"
     lines["Its authority"] = f"{info['ca_file']} (a browser warns until it trusts this)"
+    if info["stores_only"]:
+        lines.clear()
     lines["Configuration"] = info["config"]
     for title, value in lines.items():
         click.echo(f"{title + ':':16}{value}")

@@ -14,6 +14,7 @@ def describe(folder: Folder) -> dict[str, Any]:
     plan = folder.plan
     link = msgspec.to_builtins(conditions.read(folder), order="deterministic")
     return {
+        "stores_only": plan.options.stores_only,
         "config": str(folder.config),
         "console": f"https://{plan.select(role='controller')[0].at('http')}",
         "ca_file": str(folder.ca_file),

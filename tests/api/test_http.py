@@ -30,6 +30,13 @@ def test_a_plain_post_returns_the_ended_operation_as_the_command_does(pair):
     assert pair.call("/api/switch", {"to": "west"})[0] == 409
 
 
+def test_an_order_and_a_token_saved_on_windows_read_the_same(pair, monkeypatch):
+    assert pair.call("/api/switch", '{"to": "west"}\r\n'.encode("utf-8-sig"))[0] == 200
+    assert pair.east.orders() == [Switch(to="west")]
+    monkeypatch.setenv("SITESWITCH_TOKEN", "look\r")
+    assert pair.run("status", "--json")[0] == 0
+
+
 def test_an_order_with_an_id_may_be_a_resend_unless_its_sender_says_otherwise(pair):
     for headers in ({}, {"Idempotency-Key": "a"}, {"Idempotency-Key": "b", "Siteswitch-Attempt": "1"}):
         pair.call("/api/switch", {"to": "west"}, headers=headers)

@@ -22,6 +22,9 @@ def test_with_no_node_running_it_still_checks_the_stores_and_names_each_fix(make
     lab = make_lab(content=False, stores_only=True)
     at_west(lab, "ALTER SYSTEM SET full_page_writes = off", "SELECT pg_reload_conf()")
     text = lab.config_path.read_text().replace("lorewiki.render:render", "lorewiki.render:draw")
+    text += '[hooks.dns]\nwhen = ["after"]\ncommand = ["true --now"]\n'
+    text += '[hooks.fine]\nwhen = ["after"]\ncommand = ["true"]\n'
+    text += '[hooks.pager]\nwhen = ["abort"]\nurl = "env:NO_PAGER"\n'
     lab.config_path.write_text(text.replace(f"file:{lab.folder.secrets / 'cache'}", "env:NOT_SET", 1))
     code, result = lab.run("check")
     assert (code, result["outcome"]) == (5, "needs_attention")
@@ -33,9 +36,11 @@ def test_with_no_node_running_it_still_checks_the_stores_and_names_each_fix(make
         ("east rows 0", "Start this site's auditors"),
         ("east cache 0", "env:NOT_SET"),
         ("kinds.page.render", "draw"),
+        ("hooks.dns", "no program 'true --now'"),
+        ("hooks.pager", "env:NO_PAGER"),
     ]:
         assert any(line.startswith(where) and words in line for line in found), found
-    assert not any(line.startswith(("west cache", "east blobs", "west blobs")) for line in found)
+    assert not any(line.startswith(("west cache", "east blobs", "west blobs", "hooks.fine")) for line in found)
 
 
 def test_nodes_started_on_empty_stores_set_them_up_by_themselves(make_lab, wait_for, request):

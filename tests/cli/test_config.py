@@ -42,6 +42,8 @@ def complaint(tmp_path, *changes):
         ("siteswitch@db.east", "siteswitch:pw@db.east", "`places.east.rows[0].primary` must be a URL such as"),
         ("https://s3.east", "s3.east", "`places.east.blobs.endpoints[0]` must be a URL such as"),
         ('["https://s3.east.example.org"]', "[]", "`places.east.blobs.endpoints` is empty."),
+        ("https://west.example.org", "west.example.org", "`places.west.url` must be a URL such as"),
+        ("https://west.example.org", "https://west.example.org ", "`places.west.url` must be a URL such as"),
         ("scribes.west-scribe-0", "# ", "`places.west.scribes` is empty."),
         ("db.west", "db.east", "`places.west.rows[0].primary` has the same address as `places.east.rows[0].primary`"),
         ("s3.west", "s3.east", "`places.west.blobs` has the same address as `places.east.blobs`"),

@@ -48,6 +48,7 @@ def test_a_file_saved_on_windows_reads_the_same(run, tmp_path):
         (["status", "--via", "mars"], "--via"),
         (["status", "-c", "missing.toml"], "missing.toml"),
         (["status", "--watch"], "--watch"),
+        (["report", "--finding", "maybe-lost"], "maybe_lost"),
         (["explain", "page", b"\xff"], "UTF-8"),
         (["serve", "nobody", "--data-dir", "data"], "nobody"),
     ],

@@ -1,3 +1,4 @@
+import codecs
 import json
 from urllib.parse import quote
 
@@ -25,7 +26,7 @@ def test_every_name_survives_a_url(name):
 @given(st.text(), st.lists(st.text(min_size=1, max_size=63)), st.booleans())
 def test_every_edit_survives_json(text, media, ensure_ascii):
     body = json.dumps({"text": text, "media": media}, ensure_ascii=ensure_ascii).encode()
-    assert parse_edit(body) == (text.encode(), media)
+    assert parse_edit(body) == parse_edit(codecs.BOM_UTF8 + body) == (text.encode(), media)
 
 
 @seeded
@@ -38,7 +39,7 @@ def test_a_damaged_edit_is_read_as_json_reads_it_or_refused(at, length, patch):
     except Problem as problem:
         assert problem.status == 400
     else:
-        assert text.decode() == json.loads(body.decode(errors="replace"))["text"]
+        assert text.decode() == json.loads(body.decode("utf-8-sig", errors="replace"))["text"]
 
 
 @pytest.mark.parametrize(

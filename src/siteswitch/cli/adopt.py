@@ -1,9 +1,8 @@
 """The command that brings existing tables and buckets under the harness."""
 
-import time
-
 import click
 
+from siteswitch.cli import wording
 from siteswitch.cli.outcome import Failure, Json, need_terminal, note
 from siteswitch.cli.session import Session, examples, with_session
 
@@ -56,7 +55,7 @@ def adopt(session: Session, names: tuple[str, ...], observe: bool, overwrite_sta
     except (GuardError, *FAULTS) as error:
         stopped = f"It stopped: {str(error).rstrip('.')}. Run the same command again to go on."
         result |= {"outcome": "needs_attention", "reason": stopped}
-    session.finish(result, _describe)
+    session.finish(result, wording.adoption)
 
 
 _ENDINGS = {
@@ -71,24 +70,3 @@ def _confirm(session: Session, question: str) -> None:
         need_terminal("Add --yes.")
         if not click.confirm(question, err=True):
             raise Failure("refused", "Nothing changed.")
-
-
-def _describe(result: Json) -> str:
-    def ago(moment: float | None) -> str:
-        return f"{max(0, time.time() - moment):,.0f} s ago" if moment else "never"
-
-    def shown(name: str, value: float | None) -> str:
-        return f"last written {ago(value)}" if name == "latest" else f"{value:,} {name}"
-
-    lines = [
-        ": ".join(filter(None, [name, ", ".join(shown(*count) for count in counts.items())]))
-        for name, counts in (*result["tables"].items(), *result["buckets"].items())
-    ]
-    lines += [
-        f"Bypassed: {b['operation']} on {b['table']} by {b['user']} ({b['application'] or 'no application name'}), "
-        f"{'once' if b['statements'] == 1 else format(b['statements'], ',') + ' times'}, last {ago(b['latest'])}"
-        for b in result["bypasses"]
-    ]
-    return "\n".join(
-        [*lines, *result["problems"], f"{result['outcome'].replace('_', ' ').capitalize()}: {result['reason']}"]
-    )

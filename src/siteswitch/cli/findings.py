@@ -3,7 +3,7 @@
 import codecs
 import sys
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, get_args
 
 import click
 import msgspec
@@ -13,6 +13,7 @@ from siteswitch.cli import wording
 from siteswitch.cli.orders import give, why_option
 from siteswitch.cli.outcome import Json, note, print_json, say
 from siteswitch.cli.session import Session, common_options, examples, with_session
+from siteswitch.protocol.cases import FindingName, FindingState
 
 _version = click.option("--version", metavar="V", help="Which one, if the key has several: EPOCH-SEQUENCE.")
 
@@ -22,8 +23,8 @@ _version = click.option("--version", metavar="V", help="Which one, if the key ha
 )
 @click.option("--operation", metavar="ID", help="[default: the latest failover or audit]")
 @click.option("--format", "format_", type=click.Choice(["table", "jsonl", "csv"]), default="table")
-@click.option("--finding", metavar="NAME", help="Only lost, maybe_lost, stale, dangling, resurrected or orphan.")
-@click.option("--state", metavar="NAME", help="Only open, restored, conflict, removed or given_up.")
+@click.option("--finding", type=click.Choice(get_args(FindingName)), help="Only lines with this finding.")
+@click.option("--state", type=click.Choice(get_args(FindingState)), help="Only lines in this state.")
 @click.option("--search", metavar="TEXT", help="Only keys that contain this.")
 @with_session
 def report(session: Session, operation: str | None, format_: str, **filters: str | None) -> None:

@@ -38,7 +38,8 @@ class Session:
     @cached_property
     def controllers(self) -> Controllers:
         sites = [self.site("--via", self.via)] if self.via else self.config.sites
-        token = os.environ.get("SITESWITCH_TOKEN") or (self.config.token.reveal() if self.config.token else None)
+        secret = config.Secret("env:SITESWITCH_TOKEN") if os.environ.get("SITESWITCH_TOKEN") else self.config.token
+        token = secret.reveal() if secret else None
         if token and not (token.isascii() and token.isprintable()):
             raise config.ConfigError("The token must be one line of ASCII. Check SITESWITCH_TOKEN and `token`.")
         return Controllers(self.config, sites, token)

@@ -1,5 +1,6 @@
 """Turns the API's answers into text for people. A figure that is not known reads "unknown", never zero."""
 
+import time
 from collections.abc import Iterator, Sequence
 from textwrap import indent
 
@@ -21,6 +22,10 @@ def duration(seconds: float | None) -> str:
 
 def counts(by_name: dict[str, int]) -> str:
     return ", ".join(f"{number:,} {name}" for name, number in by_name.items() if number) or "none"
+
+
+def outcome(name: str) -> str:
+    return name.replace("_", " ").capitalize()
 
 
 def table(rows: Sequence[Sequence[str]]) -> str:
@@ -97,8 +102,7 @@ def operation(operation: Json) -> str:
         rows.append((f"{expected}findings", counts(operation["counts"]) + doubt))
     if not operation["dry_run"]:
         rows.append(("Operation", operation["operation"]))
-    outcome = operation["outcome"].replace("_", " ").capitalize()
-    heading = "Dry run" if operation["dry_run"] and operation["outcome"] == "done" else outcome
+    heading = "Dry run" if operation["dry_run"] and operation["outcome"] == "done" else outcome(operation["outcome"])
     figures = table([(f"  {name.capitalize()}", value) for name, value in rows])
     return f"{heading}: {operation['reason']}\n{figures}".strip()
 
@@ -135,8 +139,8 @@ def history(history: Json) -> str:
     lines = []
     for each in history["operations"]:
         when = each["started"][:19].replace("T", " ")
-        outcome = f"{each['outcome'] or 'running'}, {duration(each['seconds'])}"
-        lines.append(f"{when} UTC  {order(each)}  by {each['who']}  {outcome}  [{each['operation']}]")
+        ending = f"{each['outcome'] or 'running'}, {duration(each['seconds'])}"
+        lines.append(f"{when} UTC  {order(each)}  by {each['who']}  {ending}  [{each['operation']}]")
         lines += [f"  Why: {escaping.name(each['why'])}"] if each["why"] else []
         lines += [*map(step, each["steps"]), *map(hook, each["hooks"]), f"  {each['reason']}", ""]
     return "\n".join(lines).strip() or "No operation has run."
@@ -145,6 +149,25 @@ def history(history: Json) -> str:
 def check(check: Json) -> str:
     problems = (f"{each['where']}: {each['problem']}\n  Fix: {each['fix']}" for each in check["problems"])
     return "\n".join(problems) or "The configuration and the stores are in order."
+
+
+def adoption(result: Json) -> str:
+    def ago(moment: float | None) -> str:
+        return f"{max(0, time.time() - moment):,.0f} s ago" if moment else "never"
+
+    def shown(name: str, value: float | None) -> str:
+        return f"last written {ago(value)}" if name == "latest" else f"{value:,} {name}"
+
+    lines = [
+        ": ".join(filter(None, [name, ", ".join(shown(*count) for count in counts.items())]))
+        for name, counts in (*result["tables"].items(), *result["buckets"].items())
+    ]
+    lines += [
+        f"Bypassed: {b['operation']} on {b['table']} by {b['user']} ({b['application'] or 'no application name'}), "
+        f"{'once' if b['statements'] == 1 else format(b['statements'], ',') + ' times'}, last {ago(b['latest'])}"
+        for b in result["bypasses"]
+    ]
+    return "\n".join([*lines, *result["problems"], f"{outcome(result['outcome'])}: {result['reason']}"])
 
 
 def totals(report: Json) -> str:

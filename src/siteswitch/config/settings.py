@@ -23,6 +23,8 @@ RowsUrl = Annotated[
     ),
 ]
 Endpoint = Annotated[str, Meta(pattern=r"^\w+://\S+$", description='a URL such as "https://s3.example.org"')]
+SiteUrl = Annotated[str, Meta(pattern=r"(?i)^((https?:)?//\S+)?\Z", description='a URL such as "https://example.org"')]
+"""A client would take a bare host for a relative path, and be redirected to another key."""
 
 
 class Section(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -84,7 +86,7 @@ class Place(Section, frozen=True):
     """A site has everything here. The witness has only keepers."""
 
     keepers: dict[str, Node]
-    url: str = ""
+    url: SiteUrl = ""
     """The website's address at this site, for redirects."""
     scribes: dict[str, Node] = field(default_factory=dict)
     auditors: dict[str, Node] = field(default_factory=dict)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import pkgutil
+import shutil
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any
@@ -98,6 +99,19 @@ async def check(site: Site) -> list[Problem]:
                 found.append(Problem(f"kinds.{name}.render", f"It cannot be loaded: {error}.", fix))
         return found
 
+    async def hooks() -> list[Problem]:
+        found = []
+        for name, hook in site.config.hooks.items():
+            try:
+                if hook.url:
+                    hook.url.reveal()
+                elif not shutil.which(hook.command[0]):
+                    fix = "Install it beside the controllers, and make each argument an item of its own."
+                    found.append(Problem(f"hooks.{name}", f"There is no program {hook.command[0]!r} to run.", fix))
+            except ConfigError as error:
+                found.append(Problem(f"hooks.{name}", str(error), "Give the secret to every controller."))
+        return found
+
     async def differences(index: int) -> list[Problem]:
         (one, other), found = site.config.sites, []
         with contextlib.suppress(ConfigError, *FAULTS):  # The shard's own check reports these.
@@ -125,7 +139,7 @@ async def check(site: Site) -> list[Problem]:
         fix = "Run `adopt`, or take them out of the configuration."
         return [Problem("adopt.tables", f"Nothing protects {', '.join(names)} yet.", fix)] if names else []
 
-    checks = [keepers, renderers, unadopted]
+    checks = [keepers, renderers, hooks, unadopted]
     checks += [partial(store, f"rows {n}", partial(differences, n)) for n in range(len(site.stores.rows))]
     for name in site.config.sites:
         stores = site.stores_of(name)
