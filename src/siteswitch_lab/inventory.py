@@ -2,14 +2,13 @@
 
 import ipaddress
 import socket
-import tomllib
 from pathlib import Path
 from typing import Annotated, Literal
 
-import msgspec
 from msgspec import Meta, Struct
 
-from siteswitch.config.mistakes import lookalike
+from siteswitch.config import ConfigError
+from siteswitch.config.loading import read_toml
 from siteswitch_lab.errors import UsageError
 from siteswitch_lab.plan import SITES, TOOL_ROLES, Count, Options, Plan, Role, Shards, name_nodes
 
@@ -27,7 +26,7 @@ _SITE_NEEDS: tuple[Role, ...] = (
 
 
 class _Hosts(Struct, forbid_unknown_fields=True):
-    names: list[str]
+    names: list[Annotated[str, Meta(pattern=r"^\S+\Z", description="a host's name or address, with no spaces")]]
     place: Literal["east", "west", "witness", "clients"]
     roles: Annotated[list[Role], Meta(min_length=1)]
     """What each of these hosts runs. A role that is listed twice runs twice."""
@@ -44,7 +43,7 @@ class _Inventory(Struct, forbid_unknown_fields=True):
 
 def read(path: Path, here: str) -> Plan:
     try:
-        inventory = msgspec.convert(tomllib.loads(text := path.read_text(encoding="utf-8-sig")), _Inventory)
+        inventory = read_toml(path, _Inventory)
         addresses = {name: _resolve(name) for hosts in inventory.hosts for name in hosts.names}
         if here not in addresses:
             raise ValueError(f"no host is named {here!r}")
@@ -61,9 +60,9 @@ def read(path: Path, here: str) -> Plan:
         )
         plan = Plan(options=options, nodes=nodes, here=addresses[here])
         _check(plan)
-    except tomllib.TOMLDecodeError as error:
-        raise UsageError(f"{path} is not TOML: {error}.{lookalike(text, error)}") from error
-    except (OSError, ValueError, msgspec.ValidationError) as error:
+    except ConfigError as error:
+        raise UsageError(str(error)) from error
+    except ValueError as error:
         raise UsageError(f"{path}: {error}") from error
     return plan
 

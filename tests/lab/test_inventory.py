@@ -73,7 +73,9 @@ def test_each_host_starts_its_part_and_reuses_its_disks(tmp_path):
         ("127.0.0.6", "127.0.0.5", "only one place"),
         ("127.0.0.2", "127.0.0.9", "no host is named"),
         ("pages = 5", "shards = 2", "same number"),
-        ("pages = 5", "paegs = 5", "paegs"),
+        ("pages = 5", "paegs = 5", "`paegs` is not a setting. Did you mean `pages`"),
+        ('place = "east"', 'place = "East"', "Did you mean `east`"),
+        ("127.0.0.6", "", "must be a host's name"),
     ],
 )
 def test_a_wrong_inventory_is_refused_with_the_reason(tmp_path, old, new, complaint):

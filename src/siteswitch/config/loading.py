@@ -4,7 +4,7 @@ import tomllib
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -13,9 +13,17 @@ from siteswitch.config.secrets import Secret
 from siteswitch.config.settings import Config
 from siteswitch.protocol.transactions import TABLE
 
+T = TypeVar("T")
+
 
 def load(path: Path) -> Config:
-    """Read a configuration file. Paths in it are relative to its folder."""
+    config = read_toml(path, Config)
+    _refuse(path, list(_contradictions(config)))
+    return config
+
+
+def read_toml(path: Path, shape: type[T]) -> T:
+    """Paths in the file are relative to its folder."""
     folder = path.resolve().parent
 
     def relative(kind: type, value: Any) -> Any:
@@ -36,11 +44,14 @@ def load(path: Path) -> Config:
         raise ConfigError(f"{path} is not TOML: {error}.{lookalike(text, error)}") from error
     except (ValueError, RecursionError) as error:
         raise ConfigError(f"{path} holds a number that is too long, or brackets that are nested too deep.") from error
-    if not (found := mistakes(table, Config, convert)):
-        config: Config = convert(table, Config)
-        if not (found := list(_contradictions(config))):
-            return config
-    raise ConfigError("\n".join(f"{path}: {mistake}" for mistake in found))
+    _refuse(path, mistakes(table, shape, convert))
+    result: T = convert(table, shape)
+    return result
+
+
+def _refuse(path: Path, found: list[str]) -> None:
+    if found:
+        raise ConfigError("\n".join(f"{path}: {mistake}" for mistake in found))
 
 
 def _contradictions(config: Config) -> Iterator[str]:
