@@ -7,6 +7,7 @@ from collections.abc import Callable
 from hashlib import sha256
 
 from siteswitch import clock
+from siteswitch.guard.errors import Unavailable
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Entry
 from siteswitch.protocol.leases import Holder
@@ -23,6 +24,7 @@ _TIMEOUT_S = 1.5
 _RELAY_TIMEOUT_S = 0.8
 _ORPHANED_S = 1.0
 """With no word from any relay for this long, a guard asks the keepers, while it still has time to."""
+_REGAIN_S = 0.5
 
 
 class KeeperLink:
@@ -104,6 +106,7 @@ class Lease:
         self._relays = deque(sorted(relays, key=lambda relay: sha256((holder_name + relay).encode()).digest()))
         self._relayed_at = clock.now()
         self._attached = False
+        self._lapsed_at = self._regain_by = 0.0
         if self._relays:
             site.tasks.spawn(repeat("asking a relay for the lease", self._ask_relay, 0))
             site.tasks.spawn(repeat("watching the relays", self._fall_back, 0.2))
@@ -113,6 +116,13 @@ class Lease:
     @property
     def valid(self) -> bool:
         return clock.now() < self.holder.serves_until
+
+    async def regain(self) -> None:
+        """A process that wakes from a freeze has a new lease a round trip later, so each lapse gets a moment to end."""
+        if (lapsed_at := self.holder.serves_until) > self._lapsed_at:
+            self._lapsed_at, self._regain_by = lapsed_at, clock.now() + _REGAIN_S
+        if not await self.changed.until(lambda: self.valid, self._regain_by - clock.now()):
+            raise Unavailable("This site cannot be sure of its data: it is cut off, or has not rejoined.")
 
     async def await_readers(self, version: Version, timeout_s: float) -> None:
         """Return once no reader anywhere can be unaware of this safe version."""

@@ -101,7 +101,7 @@ class Reader:
 
     async def get(self, key: Key, *, with_body: bool = True) -> Found:
         if not self._lease.valid:
-            raise Unavailable("This site cannot be sure of its data: it is cut off, or has not rejoined.")
+            await self._lease.regain()
         try:
             for attempt in range(_ATTEMPTS):
                 # A part may be missing just because a newer write has replaced it, so look again.

@@ -36,7 +36,7 @@ class Viewer:
 
     async def view(self) -> View:
         if not self._lease.valid:
-            raise Unavailable("This site cannot be sure of its data: it is cut off, or has not rejoined.")
+            await self._lease.regain()
         try:
             return await self._checks.submit(None)
         except StoreError as error:
