@@ -17,10 +17,7 @@ The slower `behind` and the one `emergency` with rows stalled waited longest. We
 ## Failed and unfinished runs
 
 - **`reads` failed twice at `089bfef`.** Of 100,000 cached reads, 99,345 and 98,973 gave their page, at 6,400 and 7,000 a second for each core.
-  The benchmark does not print the other answers, so we cannot say whether they were refusals. On the next machine we logged each status and each
-  refusal's reason for one run, which passed with none. So did an unchanged run. The product's code was the same in all four.
-  Our guess is that the web process shed load, as it does once its event loop's turns pass 40 ms for a second: 256 reads in flight take about that
-  long at this rate. But the slowest run of the four passed. The cache client is also new since this benchmark's earlier passes.
+  The benchmark did not print the other answers. [The web process was shedding load](refused-reads.md), as far as we can tell.
 - **`blobs` gave no result within 9 minutes**, the limit that we had set. We do not know which step it had reached.
 - **Our script dropped figures** in the runs of `089bfef`: the page latencies of `steady`, which we therefore ran twice more, and the write latencies of `death`.
 - **`pause` with 20 switches and Patroni** was not run again, for lack of time.
@@ -28,8 +25,7 @@ The slower `behind` and the one `emergency` with rows stalled waited longest. We
 ## Earlier figures
 
 At `83c132c`, on machines of very different speeds, `reads` gave 11,000, 18,000 and 15,400 cached reads a second for each core, and `steady` a page p99 of 223 and 125 ms.
-No run alternated that commit with today's, so we cannot tell whether today's lower read rate is all the machine's. Code from just before the
-change of cache client served 6,200 on a slow one. Twenty switches paused for 0.211 s at the median and 0.303 s at worst.
+That rate was [the machines'](web-server.md#the-fourth-look-is-it-a-regression-and-what-would-holding-answers-gain). Twenty switches paused for 0.211 s at the median and 0.303 s at worst.
 
 `bench pause --switches 7` and then `bench emergency`, at the tag `first-working` and at `83c132c` in turn. Each cell gives the three
 runs in order. The last row shows how much the host held the virtual machine back, over both benchmarks.
@@ -67,6 +63,3 @@ After the last fixes, `bench pause --switches 7` ran in turn again, on a quieter
 | Write p99 in that time, ms | 1,895, 524, 472 | 441, 450, 384 |
 | Write p99 between switches, ms | 1,244, 331, 229 | 244, 265, 218 |
 | CPU-seconds spent waiting for the host | 71, 18, 1 | 9, 43, 1 |
-
-At `705eb8d` we tried three times to bring the failure of `reads` about again, with 40,000 to 60,000 cached reads each. The web process shared its core with busy loops, or was stopped for
-over half of the time, and served as few as 2,700 a second. All three passed, which counts against our guess that it was shedding load.

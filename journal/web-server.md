@@ -95,6 +95,36 @@ The figures are medians of reads for each second of CPU time.
 The target is still met on a quick machine and missed on a slow one. An uncached read takes about 1.7 times a cached one's time, with no hot spot.
 The cache client has since [changed](write-cost.md#the-cache-client), for the sake of processes that are not saturated.
 
+## The fourth look: is it a regression, and what would holding answers gain?
+
+`bench reads` alternated on one quiet machine, with a fresh lab each time. Today's code is no slower, so the 18,000 was that machine's.
+
+| For each core | `83c132c` | With [the fixes for refused reads](refused-reads.md) |
+| --- | --- | --- |
+| Cached reads a second | 5,997 (failed), 6,878, 7,283 | 6,707, 7,663, 8,019 |
+| Uncached | 2,736, 2,509, 2,692 | 2,714, 3,252, 3,155 |
+
+A profile on a busy machine put about a quarter of the samples in our code and the cache client, and none of our functions over 5%. The write to the socket had 20%.
+We then built the best case of each idea, as patches to `61a4e72` that are not safe to run, and `web-server/bounds.py` ran them in turn on a quiet machine.
+Each figure is the median of three runs of 2 s, on each of three labs, in µs of CPU time for a read. The host held back the third lab most. The target is 83.
+
+| Variant | Patch | µs |
+| --- | --- | --- |
+| **The product**, 256 connections | | 128, 139, 178 |
+| 64 connections | | 131, 135, 163 |
+| No task for each request in aiohttp | `no-task` | 136, 138, 172 |
+| Headers made once, and a short way for a plain hit | `trimmed` | 133, 124, 138 |
+| conda-forge's Python 3.13, not our own build of 3.11 | | 113, 128, 132 |
+| Every answer held in the process, and the cache asked only for a tiny value | `held-answers` | 96, 110, 114 |
+| No guard: a fixed answer | `no-guard` | 76, 84, 94 |
+
+- **With no guard at all, this machine only just reaches the target.** No change to the read check can meet it there.
+- **Holding answers** saves a quarter, far more than the 2.6 µs that we had timed. But that is when every read is of a held page, which takes 80 MB or more for the benchmark's 20,000.
+  Among 40 million pages at Zipf 0.8, the hottest 20,000 get a fifth of the reads. That leaves a twentieth, less the cost of holding and dropping the other four fifths.
+  It also needs a new call in every cache adapter, and is one more place that deleted bytes must leave. It would speed up the benchmark and hardly the site, so we left it.
+- **Trimming** gave a median of 134 against 139 over all nine runs, which is within their spread, for a second copy of the read check.
+- **Our guess about the processor's caches was wrong**, or at least not useful: neither fewer requests in hand nor fewer stops for each made a difference.
+
 ## Uncached reads
 
 Each uncached page was one request to Cassandra. Now the gets of one turn share a request, 16 at most. For 9,935 pages through 64
