@@ -19,6 +19,7 @@ It does not check bodies. The lab was in memory, on a busy machine. The exceptio
 | | 1.2 and 2 s; 2 and 2 s | 2,311; 901 | The same |
 | The same, after the first change below | 1.2 and 2 s; 2 and 2 s | None | |
 | | 3 and 2 s | 5,922 | "This site cannot be sure of its data" |
+| The same, after both | 2 and 5 ms; 3 and 2 s; 5 and 2 s | None | |
 
 A process refused all but 64 requests at a time once every tick of its event loop had been 20 ms late for a second. At 6,000 reads a second, 256
 of them take 40 ms, which is just enough if the clients fall into step. One short turn starts the second afresh, which may be why three tries at `705eb8d`, on a busy machine
