@@ -20,6 +20,9 @@ own start-up check as hearing from it. A wiped keeper ends that check 3 s after 
 A reader hears of deletes by waiting on one near keeper. With that one frozen, it heard by the renewal that it sends every
 0.3 s, and confirmed only with the next. It now confirms at once, whoever told it: 0.38 and 0.22 s in the next two runs.
 
+Its test in the simulator allows 0.45 s, and passed only by the phase of the renewals: at other phases the worst was 0.47 s. They now come
+every 0.25 s, and the worst of 60 deletes is 0.42 s.
+
 ## A frozen Garage node: 1.1 s for uploads
 
 The other two nodes wait for it until their `rpc_timeout_msec`; see [store endpoints](store-endpoints.md).

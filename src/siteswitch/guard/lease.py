@@ -16,7 +16,7 @@ from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.waiting import Signal, repeat
 
-_RENEW_S = 0.3
+_RENEW_S = 0.25
 _LISTEN_S = 0.02
 _CONFIRM_S = 0.04
 """The least time between renewals, each of which confirms the deletes seen so far."""
