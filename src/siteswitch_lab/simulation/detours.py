@@ -135,6 +135,43 @@ async def restore_past_an_answer(world: World, clients: Clients, faults: Faults,
         world.start(name)
 
 
+_CHECKS_AND_ACTS = (
+    *(f"rows.{call}" for call in ("revisions", "heads", "holds", "lost", "copy_in", "apply", "strand", "advance")),
+    *(f"rows.{call}" for call in ("retire", "garbage", "discard", "claims", "stranded", "release", "fence")),
+    *(f"{store}.{call}" for store in ("content", "blobs") for call in ("get", "digests", "put", "remove")),
+    *("cache.evict", "casebook.record", "casebook.findings"),
+)
+
+
+async def hold_calls_across_a_move(world: World, clients: Clients, faults: Faults, operator: Operator) -> None:
+    """Auditors and controllers stand between a check and what they do about it, for a whole failover and rejoin."""
+    dice, weather, released = world.dice("hold"), world.storage.weather, asyncio.Event()
+    labels, chance = dice.sample(_CHECKS_AND_ACTS, 5), dice.choice([0.1, 0.5])
+    victims = {name for role in ("auditor", "controller") for name in world.named(role=role)}
+
+    async def hold(label: str) -> None:
+        if label in labels and world.loop.current.name in victims and dice.random() < chance:
+            world.events.reach("a call held across a move", label)
+            await released.wait()
+
+    if repairing := dice.random() < 0.4:
+        with faults.lagging("rows", 30), faults.lagging("blobs", 30):
+            await asyncio.sleep(1.5)
+            await operator.order(cases.Failover(operator.standby), 15)
+    with faults.lagging("rows", dice.choice([0.4, 30])), faults.lagging("content", dice.choice([0.4, 30])):
+        weather.hold = hold
+        if repairing or dice.random() < 0.3:
+            await operator.order(cases.Rejoin(operator.standby) if repairing else cases.Audit(), 2)
+        await asyncio.sleep(2 * dice.random())
+        weather.hold = None
+        await operator.order(cases.Failover(operator.standby), 8)
+    if dice.random() < 0.8:
+        await operator.order(cases.Rejoin(operator.standby), 8)
+        if dice.random() < 0.3:
+            await operator.order(cases.Switch(operator.standby, 5, 5), 8)
+    released.set()
+
+
 async def restart_behind_a_cut(world: World, clients: Clients, faults: Faults, operator: Operator) -> None:
     """A site goes on alone, perhaps just after it was fenced, and the others return where they cannot reach it."""
     dice = world.dice("rival")
@@ -150,6 +187,7 @@ DETOURS = {
     overtake_a_move: 4,
     fail_over_around_a_restore: 4,
     restore_past_an_answer: 4,
+    hold_calls_across_a_move: 5,
     restart_behind_a_cut: 3,
     give_mistaken_orders: 2,
     hang_the_writers_database: 1,

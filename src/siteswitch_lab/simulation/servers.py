@@ -3,7 +3,7 @@
 import asyncio
 import copy
 import random
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -36,6 +36,8 @@ class Weather:
     """By role, for everything that crosses between the sites."""
     slowness: float = 0.0
     """The chance that a call waits up to a few seconds before it takes effect."""
+    hold: Callable[[str], Awaitable[None]] | None = None
+    """Awaited before each call is sent and before its answer is taken, where no timeout applies."""
 
 
 class Remote:
@@ -74,6 +76,8 @@ class Remote:
 
     async def _call(self, label: str, method: Callable[..., Any], args: Any, options: Any) -> Any:
         loop, server = self._loop, self._server
+        if self._weather.hold:
+            await self._weather.hold(label)
         caller, answer = loop.current, loop.create_future()
         if server.down:
             self._links.send(server.process, caller, resolve, answer, NotSent(f"{server.process.name} is down"))
@@ -99,6 +103,8 @@ class Remote:
             timer.cancel()
         if self._events.verbosity > 1:
             self._events.say(f"{server.process.name} {label}{args} {options or ''} -> {result}")
+        if self._weather.hold:
+            await self._weather.hold(label)
         return result
 
     def _expire(self, answer: asyncio.Future[Any]) -> None:
