@@ -39,8 +39,7 @@ fault, since one rack's power can take a primary and a web process together. So 
 pulse also records the timeline, and a new timeline counts as going back. That gives false `lost` findings for writes in flight at such
 a takeover. `check` already calls that set-up unsafe.
 
-What is left is a crash in which synced writes of the last 0.1 s vanish, or about 0.3 s if the scribe dies too. That is a disk that lies,
-which the guarantees already assume away.
+We thought that this left only a crash in which synced writes of the last 0.1 to 0.3 s vanish. [It left more](#since-the-last-pulse).
 
 ## Details that mattered
 
@@ -70,8 +69,7 @@ Clients that retry are waiting for just that moment.
 | **The shard reports marks of 0 in a new life, until a pulse succeeds** | Taken. Every caller already checks those, so only SQL changed. |
 
 The price is that a writer's database that restarts, or fails over locally, answers up to 0.2 s later, and not until a scribe is in office. A scribe of 0.2.0 takes no
-pulse, so if one takes over from a newer one during an upgrade, a restart of the database holds the site until that scribe is upgraded. Left open is a backup from
-before the site became the writer, which matters only if its marks have not moved since.
+pulse, so if one takes over from a newer one during an upgrade, a restart of the database holds the site until that scribe is upgraded.
 The view costs about 6 µs more for each call (17 to 22, from 12 to 15; 20,000 reads in a loop, three times, on a busy machine).
 
 ## At a rejoin
@@ -79,3 +77,52 @@ The view costs about 6 µs more for each call (17 to 22, from 12 to 15; 20,000 r
 A repair closes a `maybe_lost` write as "never committed" if the old site lacks it and has not gone backwards. That too was judged by the watermarks. A review suspected it,
 and a script then had an acknowledged put closed so. A failover now keeps the old site's last pulses in the journal, and a repair checks them before it believes that site.
 The finding stays open.
+
+That check stays with the repairs, and not with the auditors' check of their marks. Only a repair draws a conclusion from a row that the old site lacks, and
+the auditors would make a durable write ten times a second to learn it.
+
+## Since the last pulse
+
+Held to `writes_once`, seed 2009898 at `aad5ae6` had a delete take effect twice. We first took it for the gap above, which was closed after that commit.
+A trace of the pulses said otherwise. One answer was slow, and the scribe took no pulse for 3.6 s while guards committed three puts and a delete. The database then went
+back to a backup from that time. It had the last pulse, and was believed. It served an older row, and the delete's resend removed the put that had followed it.
+That put lay under a tombstone, so it got no finding. The window is therefore not 0.1 s, but as long as the scribe's calls stall.
+
+| Option | Verdict |
+| --- | --- |
+| Admit no write while the pulse is late | It bounds the window and does not close it. A slow connection would stop the site. |
+| Distrust the rows in every new life | Each restart would wait for the auditors and for the open intents, 3 s or more, and make the writes in flight findings. |
+| Keep the commits since the last pulse in the scribe's memory | A rack's power takes the scribe too. |
+| **In a new life, search the shard for the journal's commits above its mark** | Taken. If one is missing, the rows are distrusted as before. |
+
+The pulse names the life that was searched, so a second restart in between is not passed. A new scribe does not know the life, and searches once. The heir of a switch
+takes the lives from its drain. The search is as long as the auditors are behind. In the simulator, idle and at 80 ms, the time from a restart until the shard serves
+went from 0.04 s to 0.16 s (medians of 20). It was not measured on a lab.
+
+What is left is what [cannot be done](#what-cannot-be-done): a loss of nothing but commits since the last pulse whose fates had not reached the journal.
+
+The simulator's databases kept their life through a power cut, so no seed had exercised an innocent restart. Now they do not, and a needless distrust fails the seed.
+
+## Two more gaps, found by reading
+
+Each was then shown by a script in `tests/simulation/test_restored_rows.py`.
+
+**The idempotency keys come back by another lane.** Guards waited for the rows' mark to pass the distrust. But copied rows carry no keys: the lane for tombstones
+takes those from the journal. With that lane held up, a resent put overwrote a later write. Writes now wait for both marks.
+
+**A backup from when the site was the standby** has a closed fence, so it is believed with no pulse. If the auditors had been down since before the move, its marks were
+current too, and the writer served older rows until the next pulse.
+
+| Option | Verdict |
+| --- | --- |
+| Stamp the standby's life too | Its reads would depend on a scribe or an auditor after each restart. |
+| Return the fence with every read | It changes the adapters' interface and the relays' calls. |
+| **The new writer's scribe raises the rows' mark itself** | Taken. The drain or the promotion has just proved it. It is stored and published after the opening, outside the pause. |
+
+That leaves a backup from between that and the first pulse, a fraction of a second, with the auditors down from then on. The next pulse still finds it.
+
+## A presumed write is maybe lost
+
+A write that was open when its database went back is presumed committed, and was reported `lost` if no site had it. In seed 2009898, five such lines named writes that had never committed.
+They now say `maybe_lost`. A repair must not close them as it does those of a failover, since the site that could have told has forgotten. So their `Loss` stays `certain`, and
+the repair tells them by their `origin`.

@@ -137,7 +137,7 @@ Those seeds are held to fewer rules. As an experiment the other rules were appli
 | The writer served an older row, or judged a condition by it, just after its restore (2003229 at `f8c458e`) | The backup was as new as the marks, and the next pulse had not come. We first wrote that down as a limit. Then a seed showed that it can bring back a delete, and [it was closed](pulse.md#until-the-next-pulse). |
 | The writer served an older row just after its cache came back from a snapshot | The simulated cache keeps its mark then. The real adapter ties it to the server's `run_id`. |
 | A move left a body missing, with no line | A single body had been corrupted below its watermark, which is a stated limit. |
-| A restored database's open intent is `lost`, though it never committed | Left. As `maybe_lost`, a repair would take its absence at the intact site for proof that it never committed. |
+| A restored database's open intent is `lost`, though it never committed | First left, since a repair took a `maybe_lost` write's absence at the intact site for proof that it never committed. [Now mended](pulse.md#a-presumed-write-is-maybe-lost). |
 | The writes of a site that wrote alone vanished with its restored rows (2000150 at `1d0b823`) | They had no other copy, and the report was marked incomplete. |
 
 The first detour for [a put with no fate](pulse.md) broke nothing in 40 seeds with the pulse switched off: the marks moved after its backup, and gave

@@ -27,4 +27,4 @@ async def test_the_put_is_reported_lost_though_no_watermark_went_back(lab, monke
     while not (counts := lab.run("report", "--operation", "damage")[1].get("counts")):
         assert time.monotonic() < deadline, "the put was lost with no finding"
         await asyncio.sleep(0.5)
-    assert counts == {"lost": 1}
+    assert counts == {"maybe_lost": 1}

@@ -4,6 +4,7 @@ import asyncio
 from unittest.mock import patch
 
 from siteswitch.catchup import ensure
+from siteswitch.operations.report import write
 from siteswitch.protocol.cases import Audit, Failover, Reconcile, Rejoin
 from siteswitch.protocol.versions import show
 from siteswitch.stores.base import StoreError
@@ -119,3 +120,24 @@ async def hold_a_copy_up_until_the_rejoin(world, clients, faults, operator):
 
 def test_a_copy_that_outlasts_the_failover_reports_no_loss_again():
     assert run_script(hold_a_copy_up_until_the_rejoin, Layout(shards=1)).offences == []
+
+
+async def report_with_the_blobs_failing(world, clients, faults, operator):
+    west = world.storage.sites["west"]
+    world.kill("west-auditor-0")  # So the write stays above the watermarks.
+    put = await clients.write(clients.new_put(FILES[0]), "east")
+    await asyncio.sleep(1)
+    with (
+        patch.object(write, "_DEADLINE_S", 5),
+        faults.isolated("east"),
+        patch.object(west.bodies["blobs"], "digests", side_effect=StoreError("down")),
+    ):
+        assert (await operator.order(Failover("west"))).counts == {"maybe_lost": 1}
+    world.start("west-auditor-0")
+    await operator.order(Rejoin("east"))
+    assert [(finding.version, finding.state) for finding in west.findings()] == [(put.version, "restored")]
+    assert (await clients.read(FILES[0], "west")).found.version == put.version
+
+
+def test_a_write_that_the_report_could_not_check_is_not_closed_as_never_committed():
+    assert run_script(report_with_the_blobs_failing, Layout()).offences == []

@@ -25,6 +25,10 @@ def lose_fates(patch):
     patch.setattr(Admission, "settle", lambda *_: None)
 
 
+async def unreachable(*_):
+    raise StoreError("it does not answer this process")
+
+
 async def back_up_as_the_marks_stand_still(world, clients, faults):
     faults.loses_data = True
     await clients.write(clients.new_put(FILE), "east")
@@ -76,7 +80,7 @@ async def restore_past_a_put(copied, scribe_dies, world, clients, faults, operat
     world.start("east-scribe-0")
     await asyncio.sleep(10)
     reported = await world.storage.sites["east"].casebook.findings(DAMAGE, ["open"], limit=9)
-    assert [(finding.version, finding.finding) for finding in reported] == ([] if copied else [(put.version, "lost")])
+    assert [(f.version, f.finding) for f in reported] == ([] if copied else [(put.version, "maybe_lost")])
     assert (put.version in rows.tables.revisions) == copied
 
 
@@ -84,6 +88,38 @@ async def restore_past_a_put(copied, scribe_dies, world, clients, faults, operat
 @pytest.mark.parametrize("copied", [False, True])
 def test_a_put_that_a_restore_takes_back_is_fetched_or_reported(copied, scribe_dies):
     assert run_script(partial(restore_past_a_put, copied, scribe_dies), Layout(web_processes=1)).offences == []
+
+
+async def restore_under_open_writes(fail_over, world, clients, faults, operator):
+    rows, backup = await back_up_as_the_marks_stand_still(world, clients, faults)
+    with pytest.MonkeyPatch.context() as patch, faults.lagging("rows", 30):
+        told = await clients.write(clients.new_put(PAGES[1]), "east")
+        lose_fates(patch)
+        untold = await clients.write(clients.new_put(PAGE), "east")
+        patch.setattr(rows, "commit", unreachable)
+        assert (await clients.write(clients.new_put(FILE), "east")).outcome == "unknown"
+        rows.restore(backup)
+        if fail_over:
+            world.kill("west-auditor-0")
+        await asyncio.sleep(5)
+    if fail_over:
+        await operator.order(Failover("west"))
+        world.start("west-auditor-0")
+    world.start("east-auditor-0")
+    await asyncio.sleep(10)
+    await operator.order(Rejoin(operator.standby))
+    findings = world.storage.sites[operator.writer].findings()
+    assert told.outcome == untold.outcome == "acknowledged"
+    assert {f.key: (f.finding, f.state) for f in findings} == {
+        PAGES[1]: ("lost", "open"),
+        PAGE: ("maybe_lost", "open"),
+        FILE: ("maybe_lost", "open"),
+    }
+
+
+@pytest.mark.parametrize("fail_over", [False, True])
+def test_a_write_that_was_open_at_a_restore_is_called_neither_lost_nor_uncommitted(fail_over):
+    assert run_script(partial(restore_under_open_writes, fail_over), Layout()).offences == []
 
 
 async def restore_while_the_journal_stands_still(world, clients, faults, operator):
@@ -216,12 +252,7 @@ async def resend_as_the_restored_rows_return(world, clients, faults, operator):
     first = await clients.write(put, "east")
     assert (await clients.write(replace(clients.new_put(FILE), deleted=True), "east")).outcome == "acknowledged"
     await clients.write(clients.new_put(PAGE), "east")
-    pulse = rows.pulse
-
-    async def late(last, beat):
-        raise StoreError("the scribe has not connected again yet")
-
-    rows.pulse = late
+    pulse, rows.pulse = rows.pulse, unreachable
     rows.restore(backup)
     assert (await clients.read(PAGE, "east")).outcome == "unavailable"
     assert (await clients.write(put, "east", resend=True)).outcome == "refused"
@@ -234,6 +265,109 @@ async def resend_as_the_restored_rows_return(world, clients, faults, operator):
 
 def test_a_database_that_has_just_returned_is_not_believed_before_its_pulse_is_taken():
     assert run_script(resend_as_the_restored_rows_return, Layout()).offences == []
+
+
+async def restore_to_the_last_pulse(scribe_dies, world, clients, faults, operator):
+    faults.loses_data = True
+    [rows] = world.storage.sites["east"].rows
+    await clients.write(clients.new_put(FILE), "east")
+    await asyncio.sleep(2)
+    world.kill("east-auditor-0")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(rows, "pulse", unreachable)
+        await asyncio.sleep(0.2)
+        backup = copy.deepcopy(rows.tables)
+        delete = replace(clients.new_put(FILE), deleted=True, idempotent=True)
+        first = await clients.write(delete, "east")
+        put = await clients.write(clients.new_put(FILE), "east")
+        assert (await clients.write(clients.new_put(PAGE), "east")).outcome == "acknowledged"
+        await asyncio.sleep(0.3)
+        if scribe_dies:
+            world.kill("east-scribe-0")
+        rows.restore(backup)
+    world.start("east-scribe-0")
+    await asyncio.sleep(3)
+    assert (await clients.read(PAGE, "east")).outcome == "unavailable"
+    assert (await clients.write(delete, "east", resend=True)).outcome == "refused"
+    world.start("east-auditor-0")
+    await asyncio.sleep(5)
+    assert (await clients.write(delete, "east", resend=True)).version == first.version
+    assert (await clients.read(FILE, "east")).found.version == put.version
+
+
+@pytest.mark.parametrize("scribe_dies", [False, True])
+def test_a_database_that_has_its_last_pulse_must_also_have_the_commits_after_it(scribe_dies):
+    assert run_script(partial(restore_to_the_last_pulse, scribe_dies), Layout()).offences == []
+
+
+async def collect_rows_under_the_search(world, clients, faults, operator):
+    [rows] = world.storage.sites["east"].rows
+
+    async def hold(label):
+        if (label, world.loop.current.name) == ("rows.holds", "east-scribe-0"):
+            world.storage.weather.hold = None
+            world.start("east-auditor-0")
+            await asyncio.sleep(3)
+
+    world.kill("east-auditor-0")
+    first, last = [await clients.write(clients.new_put(PAGE), "east") for _ in range(2)]
+    world.storage.weather.hold = hold
+    rows.restart()
+    await asyncio.sleep(10)
+    assert first.version not in rows.tables.revisions
+    assert (await clients.read(PAGE, "east")).found.version == last.version
+
+
+def test_a_row_that_was_collected_after_a_restart_is_not_taken_for_lost():
+    assert run_script(collect_rows_under_the_search, Layout(revisions=1)).offences == []
+
+
+async def resend_before_the_requests_are_back(world, clients, faults, operator):
+    rows, backup = await back_up_as_the_marks_stand_still(world, clients, faults)
+    await asyncio.sleep(0.5)
+    put = replace(clients.new_put(FILE), idempotent=True)
+    first = await clients.write(put, "east")
+    later = await clients.write(clients.new_put(FILE), "east")
+    await asyncio.sleep(1)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(rows, "apply", unreachable)  # Only the lane for tombstones needs it.
+        rows.restore(backup)
+        world.start("east-auditor-0")
+        await asyncio.sleep(5)
+        assert later.version in rows.tables.revisions
+        assert (await clients.write(put, "east", resend=True)).outcome == "refused"
+    await asyncio.sleep(5)
+    assert (await clients.write(put, "east", resend=True)).version == first.version
+    assert (await clients.read(FILE, "east")).found.version == later.version
+
+
+def test_a_restored_database_takes_no_write_until_it_remembers_the_idempotency_keys():
+    assert run_script(resend_before_the_requests_are_back, Layout()).offences == []
+
+
+async def restore_to_before_the_move(move, world, clients, faults, operator):
+    faults.loses_data = True
+    [rows] = world.storage.sites["west"].rows
+    await clients.write(clients.new_put(PAGE), "east")
+    await asyncio.sleep(2)
+    world.kill("west-auditor-0")
+    await asyncio.sleep(0.1)
+    backup = copy.deepcopy(rows.tables)
+    assert (await operator.order(move)).outcome == "done"
+    assert (await clients.write(clients.new_put(PAGE), "west")).outcome == "acknowledged"
+    await asyncio.sleep(2)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(rows, "pulse", unreachable)
+        rows.restore(backup)
+        await asyncio.sleep(1)
+        assert (await clients.read(PAGE, "west")).outcome == "unavailable"
+        assert (await clients.write(clients.new_put(PAGE), "west")).outcome == "refused"
+    world.start("west-auditor-0")
+
+
+@pytest.mark.parametrize("move", [Switch("west"), Failover("west")], ids=["switch", "failover"])
+def test_a_backup_from_when_the_writer_was_the_standby_is_not_believed(move):
+    assert run_script(partial(restore_to_before_the_move, move), Layout()).offences == []
 
 
 async def restore_the_old_site(restored, world, clients, faults, operator):

@@ -643,11 +643,14 @@ async def test_a_writer_that_has_restarted_reaches_no_floor_until_its_pulse_is_t
         await rows.advance(lane, None, 0, 1)
     await restart()
     assert await believed() == (True, True)  # A scribe of 0.2.0 takes no pulse.
-    assert await rows.pulse(0, 1)
+    searched = await rows.life()
+    assert await rows.pulse(0, 1, searched)
     await restart()
     assert not await rows.pulse(2, 3)
+    with pytest.raises(NotSent):
+        await rows.pulse(1, 2, searched)
     assert await believed() == (False, False)
-    assert await rows.pulse(1, 2)
+    assert await rows.pulse(1, 2, await rows.life())
     assert await believed() == (True, True)
     await restart()
     for epoch, writable in ((1, False), (2, True)):  # As the standby, and then after a switch.

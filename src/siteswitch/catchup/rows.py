@@ -61,8 +61,9 @@ async def fetch_rows(site: Site, peer: Stores | None, intents: Sequence[Intent])
 
 async def _record_lost(site: Site, peer: Stores | None, gone: list[Intent]) -> None:
     """One that a site has set aside meanwhile has its finding. A second would be repaired apart from the first."""
-    losses = await together(stores.lost(objects_of(gone)) for stores in (site.stores, peer) if stores)
-    known = {loss.intent.version for part in losses for loss in part}
-    unknown = [intent for intent in gone if intent.version not in known]
-    await site.stores.casebook.record([Finding(DAMAGE, i.key, i.version, "lost", ("rows",)) for i in unknown])
-    await lose(site, [Loss(intent, certain=True) for intent in gone])
+    earlier = await together(stores.lost(objects_of(gone)) for stores in (site.stores, peer) if stores)
+    known = {loss.intent.version for part in earlier for loss in part}
+    losses = [Loss(intent, certain=True) for intent in gone]
+    findings = [Finding(DAMAGE, loss.intent.key, loss.intent.version, loss.finding, ("rows",)) for loss in losses]
+    await site.stores.casebook.record([finding for finding in findings if finding.version not in known])
+    await lose(site, losses)

@@ -139,7 +139,10 @@ class Writer:
         return None
 
     def floors(self) -> Floors:
-        return Floors(self._holder.floor, self._holder.required.get("rows", 0))
+        """Restored rows get their idempotency keys back from the lane for tombstones, so a write waits for it too."""
+        holder = self._holder
+        distrusted = holder.state.sites[self._site.name].required.get("rows", 0) if holder.state else 0
+        return Floors(max(holder.floor, distrusted), holder.required.get("rows", 0))
 
     async def _preview(self, write: Write) -> Verdict:
         await self.admission.expect()

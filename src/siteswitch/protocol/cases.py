@@ -16,7 +16,7 @@ MAX_WAIT_S = 86_400
 """The longest time that an order may allow for anything."""
 LOST: tuple[FindingName, ...] = ("lost", "maybe_lost")
 DAMAGE = "damage"
-"""The `operation` of findings that auditors make in passing: a committed write of which no site has a good copy."""
+"""The `operation` of findings that auditors make in passing: a write of which no site has a good copy."""
 
 
 def promotion_notes(operation: str) -> str:

@@ -75,9 +75,18 @@ class Loss(Struct, frozen=True, array_like=True, gc=False):
 
     intent: Intent
     certain: bool
-    """It is known to have committed."""
+    """The journal counts it as committed."""
     moot: bool = False
     """It is recorded a second time, because a report found that a later write had replaced it. Nobody need keep it."""
+
+    @property
+    def presumed(self) -> bool:
+        """Its own database went backwards before it said, so no site can ever tell whether it committed."""
+        return self.certain and self.intent.origin == UNCONFIRMED
+
+    @property
+    def finding(self) -> Literal["lost", "maybe_lost"]:
+        return "lost" if self.certain and not self.presumed else "maybe_lost"
 
 
 class Records(Struct, array_like=True):

@@ -113,6 +113,7 @@ async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[T
     changes = {"writer": site.name, "scribe": scribe, "cause": "switch", "operation": move.progress.operation}
     term = Term(site, final, replace(final.state, opened=opened, pulses={}, **changes))
     term.inherit(())
+    term.lives = dict(enumerate(lives))
     term.opening()
     term.start()
     return term, drain.failed_caches

@@ -42,6 +42,7 @@ class Office:
 
     async def _serve(self, failed_caches: set[str]) -> None:
         site, term = self._site, self.term
+        drained = list(term.lives.values())
         if not term.state.promoted:
             failed_caches = await persist(lambda: Promotion(site, term).run(), math.inf)
         if failed_caches:
@@ -51,10 +52,22 @@ class Office:
         term.tasks.spawn(repeat("opening the fence", self._open_fence, 0.5))
         for shard in range(len(site.stores.rows)):
             term.tasks.spawn(repeat("taking a database's pulse", partial(take_pulse, site, term, shard), PULSE_S))
+        term.tasks.spawn(persist(partial(self._raise_floor, drained), math.inf))
         self._ready = True
         self._changed.notify()
         await persist(lambda: take_up(site, term), math.inf)
         await repeat("settling abandoned intents", self._settle_abandoned, 0.25)
+
+    async def _raise_floor(self, drained: list[str]) -> None:
+        """A backup from when this site was the standby is believed with no pulse, so its mark must give it away, even
+        if the auditors are down. `drained` has the lives in which a switch has just found every row."""
+        site, term = self._site, self.term
+        if drained:
+            await term.make_safe(term.state.opened)
+            await site.stores.advance("rows", 0, term.state.opened, drained)
+        mark, published = (await site.stores.marks())["rows"], term.state.sites[site.name].marks
+        if mark > published.get("rows", 0):
+            term.amend_site(site.name, marks=published | {"rows": mark})
 
     async def _open_fence(self) -> None:
         """Again and again, since a database that was restored comes back with an older fence."""

@@ -41,6 +41,8 @@ class Term:
         """Intents with no fate yet, and when each was made."""
         self.inherited: Version | None = state.settled
         """Until earlier epochs' open intents are in `open`, the settled mark stays here."""
+        self.lives: dict[int, str] = {}
+        """By shard, the life in which it was last searched for the journal's commits."""
         self.safe: Version = 0
         self.held: dict[str, Version] = {}
         self.ended = False
@@ -94,6 +96,12 @@ class Term:
         if self.safe < version:
             raise Deposed("two places do not hold the record")
 
+    async def make_all_safe(self, timeout_s: float = 10.0) -> Version:
+        """Returns a safe version at or above the entry of every record so far."""
+        self._flush_soon()
+        await self.make_safe(entry := self.last.version if self._closed else self._next, timeout_s)
+        return entry
+
     # Records.
 
     def intend(self, intents: Iterable[Intent]) -> Version:
@@ -125,8 +133,7 @@ class Term:
     async def confirm(self, version: Version, timeout_s: float) -> Version:
         """Decide that it committed, unless it has a fate. Returns a safe version at or above the entry of that fate."""
         self.decide([(version, Fate.COMMITTED)])
-        await self.make_safe(entry := self.last.version if self._closed else self._next, timeout_s)
-        return entry
+        return await self.make_all_safe(timeout_s)
 
     def lose(self, losses: list[Loss]) -> None:
         for start in range(0, len(losses), _LOSSES_PER_ENTRY):

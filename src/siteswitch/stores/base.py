@@ -157,9 +157,10 @@ class Rows(Protocol):
     async def life(self) -> str:
         """It changes whenever the shard may have lost something: at a restart, a local failover or a restore."""
 
-    async def pulse(self, last: Version, beat: Version) -> bool:
+    async def pulse(self, last: Version, beat: Version, life: str = "") -> bool:
         """Durably raise the shard's pulse to `beat`. False, with no change, if it is below `last`, or if a replica that
-        commits did not wait for has taken over since. A `last` of 0 always succeeds.
+        commits did not wait for has taken over since. A `last` of 0 always succeeds. Raises `NotSent` if the shard is
+        no longer in the `life` that is given.
 
         While its fence is open, a shard whose `life` has changed since a pulse has `Floors` of 0 until one succeeds.
         """

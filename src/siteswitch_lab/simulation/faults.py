@@ -121,7 +121,7 @@ class Faults:
     def _down(self, servers: list[Server]) -> Iterator[None]:
         for server in servers:
             server.down += 1
-            if server.role == "cache":
+            if server.role in ("rows", "cache"):
                 server.store.restart()
         yield
         for server in servers:

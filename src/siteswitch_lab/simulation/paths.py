@@ -28,7 +28,7 @@ _SIMULATED = (
 _ENDINGS = (Ended, GaveUp, Refusal)
 _UNLINKED = "a page was written again without a file that was given up on"
 _REPAIRS = (
-    *("V was replayed", "it was never committed", "it was deleted afterwards"),
+    *("V was replayed", "it was never committed", "it was deleted afterwards", "its row had arrived"),
     *("deleted since", "left at V", "rolled back to V", "removed", "rendered again", _UNLINKED),
 )
 

@@ -68,6 +68,7 @@ class Promises:
             yield from self._true_and_undeleted(read)
         yield from self._nothing_denied()
         yield from self._no_answer_is_refuted()
+        yield from self._findings_say_what_is_known()
         # A store that loses what it had made durable can lose acknowledged writes with no move at all.
         if not self._stores_lost_data:
             for command in self._commands:
@@ -76,6 +77,7 @@ class Promises:
                 yield from self._fresh(read)
             yield from self._nothing_lost_silently()
             yield from self._no_false_alarm()
+            yield from self._no_false_distrust()
             yield from self._once_and_on_condition()
             yield from self._answers_agree_with_conditions()
             yield from self._transactions_are_whole()
@@ -204,8 +206,17 @@ class Promises:
             if version in self._lost and not self._is_moot(key, version) and not _lists(self._findings, key, version):
                 yield "complete_report", f"{_told(attempt)} was lost, and is in no report"
 
+    def _findings_say_what_is_known(self) -> Offences:
+        acknowledged = {attempt.version for attempt in self._acknowledged}
+        for line in dict.fromkeys(self._findings):
+            said = f"{line.operation} lists {line.key[1]} {show(line.version)} as"
+            if line.finding == "lost" and line.stores == ("rows",) and line.version not in self._committed:
+                yield "true_report", f"{said} lost, though it never committed"
+            if line.note == "it was never committed" and line.version in acknowledged:
+                yield "true_report", f"{said} never committed, though it was acknowledged"
+
     def _no_false_alarm(self) -> Offences:
-        """A line that blames the rows alone says that this very write is absent, and `lost` that it had committed."""
+        """A line that blames the rows alone says that this very write is absent."""
         for line in dict.fromkeys(f for f in self._findings if f.finding in cases.LOST and f.stores == ("rows",)):
             said = f"{line.operation} lists {line.key[1]} {show(line.version)} as {line.finding}"
             arrived = (w for w in self._commits[line.key] if w.revision.version not in self._lost)
@@ -214,10 +225,15 @@ class Promises:
             in_its_epoch = (v for v in in_its_epoch if not self._is_void(v))
             if line.version not in self._lost:
                 yield "true_report", f"{said}, though it arrived"
-            elif line.finding == "lost" and line.version not in self._committed:
-                yield "true_report", f"{said}, though it never committed"
             elif any(line.version < other and epoch_of(other) == epoch_of(line.version) for other in in_its_epoch):
                 yield "true_report", f"{said}, though its own site had replaced it with a write that arrived"
+
+    def _no_false_distrust(self) -> Offences:
+        """It would stop the site for a while, and turn the writes in flight into findings."""
+        state = self._world.state()
+        for name, site in self._world.storage.sites.items():
+            if state and "rows" in state.sites[name].required and not any(rows.restores for rows in site.rows):
+                yield "true_report", f"{name}'s rows were distrusted, though they never went back"
 
     def _fresh(self, read: Read) -> Offences:
         """A site shows what it has acknowledged, and everything from before the last epoch that it wrote in."""

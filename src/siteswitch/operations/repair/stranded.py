@@ -13,8 +13,8 @@ from msgspec.structs import replace
 from siteswitch.catchup.bodies import body_size
 from siteswitch.guard.errors import ConditionFailed
 from siteswitch.operations.repair.means import OPEN, SMALL_BYTES, Ending, Means, request_for, runs_of_rows
-from siteswitch.protocol.cases import LOST, Finding
-from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.cases import DAMAGE, LOST, Finding
+from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.versions import Version, show
 from siteswitch.waiting import FAULTS, each_by_size, together
@@ -38,18 +38,18 @@ class _Case(NamedTuple):
 
 async def settle_lost(means: Means, findings: Sequence[Finding], replay: Replay) -> list[Finding]:
     """Those that have ended, in their new states."""
-    intents = await _intents(means, findings)
+    losses = await _losses(means, findings)
     ended: list[Finding] = []
 
     async def one(case: _Case) -> None:
         with contextlib.suppress(*FAULTS):
-            if (ending := await _settle(means, case, intents, replay)) != OPEN:
+            if (ending := await _settle(means, case, losses, replay)) != OPEN:
                 ended.append(replace(case.finding, state=ending[0], note=ending[1]))
 
-    for run in runs_of_rows(findings, lambda finding: intents.get(finding.version)):
+    for run in runs_of_rows(findings, lambda f: losses[f.version].intent if f.version in losses else None):
         cases = await _cases(means, run)
-        older = [case.revision for case in cases if case.revision and case.revision.version not in intents]
-        intents.update(await _intents(means, older))
+        older = [case.revision for case in cases if case.revision and case.revision.version not in losses]
+        losses.update(await _losses(means, older))
         await each_by_size(cases, lambda case: body_size(case.revision), one, _AT_ONCE, SMALL_BYTES)
     return ended
 
@@ -76,25 +76,32 @@ async def _cases(means: Means, findings: Sequence[Finding]) -> list[_Case]:
     return [case(finding) for finding in findings]
 
 
-async def _intents(means: Means, writes: Sequence[Finding | Revision]) -> dict[Version, Intent]:
+async def _losses(means: Means, writes: Sequence[Finding | Revision]) -> dict[Version, Loss]:
     losses = await means.site.stores.lost((write.key, write.version) for write in writes)
-    return {loss.intent.version: loss.intent for loss in losses}
+    return {loss.intent.version: loss for loss in losses}
 
 
-async def _settle(means: Means, case: _Case, intents: dict[Version, Intent], replay: Replay) -> Ending:
+async def _settle(means: Means, case: _Case, losses: dict[Version, Loss], replay: Replay) -> Ending:
     site, (finding, revision, head, since) = means.site, case
 
     def never_committed() -> bool:
         """If the old site's rows are intact, a write that is not among them never committed."""
         required = site.journal.state.sites[site.peer_name].required.get("rows", 0)
-        return finding.finding == "maybe_lost" and means.peer is not None and required < finding.version
+        presumed = finding.operation == DAMAGE or ((loss := losses.get(finding.version)) and loss.presumed)
+        return (
+            finding.finding == "maybe_lost" and not presumed and means.peer is not None and required < finding.version
+        )
 
     known = (revision and revision.version == finding.version) or never_committed()
     if revision and (known or means.give_up):
-        intent = intents.get(revision.version) or Intent(revision.key, revision.version)
+        intent = loss.intent if (loss := losses.get(revision.version)) else Intent(revision.key, revision.version)
         if result := await replay(revision, intent, any(other.version > finding.version for other in since)):
             return result if known or result[0] in ("open", "conflict") else ("given_up", result[1])
     elif known:
+        # A line that blames more than the rows may name a write that was never lost, only not whole or not checked.
+        never_lost = finding.stores != ("rows",) and finding.version not in losses
+        if never_lost and head and head.version >= finding.version:
+            return "restored", "its row had arrived"
         return "removed", "it was never committed"
     # Its own site sweeps the row and the body of a write that it deleted afterwards.
     wanted = revision.version if revision and known else finding.version

@@ -24,9 +24,7 @@ async def examine(site: Site, call: Examine) -> tuple[list[Finding], list[Loss]]
 
 def finding_of(loss: Loss, operation: str) -> Finding:
     intent = loss.intent
-    return Finding(
-        operation, intent.key, intent.version, "lost" if loss.certain else "maybe_lost", ("rows",), note=_with(intent)
-    )
+    return Finding(operation, intent.key, intent.version, loss.finding, ("rows",), note=_with(intent))
 
 
 def _with(intent: Intent) -> str:
@@ -99,8 +97,8 @@ async def _findings(site: Site, operation: str, window: Window, keys: list[Key])
         if key in lost and at_fault == ("rows",):  # A newer write that is here and whole is not affected.
             findings.append(finding_of(lost[key], operation))
         elif key in lost:
-            certain = lost[key].certain and lost[key].intent is intent
-            findings.append(Finding(operation, key, intent.version, "lost" if certain else "maybe_lost", at_fault))
+            name = lost[key].finding if lost[key].intent is intent else "maybe_lost"
+            findings.append(Finding(operation, key, intent.version, name, at_fault))
         elif at_fault:
             findings.append(Finding(operation, key, intent.version, "dangling", at_fault))
         elif (note := notes.get(key)) and (note.version == intent.version or note.finding == "stale"):

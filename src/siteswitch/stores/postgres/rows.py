@@ -237,8 +237,11 @@ class PostgresRows:
     async def life(self) -> str:
         return str(await self._primary.value("SELECT life()"))
 
-    async def pulse(self, last: Version, beat: Version) -> bool:
-        return bool(await self._primary.value("SELECT take_pulse($1, $2)", last, beat))
+    async def pulse(self, last: Version, beat: Version, life: str = "") -> bool:
+        sql = "SELECT CASE WHEN $3 IN ('', life()) THEN take_pulse($1, $2) END"
+        if (intact := await self._primary.value(sql, last, beat, life)) is None:
+            raise NotSent("the database has restarted")
+        return bool(intact)
 
     async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version, life: str = "") -> bool:
         sql = "SELECT CASE WHEN $5 IN ('', life()) THEN advance($1, $2, $3, $4) END"

@@ -11,7 +11,7 @@ from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import LANES, Intent, Lane, Loss
 from siteswitch.protocol.keys import Body, Condition, Head, Key, Result, Revision, Verdict, Write
 from siteswitch.protocol.versions import Version, epoch_of
-from siteswitch.stores.base import Claim, Extent, Floors, Garbage, ObjectId, Rows
+from siteswitch.stores.base import Claim, Extent, Floors, Garbage, NotSent, ObjectId, Rows
 
 _FORGET_SECONDS = 7200
 _FIRST_SWEEP_AGAIN_SECONDS = 2
@@ -61,7 +61,7 @@ class MemoryRows:
         """What was committed here, in order."""
         self._stream: list[Revision] | None = None
         self._position = 0
-        self.restores = 0
+        self.restores = self._life = 0
 
     def replicate(self, stream: list[Revision], through: int) -> None:
         if self._stream is stream:
@@ -74,6 +74,10 @@ class MemoryRows:
         """Go back to a backup. That breaks replication in both directions."""
         self.tables, self.outbox, self._stream = tables, [], None
         self.restores += 1
+        self.restart()
+
+    def restart(self) -> None:
+        self._life += 1
 
     def head(self, key: Key) -> Head | None:
         revisions = self._history(key)
@@ -192,11 +196,13 @@ class MemoryRows:
         return {lane: list(marks) for lane, marks in self.tables.marks.items()}
 
     async def life(self) -> str:
-        return str(self.restores)
+        return str(self._life)
 
-    async def pulse(self, last: Version, beat: Version) -> bool:
+    async def pulse(self, last: Version, beat: Version, life: str = "") -> bool:
+        if life not in ("", await self.life()):
+            raise NotSent("the database has restarted")
         if intact := self.tables.pulse >= last:
-            self.tables.pulse, self.tables.pulse_life = max(self.tables.pulse, beat), self.restores
+            self.tables.pulse, self.tables.pulse_life = max(self.tables.pulse, beat), self._life
         return intact
 
     async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version, life: str = "") -> bool:
@@ -280,7 +286,7 @@ class MemoryRows:
         return [self.tables.revisions[version] for version in reversed(self.tables.versions.get(key, []))]
 
     def _floors(self) -> Floors:
-        if self.tables.writable and self.tables.pulse_life not in (None, self.restores):
+        if self.tables.writable and self.tables.pulse_life not in (None, self._life):
             return Floors(0, 0)
         return Floors(min(self.tables.marks["tombstones"]), min(self.tables.marks["rows"]))
 
