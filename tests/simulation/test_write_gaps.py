@@ -2,7 +2,11 @@
 
 import asyncio
 from dataclasses import replace
+from functools import partial
 
+import pytest
+
+from siteswitch.guard import Unavailable
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -43,3 +47,26 @@ async def delete_past_a_silent_keeper(world, clients, faults, operator):
 
 def test_a_silent_keeper_holds_a_delete_for_one_renewal_at_most():
     assert run_script(delete_past_a_silent_keeper, SPARED).offences == []
+
+
+async def delete_past_a_reader(leaves_in_order, world, clients, faults, operator):
+    await seconds_to_write(clients)
+    await asyncio.sleep(4)
+    guard = world.services[reader := "west-web-1"]
+    assert await world.ask(reader, guard.get(*PAGES[0]), 1)
+    if leaves_in_order:
+        await world.ask(reader, guard.stop_reading(), 1)
+        await asyncio.sleep(1)  # Its renewals go on, and are granted.
+        with pytest.raises(Unavailable):
+            await world.ask(reader, guard.get(*PAGES[0]), 1)
+    world.kill(reader)
+    seconds = await seconds_to_write(clients, deleted=True)
+    assert seconds < 0.45 if leaves_in_order else seconds > 2
+    world.start(reader)
+
+
+@pytest.mark.parametrize("relays", [0, 2])
+@pytest.mark.parametrize("leaves_in_order", [True, False])
+def test_a_delete_waits_for_a_reader_that_died_but_not_for_one_that_left(leaves_in_order, relays):
+    layout = Layout(web_processes=2, relays=relays)
+    assert run_script(partial(delete_past_a_reader, leaves_in_order), layout).offences == []

@@ -1,6 +1,7 @@
 """Finds the bodies that a site lacks, and fetches them or records them dangling."""
 
 from collections.abc import Iterable, Sequence
+from contextlib import nullcontext
 
 from siteswitch.catchup.tombstones import undeleted
 from siteswitch.config import BodyStore
@@ -9,6 +10,7 @@ from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Body, Head, Revision
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
+from siteswitch.site.pacing import Pacer
 from siteswitch.stores.base import Garbage, ObjectId, Rows
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import in_runs, load_body
@@ -56,9 +58,13 @@ async def missing_bodies(stores: Stores, store: BodyStore, intents: Sequence[Int
     return [intent for intent in intents if intent.version in flawed]
 
 
-async def copy_body(source: Stores, target: Stores, object_: ObjectId, body: Body, *, replace: bool = False) -> bool:
+async def copy_body(
+    source: Stores, target: Stores, object_: ObjectId, body: Body, *, replace: bool = False, pacer: Pacer | None = None
+) -> bool:
     """False if the source has no good copy."""
-    if (payload := await load_body(source, object_, body)) is None:
+    async with pacer.turn(body.size) if pacer else nullcontext():
+        payload = await load_body(source, object_, body)
+    if payload is None:
         return False
     await target.bodies[body.store].put(object_, payload, replace=replace)
     return True
@@ -71,10 +77,9 @@ async def fetch_bodies(
 
     async def fetch(intent: Intent) -> None:
         assert intent.body
-        object_, replace = (intent.key, intent.version), is_corrupt[intent.version]
-        async with site.pacer.turn(intent.body.size):
-            if not peer or not await copy_body(peer, site.stores, object_, intent.body, replace=replace):
-                lacking.append(intent)
+        object_, replace, pacer = (intent.key, intent.version), is_corrupt[intent.version], site.pacers[store]
+        if not peer or not await copy_body(peer, site.stores, object_, intent.body, replace=replace, pacer=pacer):
+            lacking.append(intent)
 
     small = batches([i for i in intents if i.body and body_size(i) <= _SMALL_BYTES], _ABREAST[store])
     groups = small + [[intent] for intent in intents if body_size(intent) > _SMALL_BYTES]

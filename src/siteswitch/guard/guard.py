@@ -54,6 +54,10 @@ class Guard:
         """A new guard serves no read until it has its lease, which takes about one round trip."""
         return await self._lease.changed.until(self.readable, timeout_s)
 
+    async def stop_reading(self) -> None:
+        """For good, so that no delete waits for this process. `connect` does it on the way out."""
+        await self._lease.give_back()
+
     def writable(self) -> bool:
         """As far as this process knows. It is a hint for load balancers: each write is checked by itself."""
         state = self._lease.holder.state
@@ -158,4 +162,8 @@ def _request(action: str, key: Key, idempotency_key: str | None) -> bytes | None
 async def connect(config: Config, site: str) -> AsyncIterator[Guard]:
     """Returns at once, even while everything is down. Use one guard for each process."""
     async with open_site(config, site) as opened:
-        yield Guard(opened, secrets.token_hex(8))
+        guard = Guard(opened, secrets.token_hex(8))
+        try:
+            yield guard
+        finally:
+            await guard.stop_reading()

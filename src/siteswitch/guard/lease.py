@@ -12,7 +12,7 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Entry
 from siteswitch.protocol.leases import Holder
 from siteswitch.protocol.messages import AwaitReaders, Renew
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.site import Site
 from siteswitch.waiting import Signal, repeat
 
@@ -22,6 +22,7 @@ _CONFIRM_S = 0.04
 """The least time between renewals, each of which confirms the deletes seen so far."""
 _TIMEOUT_S = 1.5
 _RELAY_TIMEOUT_S = 0.8
+_GIVE_BACK_S = 0.5
 _ORPHANED_S = 1.0
 """With no word from any relay for this long, a guard asks the keepers, while it still has time to."""
 _REGAIN_S = 0.5
@@ -105,7 +106,7 @@ class Lease:
         relays = site.config.places[site.name].relays if holder_name else ()
         self._relays = deque(sorted(relays, key=lambda relay: sha256((holder_name + relay).encode()).digest()))
         self._relayed_at = clock.now()
-        self._attached = False
+        self._attached = self._given_back = False
         self._lapsed_at = self._regain_by = 0.0
         if self._relays:
             site.tasks.spawn(repeat("asking a relay for the lease", self._ask_relay, 0))
@@ -115,7 +116,13 @@ class Lease:
 
     @property
     def valid(self) -> bool:
-        return clock.now() < self.holder.serves_until
+        return clock.now() < self.holder.serves_until and not self._given_back
+
+    async def give_back(self) -> None:
+        """Begin no read ever again, and so confirm every delete in advance. Unheard, it lets the lease run out."""
+        self._given_back = True
+        call = Renew(self._name, self._site.name, self.holder.safe, NEWER_THAN_ANY)
+        await self._site.journal.ask(call, _GIVE_BACK_S, nodes=[self._relays[0]] if self._attached else None)
 
     async def regain(self) -> None:
         """A process that wakes from a freeze has a new lease a round trip later, so each lapse gets a moment to end."""

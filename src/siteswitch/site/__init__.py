@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from functools import cached_property
 
-from siteswitch.config import Config
+from siteswitch.config import BodyStore, Config
 from siteswitch.journal.client import Journal
 from siteswitch.network.calls import Network
 from siteswitch.protocol.journal import Lane
@@ -32,8 +32,8 @@ class Site:
         return cls(config, name, Stores(own), Stores(peer), Journal(config, name, network, tasks), network, tasks)
 
     @cached_property
-    def pacer(self) -> Pacer:
-        return Pacer(self.journal, self.name, self.peer_name, self.tasks)
+    def pacers(self) -> dict[BodyStore, Pacer]:
+        return {store: Pacer(self.journal, self.name, self.peer_name, self.tasks) for store in self.stores.bodies}
 
     @property
     def peer_name(self) -> str:

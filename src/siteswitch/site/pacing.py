@@ -3,6 +3,10 @@
 A link is shared among connections. Each copy in flight has one and the journal has one, so hundreds of copies leave it
 almost nothing. That shows as this site's keepers trailing the other site's, and then fewer copies are let run.
 
+By then writes have already waited. Copies slow down long before the journal does, and once they queue, more of them
+gain nothing. So the limit rises briskly only while they are quick. While they are slow it falls if the journal has
+trailed lately, and otherwise creeps up, in case it is just the store that is slow.
+
 What is already in flight must still cross, which on a slow link takes seconds. So when no witness answers, and every
 write needs this link, a burst of copies starts small and doubles for as long as they are quick.
 """
@@ -25,12 +29,14 @@ _WHOLE_BYTES = 16 << 10
 _FEWEST = 4
 _FIRST = 8
 _IDLE_S = 1.0
-_QUICK_ROUND_TRIPS = 3
-"""A copy may have to connect, fetch, and be stored."""
+_QUICK_S = 0.15
+"""For each `_WHOLE_BYTES` of a copy, beyond the latest round trip, which a busy machine lengthens too."""
 _UNLIMITED = 1024
 _STARVED_S = 0.06
 """How far the journal may trail, beyond a round trip."""
-_GROWTH = 1.05
+_GROWTH, _CREEP = 1.05, 1.01
+_WARY_S = 60.0
+"""Finding the link's limit slows writes for about half a second, which must be under a hundredth of the time."""
 _PAUSE_S = 0.05
 
 
@@ -68,17 +74,23 @@ class Window:
 
 
 class Pacer:
+    """Paces the fetches from one of the other site's stores. Pages share a connection and files do not, so a limit that
+    has proved harmless for one store says nothing of the other."""
+
     def __init__(self, journal: Journal, site: str, peer: str, tasks: Tasks) -> None:
         self._journal, self._tasks = journal, tasks
         self._places = journal.places[site], journal.places[peer]
         self._window = Window(_UNLIMITED)
-        self._ended_at = -math.inf
+        self._ended_at = self._starved_at = -math.inf
         self._doubling = False
+        self._quick_less_slow = 0.0
+        """By weight, among the copies that have ended since the limit was last steered."""
         self._round_trips: deque[float] = deque(maxlen=200)
         self._steering: asyncio.Task[None] | None = None
 
     @asynccontextmanager
     async def turn(self, size: int) -> AsyncIterator[None]:
+        """Hold it only while the body crosses the link. Any other wait would let the limit grow untested."""
         window, weight = self._window, min(8, 1 + 8 * size // _WHOLE_BYTES) / 8
         idle = not window.running and clock.now() - self._ended_at > _IDLE_S
         if idle and len(quorum.holding(self._journal.places, self._journal.tips)) < 3:
@@ -89,20 +101,37 @@ class Pacer:
             async with window.turn(weight):
                 began = clock.now()
                 yield
-                if self._doubling and window.waiting and self._round_trips:
-                    window.limit += weight * (clock.now() - began < _QUICK_ROUND_TRIPS * min(self._round_trips))
+                if window.waiting and self._round_trips:
+                    queued_s = (clock.now() - began - self._round_trips[-1]) / max(1, size / _WHOLE_BYTES)
+                    self._quick_less_slow += weight if queued_s < _QUICK_S else -weight
+                    if self._doubling and 2 * queued_s < _QUICK_S:
+                        window.limit += weight
         finally:
             self._ended_at = clock.now()
 
     async def _steer(self) -> None:
         window = self._window
         while window.running > _FEWEST or window.waiting:
-            if await self._trailing_s() > _STARVED_S:
+            if await self._is_starved():
                 window.limit, self._doubling = max(_FEWEST, min(window.limit, window.running) / 2), False
+                self._starved_at = clock.now()
             elif window.waiting:
-                window.limit = min(_UNLIMITED, window.limit * _GROWTH)
+                window.limit = min(_UNLIMITED, window.limit * self._growth())
                 window.grant()
+            self._quick_less_slow = 0
             await asyncio.sleep(_PAUSE_S)
+
+    def _growth(self) -> float:
+        if self._quick_less_slow > 0 or self._window.limit < _FIRST:
+            return _GROWTH
+        if clock.now() - self._starved_at > _WARY_S:
+            return _CREEP
+        return 1 / _GROWTH if self._quick_less_slow else 1
+
+    async def _is_starved(self) -> bool:
+        """A keeper that answers late looks a little starved, so that must be seen twice."""
+        trailing_s = await self._trailing_s()
+        return trailing_s > 2 * _STARVED_S or (trailing_s > _STARVED_S and await self._trailing_s() > _STARVED_S)
 
     async def _trailing_s(self) -> float:
         asked_at = clock.now()
