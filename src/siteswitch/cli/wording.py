@@ -28,6 +28,11 @@ def outcome(name: str) -> str:
     return name.replace("_", " ").capitalize()
 
 
+def writer(answer: Json) -> str:
+    """The epoch is written as `--expect-epoch` takes it."""
+    return f"{answer['writer'] or 'unknown'}, epoch {'unknown' if answer['epoch'] is None else answer['epoch']}"
+
+
 def table(rows: Sequence[Sequence[str]]) -> str:
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)
@@ -92,7 +97,7 @@ def operation(operation: Json) -> str:
     expected = "Expected " if operation["dry_run"] else ""
     rows = []
     if operation["writer"]:
-        rows.append(("Writer", f"{operation['writer']}, epoch {count(operation['epoch'])}"))
+        rows.append(("Writer", writer(operation)))
     if operation["write_pause_seconds"] is not None:
         rows.append((f"{expected}write pause", duration(operation["write_pause_seconds"])))
     if operation["writes_open_seconds"] is not None:
@@ -115,7 +120,7 @@ def status(status: Json) -> str:
         doing = f"{order(running)} by {running['who']}, for {duration(running['seconds'])}{at}"
     at_risk = status["at_risk_keys"]
     summary = [
-        ("Writer", f"{status['writer'] or 'unknown'}, epoch {count(status['epoch'])}"),
+        ("Writer", writer(status)),
         (
             "A failover would lose",
             "unknown" if at_risk is None else f"up to {at_risk:,} key{'s' * (at_risk > 1)}" if at_risk else "nothing",
