@@ -49,7 +49,7 @@ To see why the system has its shape, read the first four.
 | [defaults](defaults.md) | Which warnings became safe defaults, and which stayed |
 | [refused-reads](refused-reads.md) | Why a busy or frozen web process answered 503, and which reads it refuses now |
 | [web-server](web-server.md), [markdown](markdown.md) | Lorewiki's server, cache client and renderer |
-| [newcomer](newcomer.md) | What two tries from a fresh clone tripped on |
+| [newcomer](newcomer.md) | What three tries from a fresh clone tripped on |
 
 ## Speed
 

@@ -5,8 +5,8 @@ tests:
   - name: a switch's pause and a passing lag page nobody
     interval: 10s
     input_series:
-      - { series: 'siteswitch_site_state{site="east", state="writer"}', values: 1x6 0x60 }
-      - { series: 'siteswitch_site_state{site="west", state="writer"}', values: 0x11 1x55 }
+      - { series: 'siteswitch_site_takes_writes{site="east"}', values: 1x6 0x60 }
+      - { series: 'siteswitch_site_takes_writes{site="west"}', values: 0x11 1x55 }
       - { series: 'siteswitch_store_behind_seconds{site="west", store="blobs"}', values: 45x6 0x60 }
       - { series: siteswitch_places_answering, values: 3x66 }
       - { series: siteswitch_places, values: 3x66 }
@@ -16,7 +16,7 @@ tests:
   - name: a lost writer pages, and an unknown lag is not taken for a small one
     interval: 1m
     input_series:
-      - { series: 'siteswitch_site_state{site="east", state="writer"}', values: 0x10 }
+      - { series: 'siteswitch_site_takes_writes{site="east"}', values: 0x10 }
       - { series: 'siteswitch_store_lag_known{site="west", store="rows"}', values: 0x10 }
       - { series: 'siteswitch_store_behind_seconds{site="west", store="blobs"}', values: 0+60x10 }
       - { series: siteswitch_places_answering, values: 2x10 }

@@ -3,12 +3,12 @@ groups:
   - name: siteswitch
     rules:
       - alert: SiteswitchNoWriter
-        expr: max(siteswitch_site_state{state="writer"}) == 0
+        expr: max(siteswitch_site_takes_writes) == 0
         for: 1m
         labels: { severity: page }
         annotations:
           summary: No controller sees a site that accepts writes.
-          action: Run `siteswitch status`. If the writer is gone, follow "Emergency" in the runbook.
+          action: Run `siteswitch status`. If the writer has no scribe in office, start one. If the writer is gone, follow "Emergency" in the runbook.
 
       - alert: SiteswitchNoController
         expr: absent(siteswitch_places_answering)

@@ -53,7 +53,8 @@ class ScriptedDesk:
         self.lines = []
         self.sides = {}
         lags = {"rows": StoreLag(12, 0.25), "blobs": StoreLag()}
-        sites = {"east": SiteStatus("writer", {"rows": StoreLag(0, 0)}), "west": SiteStatus("standby", lags)}
+        east = SiteStatus("writer", {"rows": StoreLag(0, 0)}, takes_writes=True)
+        sites = {"east": east, "west": SiteStatus("standby", lags)}
         self.now = Status(3, "east", 12, 0, None, sites, ["east", "west", "witness"], 0)
 
     def lose(self, names, finding="lost", state="open"):

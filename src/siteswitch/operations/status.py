@@ -186,7 +186,8 @@ class Observer:
             full = ", ".join(keeper for keeper, tip in journal.tips.items() if tip.full)
             result.state, result.note = "writer", f"it refuses writes, for want of disk space at {full}"
         elif name == state.writer:
-            result.state, result.note = "writer", "no scribe is in office" if silent_s > _SILENT_S else ""
+            result.state, result.takes_writes = "writer", silent_s <= _SILENT_S
+            result.note = "" if result.takes_writes else "no scribe is in office, so it takes no writes"
         elif published.standing != "member":
             result.state = "rejoining" if published.standing == "rejoining" else "fenced"
         fresh = journal.tip.elapsed_ms - published.reported_ms < 1000 * _SILENT_S and silent_s < _SILENT_S

@@ -160,6 +160,8 @@ class SiteStatus(Struct):
     state: Literal["writer", "standby", "fenced", "rejoining", "unreachable"]
     stores: dict[Store, StoreLag]
     note: str = ""
+    takes_writes: bool = False
+    """As far as the journal shows. A writer does not while it has no scribe, or the keepers have no room."""
 
 
 class Status(Struct):

@@ -14,7 +14,7 @@ function tiles(session, status) {
   const { writer, epoch, at_risk_keys: risk, open_findings: open, conflicts, places_answering: places } = status ?? {};
   const silent = session.places.filter((place) => !places?.includes(place));
   return [
-    tile("Writer", writer ?? "unknown", `epoch ${epoch ?? "unknown"}`, status?.sites[writer]?.state === "writer" ? "good" : "bad"),
+    tile("Writer", writer ?? "unknown", `epoch ${epoch ?? "unknown"}`, status?.sites[writer]?.takes_writes ? "good" : "bad"),
     tile("A failover now would lose", risk == null ? "unknown" : risk ? `up to ${plural(risk, "key")}` : "nothing",
       "A planned switch loses nothing", risk == null ? "warn" : ""),
     tile("Open findings", count(open), conflicts == null ? "conflicts unknown" : plural(conflicts, "conflict"),
