@@ -1,14 +1,26 @@
-"""The writer's real database goes back past a put that was acknowledged, and whose fate never reached the scribe."""
+"""The writer's real database goes back past a put that was acknowledged, while its watermarks stand still."""
 
 import asyncio
 import time
 
+import asyncpg
+import pytest
+
 from siteswitch import guard
 from siteswitch.guard.admission import Admission
+from siteswitch.guard.errors import Unavailable
 from siteswitch.payload import Payload
 
 
-async def test_the_put_is_reported_lost_though_no_watermark_went_back(lab, monkeypatch):
+async def damage(lab):
+    deadline = time.monotonic() + 90
+    while not (counts := lab.run("report", "--operation", "damage")[1].get("counts")):
+        assert time.monotonic() < deadline, "the put was lost with no finding"
+        await asyncio.sleep(0.5)
+    return counts
+
+
+async def test_a_put_whose_fate_never_reached_the_scribe_is_reported(lab, monkeypatch):
     auditors = [node.name for node in lab.nodes("east", "auditor")]
     async with guard.connect(lab.config(), "east") as east:
         await east.put("media", "Film", body=Payload(b"first"))
@@ -22,9 +34,31 @@ async def test_the_put_is_reported_lost_though_no_watermark_went_back(lab, monke
     lab.restore("east-rows-0")
     lab.unstall("rows")
     lab.start(*auditors)
+    assert await damage(lab) == {"maybe_lost": 1}
 
-    deadline = time.monotonic() + 90
-    while not (counts := lab.run("report", "--operation", "damage")[1].get("counts")):
-        assert time.monotonic() < deadline, "the put was lost with no finding"
-        await asyncio.sleep(0.5)
-    assert counts == {"maybe_lost": 1}
+
+@pytest.mark.long
+async def test_a_backup_that_has_the_last_pulse_serves_no_older_row(lab):
+    auditors = [node.name for node in lab.nodes("east", "auditor")]
+    [shard] = lab.config().site("east").rows
+    async with guard.connect(lab.config(), "east") as east:
+        await east.put("media", "Film", body=Payload(b"first"))
+        lab.stall("rows")
+        lab.kill(*auditors)
+        admin = await asyncpg.connect(shard.primary, password=shard.password.reveal())
+        async with admin.transaction():  # So the backup will pass every later pulse. The lock is `take_pulse`'s.
+            await admin.execute("SELECT pg_advisory_xact_lock(21335, -8), setval('siteswitch.pulse', 1::bigint << 62)")
+        await admin.close()
+        await asyncio.to_thread(lab.snapshot, "east-rows-0")
+        await asyncio.sleep(2)
+        await east.put("media", "Film", body=Payload(b"second"))
+        await asyncio.sleep(1)
+        lab.kill("east-rows-0")
+        await asyncio.to_thread(lab.restore, "east-rows-0")
+        for _ in range(30):
+            with pytest.raises(Unavailable):
+                await east.get("media", "Film")
+            await asyncio.sleep(0.1)
+    lab.unstall("rows")
+    lab.start(*auditors)
+    assert await damage(lab) == {"lost": 1}
