@@ -8,16 +8,7 @@ from typing import Literal
 from aiohttp import web
 
 from siteswitch.api import views
-from siteswitch.api.routing import (
-    ID_PATTERN,
-    Call,
-    KeyQuery,
-    Refusal,
-    Route,
-    Routes,
-    json_response,
-    version_from,
-)
+from siteswitch.api.routing import ID_PATTERN, Call, KeyQuery, Refusal, Route, Routes, json_response, version_from
 from siteswitch.config import Config
 from siteswitch.protocol import cases
 
