@@ -88,3 +88,18 @@ its fate, so an auditor copies it. After the failover the three balances were 10
 The same script found a second fault by reading. `reconcile --give-up-on` groups rows by their stranded revisions, and the first transfer has none,
 so it would have replayed the second alone. A loss does not store its transaction. Adding that needs a migration, so when giving up, any
 row with a lost write that no site holds makes its group a conflict.
+
+## Parts of transactions at the standby
+
+The independent check summed balances at the standby, 3 s after a stall of rows ended, and found 188 rows that did not add up. That was once in about
+1,100 looks, and never at the writer. The manual had warned only of deletes coming first. But the auditors copy by slice and in steps, and
+a new subscription starts ahead of them, so any row can come before any other.
+
+| Option | Verdict |
+| --- | --- |
+| Copy each transaction in one statement | A later transaction still shows an earlier one's change to a shared row, without its other rows. |
+| Refuse reads while a copied row lies above the watermark | It misses the rows that a new subscription brings, and a copy that lands between the check and the query. |
+| Place rows in the tables only up to the watermark | Deletes must still go first, or the standby must refuse all reads until the rows have reached the last delete. A failover would have more to do before it opens. |
+| Say that the standby is no snapshot | Taken. The promise on deletes already rules one out, short of refusing reads whenever rows trail. |
+
+We built none of the first three.
