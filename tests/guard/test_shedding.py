@@ -49,9 +49,19 @@ def test_reads_are_refused_only_in_a_flood_and_take_no_room_from_writes(skip, la
     with ExitStack() as held:
         assert admitted(overload.admit_read, held, 3000) == taken
         assert admitted(overload.admit_write, held, 64) == 64
+
+
+def test_reads_share_the_few_places_for_as_long_as_writes_are_refused(skip):
+    overload = Overload()
+    skip(5)
     with ExitStack() as held:
-        admitted(overload.admit_write, held, 3000)
-        assert admitted(overload.admit_read, held, 3000) == taken
+        assert admitted(overload.admit_write, held, 100) == 64
+    with ExitStack() as held:
+        assert admitted(overload.admit_write, held, 40) == 40
+        assert admitted(overload.admit_read, held, 256) == 24
+        assert admitted(overload.admit_write, held, 1) == 0
+        skip(1.1)
+        assert admitted(overload.admit_read, held, 256) == 256
 
 
 class Waiting(Front):

@@ -1,7 +1,7 @@
 """Keeps a process that is offered more than it can do answering quickly: what it cannot do in time, it refuses.
 
 Such a process shows it in long turns of its event loop. A write takes many turns, so without this every request would
-be slow, and then too late. A read takes few, and costs little more than its refusal, so only a flood is refused.
+be slow, and then too late. A read costs little more than its refusal, so reads alone are refused only in a flood.
 """
 
 import asyncio
@@ -16,9 +16,8 @@ _TICK_S = 0.02
 _LATE_S = 0.02
 _BURST_S = 1.0
 _BURST = 1_000
-"""A burst is soon worked off, so no write is refused until turns have been long for so long, or so many are in hand."""
-_WRITES_ALWAYS_ADMITTED = 64
-_READS_ALWAYS_ADMITTED = 1_000
+"""A burst is soon worked off, so nothing is refused until turns have been long for so long, or so much is in hand."""
+_ALWAYS_ADMITTED = 64
 _ACCEPTS_PER_TURN = 256
 _REFUSAL = "This server is overloaded."
 
@@ -34,7 +33,7 @@ class _InHand:
 
 
 class Overload:
-    """A request counts as in hand for the length of its block. Reads and writes count apart, so neither starves."""
+    """A request counts as in hand for the length of its block."""
 
     def __init__(self) -> None:
         self._reads, self._writes = _InHand(), _InHand()
@@ -56,17 +55,22 @@ class Overload:
                         serve(listener.accept()[0])
 
     def admit_read(self) -> AbstractContextManager[None]:
-        if self._reads.count >= _READS_ALWAYS_ADMITTED and self._is_late(clock.now()):
+        now = clock.now()
+        if self._is_late(now) and (self._is_full(now) or self._reads.count >= _BURST):
             raise Unavailable(_REFUSAL)
         return self._reads
 
     def admit_write(self) -> AbstractContextManager[None]:
-        in_hand, now = self._writes.count, clock.now()
-        lasting = now < self._refusing_until or now - self._calm_at > _BURST_S or in_hand > _BURST
-        if in_hand >= _WRITES_ALWAYS_ADMITTED and lasting and self._is_late(now):
+        now, in_hand = clock.now(), self._writes.count
+        lasting = now - self._calm_at > _BURST_S or in_hand + self._reads.count > _BURST
+        if self._is_late(now) and (self._is_full(now) or (lasting and in_hand >= _ALWAYS_ADMITTED)):
             self._refusing_until = now + _BURST_S
             raise Unavailable(_REFUSAL)
         return self._writes
+
+    def _is_full(self, now: float) -> bool:
+        """While writes are being refused, reads share their few places. More reads would leave them no time at all."""
+        return now < self._refusing_until and self._reads.count + self._writes.count >= _ALWAYS_ADMITTED
 
     def _is_late(self, now: float) -> bool:
         return self._late or now > self._late_at  # One turn may bring thousands of requests, so this one counts too.
