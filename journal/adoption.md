@@ -103,3 +103,14 @@ a new subscription starts ahead of them, so any row can come before any other.
 | Say that the standby is no snapshot | Taken. The promise on deletes already rules one out, short of refusing reads whenever rows trail. |
 
 We built none of the first three.
+
+## A deleted row joins two transactions
+
+Under load, one lost transaction moved money and inserted a note, and a later one deleted the note and moved money between two other accounts.
+The first became a conflict and the second was replayed: a voucher redeemed that was never issued. Groups were made only of keys with an open
+finding, and a deleted row has none. Now every row of a transaction joins its group: the lost ones from `losses`, and the deleted ones from
+their tombstones. `tests/adoption/test_losses.py` has the pair.
+
+A transaction is known only by its stranded rows. So one whose rows were *all* deleted, such as the exchange of one voucher for another that is
+then redeemed, does not join its neighbours. The old site's tombstones could name some of those, but would also join everything that one
+clean-up had deleted. Storing each loss's transaction would settle it, and needs a migration.

@@ -112,6 +112,23 @@ async def test_lost_transactions_are_replayed_whole_or_kept_whole_as_conflicts(a
     app.must("adopt")
 
 
+async def test_transactions_that_share_a_row_that_one_deleted_stand_or_fall_together(app):
+    await caught_up(app)
+    app.lab.stall("rows")
+    for card, first in ((8000, 80), (8001, 84)):
+        await app.write(
+            f"{transfer(first, first + 1)}; INSERT INTO cards VALUES ({card})",
+            f"DELETE FROM cards WHERE id = {card}; {transfer(first + 2, first + 3)}",
+        )
+    lose_the_writer(app)
+    await app.write(transfer(80, 88))
+    bring_it_back(app)
+    await app.agree(*TABLES)
+    assert await balances(app, *range(80, 88)) == [99, 100, 100, 100, 99, 101, 99, 101]
+    assert {key for (_, key), line in app.report().items() if line["state"] == "conflict"} == {"80", "81", "82", "83"}
+    assert await app.rows(app.writer, "SELECT FROM cards WHERE id IN (8000, 8001)") == []
+
+
 async def test_rows_that_arrive_in_any_order_are_kept_and_a_failover_leaves_whole_transactions(app):
     await caught_up(app)
     app.lab.stall("rows")

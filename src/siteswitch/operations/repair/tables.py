@@ -7,6 +7,7 @@ gone over twice: once to gather the writes, and once they have been replayed, to
 import contextlib
 from collections.abc import Container, Sequence
 from functools import partial
+from itertools import chain
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -190,11 +191,13 @@ class RowsRepairer:
         return keys & {loss.intent.key async for page in pages for loss in page if loss.intent.version not in stranded}
 
     async def _transactions(self, keys: set[Key], spans: set[Span]) -> list[set[Key]]:
-        """These keys, grouped by the lost transactions that changed them."""
-        versions = [range(first, first + size) for first, size in spans if size > 1]
-        losses = await self._stores.rows[0].lost([version for span in versions for version in span])
-        key_at = {loss.intent.version: loss.intent.key for loss in losses if loss.intent.key in keys}
-        return connected([*([key] for key in keys), *([key_at[v] for v in span if v in key_at] for span in versions)])
+        """These keys, grouped by the lost transactions that changed them. Those may share a row that is now deleted."""
+        rows, versions = self._stores.rows[0], [range(first, first + size) for first, size in spans if size > 1]
+        key_at = {loss.intent.version: loss.intent.key for loss in await rows.lost([*chain(*versions)])}
+        applied = await rows.revisions([version for version in chain(*versions) if version not in key_at])
+        key_at |= {revision.version: revision.key for revision in applied}
+        changed = ([key_at[version] for version in span if version in key_at] for span in versions)
+        return [group & keys for group in connected([*([key] for key in keys), *changed]) if group & keys]
 
     async def _write_all(self, waiting: list[Group]) -> None:
         """One may need another's row, or the unique value that another frees, so go round while any gets in."""
