@@ -238,6 +238,43 @@ async def test_the_fence_ends_a_straggler(east):
     await until(lambda: asyncio.sleep(0, straggler.is_closed()))
 
 
+async def test_so_does_setting_a_write_aside_at_the_writer(east):
+    straggler, lost = await east.connect(), revision()
+    await straggler.execute("BEGIN; SELECT pass_gate()")
+    await straggler.execute("SELECT lock_keys($1)", [columns.from_key(lost.key)])
+    await east.rows.strand([Loss(Intent(lost.key, lost.version), True)])
+    await until(lambda: asyncio.sleep(0, straggler.is_closed()))
+
+
+@pytest.mark.parametrize(("kind", "transactions"), [("page", 4), ("table:t", 1)])
+async def test_many_losses_are_set_aside_in_parts_unless_they_are_an_applications_rows(east, kind, transactions):
+    keys, body = [(kind, f'\0"\\é{n}') for n in range(500)], Body("blobs", 1 << 40, random.randbytes(32))
+    older, newer = ([Revision(key, revision().version, body=body) for key in keys] for _ in range(2))
+    await east.rows.copy_in(older + newer[::2])
+    await east.rows.fence(1, writable=False)
+    losses = [
+        Loss(Intent(r.key, r.version, False, body, random.randbytes(16), r.version - 1, r.version - 2), n % 3 == 0)
+        for n, r in enumerate(newer)
+    ]
+    await east.rows.strand(losses)
+    assert await east.rows.losses(0, 1000) == losses
+    assert await east.rows.stranded(keys) == newer[::2]
+    assert sorted(head.version for head in await east.rows.scan(None, 1000)) == [r.version for r in older]
+    assert await east.sql("SELECT count(DISTINCT xmin::text) FROM losses") == transactions
+
+
+async def test_behind_a_closed_fence_losses_wait_only_for_their_own_keys(east):
+    await east.rows.fence(1, writable=False)
+    first, second = (Loss(Intent(r.key, r.version), True) for r in (revision("a"), revision("b")))
+    other = await east.connect()
+    await other.execute("BEGIN")
+    await other.execute("SELECT strand($1)", [columns.from_loss(first)])
+    await east.rows.strand([second])
+    await other.execute("COMMIT")
+    assert await east.rows.losses(0, 10) == [first, second]
+    await other.close()
+
+
 async def lose_the_replica(server):
     await server.sql("ALTER SYSTEM SET synchronous_standby_names = 'gone'", "SELECT pg_reload_conf()")
     await until(lambda: server.sql("SELECT current_setting('synchronous_standby_names') = 'gone'"))

@@ -125,8 +125,8 @@ class Rows(Protocol):
         """Add the tombstone of each delete, and remember each request with `origin or version`, unless it is a loss."""
 
     async def strand(self, losses: Sequence[Loss]) -> None:
-        """In one transaction: remember the losses, forget each request that is remembered with its loss's `origin or
-        version`, move those of their revisions that are here among the stranded writes, and give each such key the
+        """In one transaction for each key: remember its losses, forget each request that is remembered with its loss's
+        `origin or version`, move those of their revisions that are here among the stranded writes, and give it the
         head of its highest revision left, or none."""
 
     async def requests(self, after: bytes, limit: int) -> list[tuple[bytes, Version]]:

@@ -55,13 +55,14 @@ for i = 1, #KEYS, 2 do
 end
 """
 
+# KEYS are the entries and then their tickets.
 _EVICT = f"""
 local dropped = {{}}
+redis.call('DEL', unpack(KEYS, #ARGV + 1))
 for i, version in ipairs(ARGV) do
-    redis.call('DEL', KEYS[2 * i])
-    local cached = redis.call('GETRANGE', KEYS[2 * i - 1], 0, {_WIDTH - 1})
+    local cached = redis.call('GETRANGE', KEYS[i], '0', '{_WIDTH - 1}')
     if cached ~= '' and cached < version then
-        redis.call('DEL', KEYS[2 * i - 1])
+        redis.call('DEL', KEYS[i])
         table.insert(dropped, i - 1)
     end
 end
@@ -197,7 +198,7 @@ class ValkeyCache:
     async def evict(self, objects: Sequence[ObjectId]) -> list[Key]:
         dropped: list[Key] = []
         for batch in batches(objects, _BATCH):
-            names = [name for key, _ in batch for name in (_entry(key), _ticket(key))]
+            names = [_entry(key) for key, _ in batch] + [_ticket(key) for key, _ in batch]
             indexes = await self._run(_EVICT, names, [_stamp(version) for _, version in batch])
             dropped += [batch[index][0] for index in indexes]
         return dropped

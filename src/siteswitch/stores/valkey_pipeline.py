@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Mapping
 from typing import Any, Self
 
+import hiredis
 import redis.asyncio as redis
 
 from siteswitch.config import CacheConfig, authority, split_address
@@ -66,7 +67,8 @@ class Pipeline:
     async def call(self, *command: bytes | str | int) -> Any:
         if self.broken:
             raise ConnectionError("the connection was closed")
-        packed = self._connection.pack_command(*command)
+        # The connection's own method takes a Python call for each word.
+        packed = hiredis.pack_command(command)  # type: ignore[arg-type]
         self._unanswered.append(answer := asyncio.get_running_loop().create_future())
         try:
             await self._connection.send_packed_command(packed, check_health=False)

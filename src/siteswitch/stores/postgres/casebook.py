@@ -48,8 +48,11 @@ class PostgresCasebook:
         lines = [
             (from_key(f.key), f.operation.encode(), *f.rank, f.finding, f.state, _encode(f)) for f in best.values()
         ]
-        if lines:
-            await self._database.fetch("SELECT record_lines($1)", lines, timeout_s=TIMEOUT_S + allowance(len(lines)))
+        sql = """SELECT record_lines(ARRAY(
+                     SELECT ROW(decode(l->>0, 'base64'), decode(l->>1, 'base64'), l->2, l->3, l->>4, l->>5,
+                                decode(l->>6, 'base64'))::finding_line
+                     FROM jsonb_array_elements($1) l))"""
+        await self._database.bulk(sql, lines)
 
     async def findings(
         self,

@@ -6,11 +6,12 @@ not used because it waits for a cancelled query to end before it returns, which 
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from typing import Any, Literal
 from urllib.parse import urlsplit
 
 import asyncpg
+import msgspec
 
 from siteswitch.config import Secret
 from siteswitch.stores.base import NotSent, StoreError
@@ -79,6 +80,11 @@ class Database:
 
     async def value(self, sql: str, *args: object, timeout_s: float = TIMEOUT_S) -> Any:
         return (await self.fetch(sql, *args, timeout_s=timeout_s))[0][0]
+
+    async def bulk(self, sql: str, rows: Sequence[tuple[object, ...]]) -> list[asyncpg.Record]:
+        """Passes small rows as JSON, with bytes in base64. asyncpg takes several times as long to encode an array."""
+        text = msgspec.json.encode(rows).decode()
+        return await self.fetch(sql, text, timeout_s=TIMEOUT_S + allowance(len(rows))) if rows else []
 
     async def install(self, definitions: str, format_: int) -> None:
         """Create the schema or upgrade it, in one transaction, and refuse one of another format."""

@@ -12,6 +12,7 @@ from siteswitch.config import BodyStore, RowsConfig
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import LANES, Intent, Lane, Loss
 from siteswitch.protocol.keys import Head, Key, Revision, Verdict, Write
+from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.stores.base import Claim, Extent, Floors, Garbage, NotSent, ObjectId, Rows, StoreError
 from siteswitch.stores.postgres import columns, replication
@@ -25,6 +26,7 @@ _SCRIPTS = ("tables", "locks", "arrivals", "commits", "losses", "housekeeping", 
 _COPY_CHUNK = 1000
 _STREAMS = 4
 _SPLIT_FROM = 40
+_STRAND_SPLIT_FROM = 400
 _PAGE_BYTES = 4 << 20
 _COLUMNS = "version, key, deleted, conditional, store, size, digest, links, data, source, checksum"
 
@@ -42,12 +44,12 @@ async def _in_pages(fetch: Callable[..., Awaitable[list[Record]]], source: str, 
     return [row for row in rows if row["intact"]]
 
 
-async def _side_by_side(calls: Iterable[Awaitable[None]], *, one_statement: bool) -> None:
+async def _side_by_side(calls: Iterable[Awaitable[object]], *, one_statement: bool) -> None:
     """That one of several statements had no effect says nothing of the others."""
     for failure in await asyncio.gather(*calls, return_exceptions=True):
         if isinstance(failure, NotSent) and not one_statement:
             raise StoreError(str(failure)) from failure
-        if failure:
+        if isinstance(failure, BaseException):
             raise failure
 
 
@@ -156,15 +158,15 @@ class PostgresRows:
         return [columns.to_revision(row) for row in await self._primary.fetch(sql, columns.from_key(key))]
 
     async def holds(self, objects: Sequence[ObjectId]) -> set[Version]:
-        rows = await self._batch(
+        rows = await self._primary.bulk(
             """SELECT make_durable(), ARRAY(
-                   SELECT v FROM unnest($1::bytea[], $2::bigint[]) AS asked (k, v)
+                   SELECT v FROM (SELECT decode(o->>0, 'base64'), (o->1)::bigint
+                                  FROM jsonb_array_elements($1) o OFFSET 0) AS asked (k, v)
                    WHERE (SELECT source <> 'early' FROM revisions WHERE version = v LIMIT 1)
                       OR (SELECT true FROM losses WHERE version = v)
                       OR EXISTS (SELECT FROM voids WHERE above < v AND v < below)
                       OR v < (SELECT last_delete FROM heads WHERE key = k))""",
-            [columns.from_key(key) for key, _ in objects],
-            [version for _, version in objects],
+            [(columns.from_key(key), version) for key, version in objects],
         )
         return {version for row in rows for version in row[1]}
 
@@ -204,7 +206,17 @@ class PostgresRows:
 
     async def strand(self, losses: Sequence[Loss]) -> None:
         distinct = {loss.intent.version: loss for loss in sorted(losses, key=lambda loss: loss.certain)}
-        await self._batch("SELECT strand($1)", [columns.from_loss(loss) for loss in distinct.values()])
+        # Split by their locks they go side by side. But an application's transaction must be undone at one stroke.
+        whole = len(distinct) < _STRAND_SPLIT_FROM or any(is_row(loss.intent.key) for loss in losses)
+        streams = 1 if whole else _STREAMS
+        parts: list[list[columns.Row]] = [[] for _ in range(streams)]
+        for row in map(columns.from_loss, distinct.values()):
+            parts[columns.stripe(row[1]) % streams].append(row)
+        sql = """SELECT strand(ARRAY(
+                     SELECT ROW(l->0, decode(l->>1, 'base64'), l->2, l->>3, l->>4, decode(l->>5, 'base64'),
+                                decode(l->>6, 'base64'), l->7, l->8, l->9, l->10)::losses
+                     FROM jsonb_array_elements($1) l))"""
+        await _side_by_side((self._primary.bulk(sql, part) for part in parts), one_statement=whole)
 
     async def requests(self, after: bytes, limit: int) -> list[tuple[bytes, Version]]:
         sql = """SELECT DISTINCT ON (request) request, answer FROM remembered

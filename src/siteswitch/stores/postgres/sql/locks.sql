@@ -1,5 +1,5 @@
 -- Advisory locks, all of class 21335 and held to the end of the transaction. They are taken in this order:
---   -2       housekeeping: whoever removes revisions or changes the garbage queue
+--   -2       housekeeping: whoever removes revisions or changes the garbage queue; shared if it locks their keys
 --   -1       the gate: shared by commits, exclusive to whoever must see the last of them
 --   0..1023  keys, by hash, in rising order: whoever adds a revision or changes a head
 -- `take_pulse` takes -8, and no other.
@@ -10,6 +10,8 @@ CREATE FUNCTION stripe(key bytea) RETURNS integer LANGUAGE sql IMMUTABLE RETURN 
 CREATE FUNCTION allow_changes() RETURNS text LANGUAGE sql RETURN set_config('siteswitch.guarded', 'on', true);
 
 CREATE FUNCTION lock_housekeeping() RETURNS void LANGUAGE sql RETURN pg_advisory_xact_lock(21335, -2);
+
+CREATE FUNCTION defer_housekeeping() RETURNS void LANGUAGE sql RETURN pg_advisory_xact_lock_shared(21335, -2);
 
 CREATE FUNCTION lock_stripe(stripe integer) RETURNS void LANGUAGE sql RETURN pg_advisory_xact_lock(21335, stripe);
 

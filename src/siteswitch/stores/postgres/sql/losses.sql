@@ -17,11 +17,12 @@ BEGIN
     PERFORM rebuild_heads(keys), make_durable();
 END $$;
 
--- No two of the losses may have one version.
+-- No two of the losses may have one version. Behind a closed fence no commit can hang on to a key's lock, so the gate
+-- stays open, and calls that share no lock go side by side.
 CREATE FUNCTION strand(lost losses[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM lock_housekeeping();
-    PERFORM close_gate();
+    PERFORM defer_housekeeping();
+    PERFORM close_gate() FROM fence WHERE writable;
     PERFORM lock_keys(ARRAY(SELECT key FROM unnest(lost)));
     INSERT INTO losses SELECT * FROM unnest(lost)
     ON CONFLICT (version) DO UPDATE SET certain = true WHERE excluded.certain AND NOT losses.certain;
