@@ -57,9 +57,9 @@ def no_lease_expiry(patch):
 def no_tombstones_on_failover(patch):
     take = Promotion._take
 
-    def skip_deletes(self, batch):
+    def skip_deletes(self, batch, **options):
         batch.committed = [intent for intent in batch.committed if not intent.deleted]
-        return take(self, batch)
+        return take(self, batch, **options)
 
     patch(Promotion, "_take", skip_deletes)
 

@@ -3,29 +3,37 @@
 from functools import partial
 
 from siteswitch.operations.moves import OPEN_S, await_scribe, bodies_answer, check_whole, expect_epoch, follow
+from siteswitch.operations.report.window import WindowReader
 from siteswitch.operations.report.write import write_report
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status import Observer
 from siteswitch.protocol import cases, quorum
 from siteswitch.protocol import messages as m
 from siteswitch.protocol.tips import remembering
-from siteswitch.waiting import persist
+from siteswitch.waiting import persist, repeat
 
 _ALIVE_S = 0.5
 _NOTICED_S = 1.5
+_READ_AHEAD_S = 0.05
 
 
 async def failover(run: Run, order: cases.Failover, observer: Observer) -> Ended:
     site, operation = run.site, run.operation
     if not run.resumed:
         run.step(cases.CHECK)
+        site.tasks.spawn(site.stores.proven_marks())  # The stores connect while the keepers answer.
         await _check_failover(run, order)
         if order.dry_run:
             return await _predict_loss(run, observer)
         operation.resume["after"] = site.journal.state.operation
         await run.save()
-    progress = await follow(run, partial(m.Seize, operation.id, order.confirm_down, order.expect_epoch), OPEN_S)
-    return await _failure(run, progress) or await _report(run)
+    reader = WindowReader(site)
+    reading = site.tasks.spawn(repeat("reading ahead for the report", reader.read_ahead, _READ_AHEAD_S))
+    try:
+        progress = await follow(run, partial(m.Seize, operation.id, order.confirm_down, order.expect_epoch), OPEN_S)
+    finally:
+        reading.cancel()
+    return await _failure(run, progress) or await _report(run, reader)
 
 
 async def _failure(run: Run, progress: m.Progress | None) -> Ended | None:
@@ -49,7 +57,7 @@ async def _failure(run: Run, progress: m.Progress | None) -> Ended | None:
     return None
 
 
-async def _report(run: Run) -> Ended:
+async def _report(run: Run, reader: WindowReader) -> Ended:
     site, operation = run.site, run.operation
     state = await persist(run.state, 30)
     await site.journal.changed.until(lambda: site.journal.state.promoted, OPEN_S)
@@ -70,7 +78,7 @@ async def _report(run: Run) -> Ended:
     if pending and not pending.promoted:
         return Ended("needs_attention", f"{site.name} has not managed to open writes.", "Run `check`.")
     if pending:
-        doubt = await write_report(run, pending)
+        doubt = await write_report(run, pending, reader)
         operation.complete = not doubt
         operation.resume["doubt"] = doubt
         await run.save()

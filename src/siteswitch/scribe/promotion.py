@@ -4,7 +4,7 @@ It is all safe to repeat, since a scribe that dies part way leaves the next one 
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -96,22 +96,24 @@ class Promotion:
         if marks["cache"] < site.journal.tip.start:
             self._failed_caches = {cache_name(index) for index in range(len(stores.caches))}
         since = max(site.journal.tip.start, min(marks["tombstones"], marks["rows"], marks["cache"], term.state.settled))
-        # An earlier try's losses lie beyond the opening, and no longer look missing.
-        await term.make_safe(written := term.last.version)
+        # After an earlier try, the auditors may have moved the marks past its losses.
+        window = min(since, whole_through(marks), self._failover.since)
+        # With this the controller can begin to read for its report.
+        term.amend(failover=replace(self._failover, since=max(site.journal.tip.start, window)))
         ledger = Ledger(since)
 
         async def take(batch: Batch) -> None:
             self._note_rivals(ledger.open.values(), [*batch.committed, *(loss.intent for loss in batch.losses)])
-            await self._take(batch)
+            await self._take(batch, applied=ledger.read <= marks["tombstones"])
 
-        await each_streamed(site.journal.replay(ledger, written), take, at_once=8)
+        # An earlier try's losses lie beyond the opening, and no longer look missing.
+        await self._replay(ledger, term.last.version, take)
         term.inherit(ledger.open.values())
         undecided = [intent for intent, _ in term.open.values()]
         await (settle(site, term, undecided) if self._failover.stayed else self._decide(undecided))
         term.lose(cut_off(self._rows, self._lost_rows))
-        # The losses are safe before any row is undone. These last come back through the journal like everyone else's.
-        await term.make_safe(end := term.amend())
-        await each_streamed(site.journal.replay(ledger, end), self._take, at_once=4)
+        # These last come back through the journal like everyone else's, so they are safe before any row is undone.
+        await self._replay(ledger, end := term.amend(), self._take)
         # If this scribe has been replaced meanwhile, the ledger has read on among another's open intents.
         for lane in ("tombstones", "rows", "cache"):
             await stores.advance(lane, since, end, lives)
@@ -120,15 +122,19 @@ class Promotion:
         here = term.state.sites[site.name]
         if here.standing != "member":
             term.amend_site(site.name, standing="member", floor=max(here.floor, end))
-        # After an earlier try, the auditors may have moved the marks past its losses.
         start, doubt = site.journal.tip.start, self._failover.doubt
-        since = max(start, min(since, whole_through(marks), self._failover.since))
         if whole_through(marks) < start and not doubt:
             doubt = f"{site.name} lacks writes that are older than the journal, until it has been copied in full"
-        term.amend(failover=replace(self._failover, promoted=True, since=since, doubt=doubt))
+        term.amend(failover=replace(self._failover, promoted=True, since=max(start, window), doubt=doubt))
         return self._failed_caches
 
-    async def _take(self, batch: Batch) -> None:
+    async def _replay(self, ledger: Ledger, through: Version, take: Callable[[Batch], Awaitable[None]]) -> None:
+        """Only safe entries are read, so the earlier ones need not wait for the last."""
+        batches = self._site.journal.replay(ledger, through)
+        await together([self._term.make_safe(through), each_streamed(batches, take, at_once=8)])
+
+    async def _take(self, batch: Batch, *, applied: bool = False) -> None:
+        """`applied` says that the auditors have applied its deletes and requests."""
         stores = self._site.stores
         # A row below its mark did arrive, and may have been collected since.
         missing = await missing_rows(stores, [intent for intent in batch.committed if intent.version > self._arrived])
@@ -146,7 +152,7 @@ class Promotion:
         if losses:
             await self._term.make_safe(recorded)
             batch.losses += losses
-        await apply_tombstones(stores, batch)
+        await apply_tombstones(stores, Batch(losses=batch.losses) if applied else batch)
         await stores.evict(evictions_of(batch), self._failed_caches)
         self._set_aside |= absent
         puts = [intent for intent in batch.committed if not intent.deleted]

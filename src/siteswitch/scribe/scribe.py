@@ -240,6 +240,7 @@ class Scribe:
             office = self._office
             if not office or office.term.ended or not office.term.safe or call.confirm_down:
                 move.step("seal")
+                self._site.tasks.spawn(self._site.stores.warm_up())
                 try:
                     office = self._enter(await persist(lambda: self._seal(mandate, move), 5.0))
                 except (Refusal, *FAULTS) as error:

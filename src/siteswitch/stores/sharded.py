@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 R = TypeVar("R")
 _COPIES_AT_ONCE = 6
+_CONNECTIONS = 5
 
 
 def cache_name(index: int) -> str:
@@ -64,8 +65,9 @@ class Stores:
     async def by_shard(
         self, items: Iterable[T], key_of: Callable[[T], Key], work: Callable[[Rows, list[T]], Awaitable[R]]
     ) -> list[R]:
-        parts = _split(items, lambda item: self.shard_index(key_of(item)))
-        return await together(work(self.rows[index], part) for index, part in parts.items())
+        sharded = len(self.rows) > 1
+        parts = _split(items, lambda item: self.shard_index(key_of(item))) if sharded else {0: list(items)}
+        return await together(work(self.rows[index], part) for index, part in parts.items() if part)
 
     async def heads(self, keys: Iterable[Key]) -> dict[Key, Head]:
         found = await self.by_shard(dict.fromkeys(keys), lambda key: key, lambda rows, part: rows.heads(part))
@@ -101,6 +103,11 @@ class Stores:
 
     async def lives(self) -> list[str]:
         return await together(rows.life() for rows in self.rows)
+
+    async def warm_up(self) -> None:
+        """Open the connections that a burst of work will need, while there is something else to wait for."""
+        calls = [self.proven_marks(), self.casebook.operations(0), *(self.marks() for _ in range(_CONNECTIONS))]
+        await asyncio.gather(*calls, return_exceptions=True)
 
     async def advance(self, lane: Lane, since: Version, to: Version, lives: Sequence[str]) -> None:
         await together(rows.advance(lane, None, since, to, life) for rows, life in zip(self.rows, lives, strict=True))

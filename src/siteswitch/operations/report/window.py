@@ -1,5 +1,6 @@
 """The writes that a report must look at, by key."""
 
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import chain, islice
@@ -9,10 +10,12 @@ from siteswitch.protocol.journal import Intent, Loss, PendingFailover
 from siteswitch.protocol.keys import Key, key_hash
 from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.messages import Examine
-from siteswitch.protocol.versions import Version, epoch_of
+from siteswitch.protocol.versions import Version, epoch_of, sequence_of
 from siteswitch.site import Site
 
 PAGE = 2_000
+_VERSIONS_PER_PASS = 220_000
+"""Bounds memory: a longer window is read several times, for a share of the keys each time."""
 
 
 @dataclass
@@ -71,23 +74,62 @@ class Window:
         return sorted(losses, key=lambda loss: (loss.intent.version, loss.certain), reverse=True)
 
 
-async def read_window(site: Site, failover: PendingFailover, through: Version, part: int, parts: int) -> Window:
-    window = Window()
-    # What every keeper has collected since was verified here.
-    start = min((tip.start for tip in site.journal.tips.values()), default=0)
-    async for batch in site.journal.replay(Ledger(max(failover.since, start)), through):
-        for intent in batch.committed:
-            if intent.version < failover.opened and (parts == 1 or key_hash(intent.key) % parts == part):
-                window.add_write(intent)
-        for loss in batch.losses:
-            if parts == 1 or key_hash(loss.intent.key) % parts == part:
-                window.add_loss(loss)
-    # An earlier failover's report may never have been finished, or may be only at the site that is now lost.
-    for rows in site.stores.rows:
-        after = 0
-        while after < failover.since and (losses := await rows.losses(after, PAGE, unreleased=True)):
-            after = losses[-1].intent.version
-            for loss in losses:
-                if key_hash(loss.intent.key) % parts == part:
-                    window.add_loss(loss)
-    return window
+def passes(failover: PendingFailover) -> int:
+    return max(1, math.ceil((sequence_of(failover.opened) - sequence_of(failover.since)) / _VERSIONS_PER_PASS))
+
+
+@dataclass
+class _Pass:
+    failover: PendingFailover
+    part: int
+    ledger: Ledger
+    window: Window = field(default_factory=Window)
+
+    def is_for(self, failover: PendingFailover, part: int) -> bool:
+        return (self.failover.opened, self.failover.since, self.part) == (failover.opened, failover.since, part)
+
+
+class WindowReader:
+    """Reads a report's windows. It can do most of the first while the scribe is still promoting."""
+
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._begun: _Pass | None = None
+
+    async def read_ahead(self) -> None:
+        state = self._site.journal.state
+        if state.failover and state.writer == self._site.name:
+            await self._read_journal(state.failover, self._site.journal.tip.safe, 0)
+
+    async def read(self, failover: PendingFailover, through: Version, part: int) -> Window:
+        window, parts = await self._read_journal(failover, through, part), passes(failover)
+        self._begun = None
+        # An earlier failover's report may never have been finished, or may be only at the site that is now lost.
+        for rows in self._site.stores.rows:
+            after = 0
+            while after < failover.since and (losses := await rows.losses(after, PAGE, unreleased=True)):
+                after = losses[-1].intent.version
+                for loss in losses:
+                    if key_hash(loss.intent.key) % parts == part:
+                        window.add_loss(loss)
+        return window
+
+    async def _read_journal(self, failover: PendingFailover, through: Version, part: int) -> Window:
+        journal, parts = self._site.journal, passes(failover)
+        if not self._begun or not self._begun.is_for(failover, part):
+            # What every keeper has collected since was verified here.
+            start = min((tip.start for tip in journal.tips.values()), default=0)
+            self._begun = _Pass(failover, part, Ledger(max(failover.since, start)))
+        ledger, window = self._begun.ledger, self._begun.window
+        try:
+            async for batch in journal.replay(ledger, through):
+                for intent in batch.committed:
+                    if intent.version < failover.opened and (parts == 1 or key_hash(intent.key) % parts == part):
+                        window.add_write(intent)
+                for loss in batch.losses:
+                    if parts == 1 or key_hash(loss.intent.key) % parts == part:
+                        window.add_loss(loss)
+        except Exception:
+            self._begun = None  # A later epoch may have voided what it has read.
+            raise
+        return window

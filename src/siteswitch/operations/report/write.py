@@ -4,33 +4,28 @@ The journal names every write that the old site can have made, and the promotion
 So the cost follows the lag, not the size of the stores, and running it again gives the same lines.
 """
 
-import math
 from functools import partial
 
 from siteswitch import clock
 from siteswitch.config import BodyStore
 from siteswitch.operations.crew import Crew
 from siteswitch.operations.report.vanished import report_vanished
-from siteswitch.operations.report.window import PAGE, read_window
+from siteswitch.operations.report.window import PAGE, WindowReader, passes
 from siteswitch.operations.run import Run
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import DURABLE, PendingFailover
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages import Lose
-from siteswitch.protocol.versions import sequence_of
 from siteswitch.site import Site
 from siteswitch.waiting import FAULTS, batches, each, persist, together
 
-_VERSIONS_PER_PASS = 220_000
-"""Bounds memory: a longer window is read several times, for a share of the keys each time."""
 _DEADLINE_S = 240.0
 
 
-async def write_report(run: Run, failover: PendingFailover) -> str:
+async def write_report(run: Run, failover: PendingFailover, reader: WindowReader) -> str:
     """Returns what the report cannot know, if anything."""
     site, deadline = run.site, clock.now() + _DEADLINE_S - run.refresh().seconds
-    span = sequence_of(failover.opened) - sequence_of(failover.since)
-    passes, through = max(1, math.ceil(span / _VERSIONS_PER_PASS)), site.journal.tip.last
+    parts, through = passes(failover), site.journal.tip.last
     run.step("report")
     lives = await persist(site.stores.lives, _DEADLINE_S)
     checked = unchecked = 0
@@ -38,9 +33,9 @@ async def write_report(run: Run, failover: PendingFailover) -> str:
     mustered = site.tasks.spawn(crew.muster())
 
     async def report_on(part: int) -> None:
-        window = await persist(lambda: read_window(site, failover, through, part, passes), _DEADLINE_S)
+        window = await persist(partial(reader.read, failover, through, part), _DEADLINE_S)
         await mustered
-        total = checked + len(window.written.keys() | window.lost.keys()) * (passes - part)
+        total = checked + len(window.written.keys() | window.lost.keys()) * (parts - part)
 
         async def check(keys: list[Key]) -> None:
             nonlocal checked, unchecked
@@ -62,7 +57,7 @@ async def write_report(run: Run, failover: PendingFailover) -> str:
             await persist(partial(site.journal.amend, Lose(site.name, list(moot))), _DEADLINE_S)
 
     async def report_on_window() -> str:
-        for part in range(passes):
+        for part in range(parts):
             await report_on(part)
         return ""
 
