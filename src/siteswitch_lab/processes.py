@@ -138,9 +138,10 @@ def freeze(roots: Callable[[], Iterable[int]]) -> set[int]:
 
 def kill(frozen: set[int]) -> None:
     """Since all are frozen first, none sees another die."""
+    known = {pid: identity for pid in frozen if (identity := _identity(pid))}
     send(frozen, signal.SIGKILL)
     deadline = time.monotonic() + _DEATH_SECONDS
-    while frozen := {pid for pid in frozen if _status(pid)}:
+    while frozen := {pid for pid, identity in known.items() if _identity(pid) == identity}:
         if time.monotonic() > deadline:
             raise LabError(f"The processes {sorted(frozen)} are still there {_DEATH_SECONDS} s after SIGKILL.")
         time.sleep(0.005)
