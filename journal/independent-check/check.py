@@ -11,6 +11,8 @@ import math
 import sys
 from pathlib import Path
 
+from ledger import LOSSES, Ledger, version_of
+
 PROMISES = (
     "one_writer",
     "refused_is_never_seen",
@@ -26,6 +28,12 @@ PROMISES = (
     "at_most_once",
     "old_disk_hides_nothing",
     "bodies_return",
+    "transactions_whole",
+    "transactions_kept",
+    "numbers_once",
+    "findings_are_true",
+    "conflicts_have_rivals",
+    "conflicts_settle",
     "repair",
     "recovers",
     "interface",
@@ -87,8 +95,10 @@ class Check:
         self.commands()
         self.sweeps()
         self.trios()
-        for key, calls in self.calls.items():
-            Key(self, key, calls)
+        self.keys = {key: Key(self, key, calls) for key, calls in self.calls.items() if calls}
+        self.ledger = Ledger(self)
+        self.false_findings()
+        self.resolutions()
 
     def expect(self, promise, holds, what, *evidence):
         self.tested[promise] += 1
@@ -99,7 +109,8 @@ class Check:
         claims = [(call["t1"], call["version"][0], call["site"], call) for call in self.first_acks]
         for command in self.of["command"]:
             answer = command["answer"]
-            if command["words"][0] in ("switch", "failover") and answer.get("outcome") == "done" and answer["writer"]:
+            moves = command["words"][0] in ("switch", "failover") and "--dry-run" not in command["words"]
+            if moves and answer.get("outcome") == "done" and answer["writer"]:
                 claims.append((command["t1"], answer["epoch"], answer["writer"], command))
         self.site_of = {}
         for _, epoch, site, claim in claims:
@@ -147,7 +158,7 @@ class Check:
         gave_up = [command["t0"] for command in self.of["command"] if "--give-up-on" in command["words"]]
         self.report_lines = sum(len(report["lines"]) for report in final.values())
         for report in final.values():
-            listings = [c for c in self.of["command"] if c["words"][0] == "conflicts" and c["t0"] > report["t1"]]
+            listings = [c for c in self.of["command"] if c["words"] == ["conflicts", "list"] and c["t0"] > report["t1"]]
             if not listings or (self.of["stuck"] and listings[0]["t0"] > self.of["stuck"][0]["t1"]):
                 continue
             listed = {(found["kind"], found["key"]) for found in listings[0]["answer"]["conflicts"]}
@@ -156,7 +167,8 @@ class Check:
                 self.expect("repair", kept, "a conflict that is not listed", line)
                 calls = self.calls[f"{line['kind']}/{line['key']}"]
                 rivals = {call["write"] for call in calls if "write" in call and not refused(call)}
-                self.expect("repair", line["state"] != "conflict" or len(rivals) > 1, "a conflict with nothing", line)
+                if line["state"] == "conflict" and not line["kind"].startswith("table:"):
+                    self.expect("conflicts_have_rivals", len(rivals) > 1, "a conflict with nothing", line)
                 ordered = line["state"] != "given_up" or any(when < report["t1"] for when in gave_up)
                 self.expect("repair", ordered, "given up on nobody's word", line)
                 self.expect("repair", line["state"] != "open", "open, though status counts none", line, report["t1"])
@@ -173,6 +185,68 @@ class Check:
         for event in self.of["vanished"]:
             self.expect("bodies_return", not event["left"], "files stay away with no command", event)
 
+    def false_findings(self):
+        """A finding needs a cause, and one loss has one finding."""
+        reported = {}
+        for report in self.of["report"]:
+            for line in report["lines"]:
+                if line["finding"] in LOSSES:
+                    reported[line["kind"], line["key"], line["version"]] = report["operation"]["operation"]
+                    self.was_lost(line, report["operation"])
+        disks = [f for f in self.of["fault"] if f["words"][0] in ("wipe", "restore", "remove")]
+        seen, since = set(), 0
+        for report in self.of["damage"]:
+            for line in report["lines"]:
+                name = line["kind"], line["key"], line["version"]
+                ours = f"{line['kind']}/{line['key']}" in self.keys or self.ledger.touching.get(line["key"])
+                if name in seen or not ours:
+                    continue
+                seen.add(name)
+                causes = [fault for fault in disks if fault["t0"] < report["t1"]]
+                if line["finding"] in LOSSES:
+                    self.expect("findings_are_true", name not in reported, f"also in {reported.get(name)}", line)
+                    causes = [f for f in causes if f["t1"] > since and f["words"][1].partition("-")[2][:4] in "rows"]
+                self.expect("findings_are_true", causes, "damage, though no such disk was lost", line, report["t1"])
+            self.expect("findings_are_true", True, "")
+            since = max((e["t1"] for e in self.of["episode"] if e["t1"] < report["t1"]), default=0)
+        for audit in self.of["audit"]:
+            whole = audit["operation"].get("complete") and audit["lines"] is not None
+            self.expect("recovers", whole, "the last audit is not complete", audit["operation"])
+            for line in audit["lines"] or ():
+                harmless = line["finding"] == "orphan"  # The manual leaves some strays to the audit.
+                self.expect("recovers", harmless, "the last audit finds what no repair had", line)
+        for command in self.of["command"]:
+            if command.get("healthy"):
+                tables = command["answer"].get("tables", {})
+                sound = command["answer"].get("outcome") == "done" and not any(t["mended"] for t in tables.values())
+                self.expect("recovers", sound, "the last adopt has rows to mend", command)
+
+    def was_lost(self, line, operation):
+        """`lost` says that the row committed, and that the new writer lacks it."""
+        version, key = version_of(line), self.keys.get(f"{line['kind']}/{line['key']}")
+        if key:
+            sent = not all(map(refused, key.writes))
+            kept = [r for r in key.reads if r["status"] == 200 and r["version"] == version and self.is_at_writer(r)]
+            kept = [read for read in kept if self.epoch_seen.before(read["t0"]) >= operation["epoch"]]
+            self.expect("findings_are_true", not kept, "reported lost, and served by the new writer", line, *kept[:1])
+        else:
+            sent = any(t["outcome"] != "refused" for t in self.ledger.touching.get(line["key"], ()))
+        self.expect("findings_are_true", sent or line["finding"] != "lost", "a refused write is called lost", line)
+
+    def resolutions(self):
+        for event in self.of["resolved"]:
+            before, after, stranded = event["before"], event["after"], (event["stranded"] or "")[:24]
+            version = version_of(event["conflict"])
+            deletes = self.keys["{kind}/{key}".format(**event["conflict"])].deletes
+            if event["keep"] == "current":
+                holds = event["outcome"] == "done" and after == before
+            elif event["outcome"] == "refused":  # Also if the key was deleted, and then written anew.
+                holds = after == before and any(not acknowledged(d) or d["version"] > version for d in deletes)
+            else:
+                undone = before["status"] == 404 and any(acknowledged(d) and d["version"] > version for d in deletes)
+                holds = event["outcome"] == "done" and after["digest"] == stranded and not undone
+            self.expect("conflicts_settle", holds, "the key is not as the operator chose", event)
+
     def taken_back(self, calls):
         """The times that the writer's database went back past one of these writes."""
         writes = [call for call in calls if call["event"] == "write" and not refused(call)]
@@ -186,6 +260,11 @@ class Check:
             if not command["killed"]:
                 codes = EXIT_CODES.get(answer.get("outcome"), (0, 5))
                 self.expect("interface", command["code"] in codes, "a wrong exit code, or none", command)
+            if command.get("changes_nothing"):
+                around = acks[bisect.bisect(times, command["t0"]) - 1 : bisect.bisect(times, command["t1"] + 0.3)]
+                holds = len({call["site"] for call in around}) < 2
+                holds = holds and ("--dry-run" in words or answer.get("outcome") == "refused")
+                self.expect("interface", holds, "a dry run, or an order for another epoch, was carried out", command)
             if not command.get("links_and_nodes_whole"):
                 continue
             start = max(bisect.bisect(times, command["t0"]) - 1, 0)
@@ -199,7 +278,7 @@ class Check:
                 truthful = (after["site"] == words[2]) == (answer["outcome"] == "done")
                 overlapped = any(c["killed"] and 0 < command["t0"] - c["t0"] < 20 for c in self.of["command"])
                 self.expect("switch_pause", truthful or overlapped, "the outcome names the wrong site", command, after)
-        for event in self.of["stuck"] + self.of["needed_a_failover"]:
+        for event in self.of["stuck"] + self.of["needed_a_failover"] + self.of["crashed"]:
             self.expect("recovers", False, event["event"], event)
 
     def sweeps(self):
@@ -268,6 +347,7 @@ class Key:
         self.dangling()
         self.in_order()
         self.repairs()
+        self.conflicts()
 
     def well_formed(self, call):
         status = call["status"]
@@ -418,10 +498,21 @@ class Key:
                     dropped = [v for v in newer if not self.ended_as(v, "given_up", "conflict")]
                     self.expect("repair", not dropped, f"{later} ends above the newer {dropped}", self.key)
 
+    def conflicts(self):
+        """The rival of a stranded write is another write, which can lie above it."""
+        states = self.check.states[self.key]
+        for version in {version for version, state in states if state == "conflict"}:
+            own = self.write_at.get(version)
+            placed = any(v > version and number != own for v, number in self.write_at.items())
+            unplaced = {call["write"] for call in self.writes if not refused(call)} - self.versions_of.keys()
+            holds = placed or len(unplaced) > (own is None) or any(v > version for v, _ in states)
+            self.expect("conflicts_have_rivals", holds, f"nothing was written above {version}", *self.writes[-3:])
+
 
 def summary(check):
     writes, commands = check.of["write"], check.of["command"]
     moves = [c for c in commands if c["words"][0] in ("switch", "failover", "rejoin", "reconcile")]
+    moves = [command for command in moves if not command.get("changes_nothing")]
     return collections.Counter(
         {
             "reads": len(check.of["read"]),
@@ -429,6 +520,11 @@ def summary(check):
             "acknowledged": sum(map(acknowledged, writes)),
             "deletes acknowledged": sum(acknowledged(call) and call["method"] == "DELETE" for call in writes),
             "refused": sum(map(refused, writes)),
+            "transactions": len(check.of["transaction"]),
+            "transactions acknowledged": sum(t["outcome"] == "acknowledged" for t in check.of["transaction"]),
+            "transactions reported": sum(map(bool, check.ledger.excuses.values())),
+            "looks": len(check.of["look"]),
+            "looks that saw part of a transaction, not at the writer": check.ledger.partial_at_standby,
             "epochs": len(check.site_of),
             "failover reports": len(check.failovers),
             "report lines": check.report_lines,

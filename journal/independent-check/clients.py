@@ -94,11 +94,21 @@ class Clients:
                 if keys and self.in_flight[site] < MOST_IN_FLIGHT / 2:
                     self.spawn(self.read(site, keys[-1 - int(len(keys) * self.random.random() ** 2)]))
 
-    async def close(self):
+    def start(self, *others):
+        for load in (self.run(), *others):
+            self.spawn(load)
+
+    async def close_load(self):
         self.writing = False
-        for task in list(self.tasks):
-            task.cancel()
-        await asyncio.gather(*self.tasks, return_exceptions=True)
+        while self.writes_in_flight and self.tasks:
+            await asyncio.sleep(0.05)
+        while self.tasks:
+            for task in list(self.tasks):
+                task.cancel()
+            await asyncio.gather(*self.tasks, return_exceptions=True)
+
+    async def close(self):
+        await self.close_load()
         await self.session.close()
 
     @contextlib.asynccontextmanager

@@ -4,9 +4,12 @@ It takes a record that passes, falsifies one thing at a time, and expects the ma
 """
 
 import sys
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
 from check import Check, acknowledged, load, refused
 from clients import other
+from ledger import rows_of, version_of
 
 
 def body_read(ack, when, site=None):
@@ -181,7 +184,7 @@ def conflict_has_no_rival(events, check):
             if line["state"] == "restored" and len({call["write"] for call in calls if "write" in call}) == 1:
                 line["state"] = "conflict"
                 for command in check.of["command"]:
-                    if command["words"][0] == "conflicts":
+                    if command["words"] == ["conflicts", "list"]:
                         command["answer"]["conflicts"].append(line)
                 return
     raise StopIteration
@@ -217,6 +220,132 @@ def answer_names_another_site(events, check):
     check.first_acks[0]["answered_by"] = "north"
 
 
+def last_balance(check, transaction):
+    return [look for look in check.of["balanced"] if look["book"] == transaction["book"]][-1]["rows"]
+
+
+def committed(check, reported):
+    for transaction in check.of["transaction"]:
+        if transaction["outcome"] == "acknowledged" and bool(check.ledger.excuses[transaction["receipt"]]) == reported:
+            yield transaction
+
+
+def lone(check, reported):
+    """Acknowledged transfers whose rows nothing else wrote."""
+    for transaction in committed(check, reported):
+        if transaction["moves"] and all(len(check.ledger.touching[row]) == 1 for row in rows_of(transaction)):
+            yield transaction
+
+
+def erase(check, transaction):
+    for look in check.of["look"] + check.of["balanced"]:
+        for row in rows_of(transaction):
+            (look["rows"] or {}).pop(row, None)
+
+
+def lines_of(check, rows):
+    return [line for report in check.of["report"] for line in report["lines"] if line["key"] in rows]
+
+
+def drop_lines(check, rows):
+    for report in check.of["report"]:
+        report["lines"] = [line for line in report["lines"] if line["key"] not in rows]
+
+
+def transfer_is_applied_twice(events, check):
+    transaction = next(lone(check, reported=False))
+    for account, amount in transaction["moves"].items():  # The sum of all balances stays right.
+        last_balance(check, transaction)[account][1] += amount
+
+
+def part_of_a_batch_is_replayed(events, check):
+    batch = next(t for t in committed(check, reported=True) if len(t["adds"]) > 250)
+    for note in batch["adds"][:250]:
+        last_balance(check, batch).pop(note, None)
+
+
+def failover_keeps_a_later_transaction(events, check):
+    drop_lines(check, rows_of(list(lone(check, reported=True))[-1]))
+
+
+def transaction_vanishes_unreported(events, check):
+    erase(check, next(lone(check, reported=False)))
+
+
+def report_omits_a_row_of_a_transaction(events, check):
+    drop_lines(check, [min(next(lone(check, reported=True))["moves"])])
+
+
+def restored_transaction_is_absent(events, check):
+    erase(check, next(lone(check, reported=True)))
+
+
+def transaction_conflicts_with_nothing(events, check):
+    erase(check, transaction := next(lone(check, reported=True)))
+    for line in lines_of(check, rows_of(transaction)):
+        line["state"] = "conflict"
+
+
+def refused_transaction_is_seen(events, check):
+    transaction = next(t for t in check.of["transaction"] if t["outcome"] == "refused")
+    last_balance(check, transaction)[transaction["receipt"]] = [transaction["number"], 0]
+
+
+def deleted_row_is_seen(events, check):
+    look = next(look for look in check.of["look"] if look["only"] and look["rows"] is not None)
+    look["rows"][look["only"]] = [check.ledger.touching[look["only"]][0]["number"], 0]
+
+
+def commit_goes_round_the_guard(events, check):
+    next(t for t in check.of["transaction"] if t["bypass"])["outcome"] = "acknowledged"
+
+
+def number_is_given_twice(events, check):
+    first, *_, last = committed(check, reported=False)
+    last["serial"] = first["serial"]
+
+
+def one_loss_is_reported_twice(events, check):
+    check.of["damage"][-1]["lines"].append(lines_of(check, [next(lone(check, reported=True))["receipt"]])[-1])
+
+
+def kept_write_is_called_lost(events, check):
+    for report in check.of["report"]:
+        epoch = report["operation"]["epoch"]
+        for read in undeleted_reads(check):
+            if read["version"][0] < epoch <= check.epoch_seen.before(read["t0"]):
+                (kind, key), version = read["key"].split("/", 1), "{}-{}".format(*read["version"])
+                line = {"kind": kind, "key": key, "version": version, "finding": "lost", "state": "restored"}
+                return report["lines"].append(line)
+    raise StopIteration
+
+
+def conflict_has_only_earlier_writes(events, check):
+    for report in reversed(check.of["report"]):
+        for line in report["lines"]:
+            key = check.keys.get(f"{line['kind']}/{line['key']}")
+            if key and line["state"] == "restored" and len(key.acks) > 1 and len(check.lines[key.key]) == 1:
+                origins = {key.origin(number) for number in key.versions_of}
+                if max(origins) == version_of(line) and all(acknowledged(w) or refused(w) for w in key.writes):
+                    line["state"] = "conflict"
+                    return
+    raise StopIteration
+
+
+def resolving_keeps_the_wrong_write(events, check):
+    event = next(e for e in check.of["resolved"] if e["keep"] == "stranded" and e["before"]["status"] == 200)
+    event["after"] = event["before"]
+
+
+def dry_run_moves_the_writer(events, check):
+    move = next(c for c in check.of["command"] if c["words"][0] == "failover" and not c.get("changes_nothing"))
+    move.update(changes_nothing=True)
+
+
+def last_audit_finds_a_stale_row(events, check):
+    next(iter(check.of["audit"]))["lines"].append({"kind": "page", "key": "x", "version": "1-1", "finding": "stale"})
+
+
 FORGERIES = {
     second_site_acknowledges: "one_writer",
     old_site_acknowledges_after_the_fence: "one_writer",
@@ -235,28 +364,51 @@ FORGERIES = {
     condition_is_ignored: "conditions_hold",
     resend_takes_effect_twice: "at_most_once",
     restored_write_is_absent: "repair",
-    conflict_has_no_rival: "repair",
+    conflict_has_no_rival: "conflicts_have_rivals",
     rejoining_site_denies_a_lost_key: "no_wrong_data",
     old_disk_loses_a_write_unreported: "old_disk_hides_nothing",
     file_stays_away: "bodies_return",
     switch_leaves_a_body_behind: "switch_loses_nothing",
     sites_differ_in_the_end: "recovers",
     answer_names_another_site: "interface",
+    transfer_is_applied_twice: "transactions_whole",
+    part_of_a_batch_is_replayed: "transactions_whole",
+    failover_keeps_a_later_transaction: "transactions_whole",
+    transaction_vanishes_unreported: "transactions_kept",
+    report_omits_a_row_of_a_transaction: "report_omits_nothing",
+    restored_transaction_is_absent: "repair",
+    transaction_conflicts_with_nothing: "conflicts_have_rivals",
+    conflict_has_only_earlier_writes: "conflicts_have_rivals",
+    refused_transaction_is_seen: "refused_is_never_seen",
+    deleted_row_is_seen: "deletes_last",
+    commit_goes_round_the_guard: "one_writer",
+    number_is_given_twice: "numbers_once",
+    one_loss_is_reported_twice: "findings_are_true",
+    kept_write_is_called_lost: "findings_are_true",
+    resolving_keeps_the_wrong_write: "conflicts_settle",
+    dry_run_moves_the_writer: "interface",
+    last_audit_finds_a_stale_row: "recovers",
 }
 
 
-def main(path):
-    before, missed = Check(load(path)).offences, 0
-    for forge, promise in FORGERIES.items():
-        events = load(path)
-        try:
+def offences_after(path, forge):
+    events = load(path)
+    try:
+        if forge:
             forge(events, Check(events))
-        except StopIteration:
-            outcome = "NOTHING TO FORGE in this record"
-        else:
-            outcome = "caught" if len(Check(events).offences[promise]) > len(before[promise]) else "MISSED"
+    except StopIteration:
+        return None
+    return {promise: len(offences) for promise, offences in Check(events).offences.items()}
+
+
+def main(path):
+    missed = 0
+    with ProcessPoolExecutor(4) as pool:
+        before, *after = pool.map(partial(offences_after, path), [None, *FORGERIES])
+    for (forge, promise), counts in zip(FORGERIES.items(), after, strict=True):
+        outcome = "NOTHING TO FORGE" if not counts else "caught" if counts[promise] > before[promise] else "MISSED"
         missed += outcome != "caught"
-        print(f"{forge.__name__:42} {promise:26} {outcome}", flush=True)
+        print(f"{forge.__name__:42} {promise:26} {outcome}")
     return 1 if missed else 0
 
 

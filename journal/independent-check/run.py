@@ -15,8 +15,9 @@ import sys
 from pathlib import Path
 
 import aiohttp
-from clients import SITES, Clients, Record, other
+from clients import SITES, Clients, Record, digest, other
 from obstore.store import S3Store
+from tellers import Tellers
 
 COMMAND = str(Path(sys.executable).with_name("siteswitch"))
 STORES = ("rows", "content", "blobs", "cache")
@@ -62,6 +63,7 @@ class Operator:
         self.record, self.clients, self.config = record, clients, config
         self.reported, self.unsettled = set(), set()
         self.burnt, self.went_back = None, False
+        self.tellers, self.unadopted = None, False
 
     def say(self, *words):
         print(f"{self.record.now():7.1f}", *words, flush=True)
@@ -73,7 +75,7 @@ class Operator:
         kept = {name: value for name, value in answer.items() if name not in ("operations", "steps")}
         killed = code is None and kill_after_s is not None
         self.record.add("command", t0=began, words=words, code=code, killed=killed, answer=kept, **marks)
-        if words[0] in ("switch", "failover", "rejoin", "reconcile", "audit"):
+        if words[0] in ("switch", "failover", "rejoin", "reconcile", "audit", "adopt"):
             self.say(*words, "->", code, answer.get("epoch"), answer.get("counts"), answer.get("reason", "")[:170])
         return answer
 
@@ -84,7 +86,11 @@ class Operator:
     async def fetch_reports(self, again=False):
         for operation in (await self.command("history")).get("operations", []):
             name = operation["operation"]
-            if operation["type"] != "failover" or operation["outcome"] not in ("done", "needs_attention"):
+            if (
+                operation["type"] != "failover"
+                or operation["dry_run"]
+                or operation["outcome"] not in ("done", "needs_attention")
+            ):
                 continue
             if name in self.reported and not (again and name in self.unsettled):
                 continue
@@ -103,9 +109,19 @@ class Operator:
         else:
             return False
         await self.fetch_reports()
+        if self.tellers:
+            await self.tellers.look(site, self.tellers.books[-1])
         keys = [key for key in self.clients.touched if "/once-" in key or "/held-" in key]
         await self.clients.sweep([site], keys, 3, "read_back")
         return True
+
+    async def adopt_if_lost(self):
+        """If a site's database is lost, the manual says to rejoin it, create the tables there, and adopt."""
+        for bank in self.tellers.banks.values() if self.tellers else ():
+            self.unadopted |= await bank.create_tables()
+        if needed := self.unadopted:
+            self.unadopted = (await self.command("adopt")).get("outcome") != "done"
+        return needed
 
     async def recover(self):
         """With every fault ended: rejoin and reconcile until all is well. Then stop writing, and compare the sites."""
@@ -126,6 +142,8 @@ class Operator:
             elif behind := [site for site, state in states.items() if state in ("fenced", "rejoining")]:
                 await self.fetch_reports()
                 await self.command("rejoin", "--site", behind[0])
+            elif await self.adopt_if_lost():
+                pass
             elif status["open_findings"]:
                 answer = await self.command("reconcile", *["--give-up-on", self.burnt] * bool(self.burnt))
                 if self.went_back and answer.get("outcome") == "needs_attention" and await self.has_caught_up():
@@ -144,14 +162,43 @@ class Operator:
         ]
         return stores and all(store["behind_seconds"] is not None and store["behind_seconds"] < 2 for store in stores)
 
-    async def compare(self, keys):
+    async def compare(self, keys, books=slice(-1, None)):
         async with self.clients.quiet():
             await self.command("conflicts", "list")
             left = await self.clients.sweep(SITES, set(keys), 120, "checkpoint")
             self.record.add("damage", lines=await self.lines("damage") or [])
             self.say("compared", len(keys), "keys;", len(left), "unclear", left[:3])
             self.clients.touched = set(left)
+            if self.tellers and (differing := await self.tellers.compare(self.tellers.books[books])):
+                self.say("the tables differ in", differing)
         await asyncio.sleep(1.5)
+
+    async def finish(self):
+        """Nothing is wrong by now, so the product's own audits must find nothing. Then some conflicts are settled."""
+        await self.compare(self.clients.every_key, books=slice(None))
+        await self.clients.close_load()
+        if self.tellers:
+            await self.command("adopt", healthy=True)
+        if name := (audit := await self.command("audit")).get("operation"):
+            self.record.add("audit", operation=audit, lines=await self.lines(name))
+        conflicts = (await self.command("conflicts", "list")).get("conflicts", [])
+        ours = {f"{found['kind']}/{found['key']}": found for found in conflicts}
+        ours = [item for item in ours.items() if item[0] in self.clients.every_key]
+        for index, (key, found) in enumerate(random.Random(0).sample(ours, min(len(ours), 16))):
+            await self.resolve(key, found, ("stranded", "stranded", "current")[index % 3])
+
+    async def resolve(self, key, found, keep):
+        async def shown():
+            seen, data = await self.clients.call(self.clients.writer, "GET", key, {"Accept": "application/json"})
+            page = seen["status"] == 200 and key.startswith("page/")
+            body = json.loads(data)["text"].encode() if page else data
+            return {"status": seen["status"], "digest": digest(body) if seen["status"] == 200 else None}
+
+        names = found["kind"], found["key"], "--version", found["version"]
+        before, show = await shown(), await self.command("conflicts", "show", *names)
+        answer = await self.command("conflicts", "resolve", *names, "--keep", keep)
+        facts = {"before": before, "after": await shown(), "stranded": show.get("stranded", {}).get("sha256")}
+        self.record.add("resolved", conflict=found, keep=keep, outcome=answer.get("outcome"), **facts)
 
     async def answers(self, site):
         try:
@@ -185,12 +232,14 @@ class Operator:
 class Breaker(Operator):
     """The episodes. Each starts from a healthy lab, and `mend` ends whatever it left in force."""
 
-    def __init__(self, record, clients, folder, info, seed):
+    def __init__(self, record, clients, folder, info, seed, tables):
         super().__init__(record, clients, info["config"])
         self.folder, self.nodes, self.random = folder, info["nodes"], random.Random(seed)
         self.places = sorted({node["place"] for node in self.nodes})
         self.replicated = any(node["role"] == "etcd" for node in self.nodes)
         self.undo = []
+        self.tellers = Tellers(clients, info, seed) if tables else None
+        self.config = self.tellers.config if tables else self.config
         self.buckets = {site: bucket(info["sites"][site]["stores"]["blobs"]) for site in SITES}
 
     async def lab(self, *words, undo=None):
@@ -198,6 +247,8 @@ class Breaker(Operator):
         if undo and undo not in self.undo:
             self.undo.append(undo)
         code, _, errors = await execute(["lab", *words, "--dir", self.folder], 300)
+        if self.tellers:
+            self.tellers.follow(*words)
         self.record.add("fault", t0=began, words=words, code=code)
         self.say("lab", *words, f"FAILED {errors[-300:]}" if code != 0 else "")
 
@@ -234,6 +285,10 @@ class Breaker(Operator):
             else:
                 await self.lab("lag", store, self.random.choice((0.5, 2, 8)), undo=("lag", store, 0))
 
+    async def batch(self):
+        if self.tellers:
+            await self.tellers.batch()
+
     async def small_fault(self):
         pick, kind = self.random, self.random.choice(("kill", "kill", "pause", "pause", "cut", "cut", "clock", "link"))
         if kind == "cut":
@@ -269,6 +324,11 @@ class Breaker(Operator):
         await self.command("switch", "--to", target, *map(str, limits), kill_after_s=self.maybe_killed(), **marks)
 
     async def episode_switches(self):
+        target, epoch = other(self.clients.writer), (await self.command("status")).get("epoch", 0)
+        for move in ("switch", "failover"):
+            await self.command(move, "--to", target, "--dry-run", changes_nothing=True)
+            await self.command(move, "--to", target, "--expect-epoch", str(epoch + 7), changes_nothing=True)
+        await self.wait(0.5, 1)
         if self.random.random() < 0.6:
             await self.trail()
         for _ in range(3):
@@ -289,7 +349,7 @@ class Breaker(Operator):
     async def episode_failover(self):
         old = self.clients.writer
         await self.trail()
-        await self.wait(2, 7)
+        await asyncio.gather(self.wait(2, 7), self.batch())
         self.clients.holding = True
         options = await self.lose(old)
         await self.wait(0, 4)
@@ -336,9 +396,12 @@ class Breaker(Operator):
     async def episode_writers_rows(self):
         await self.lose_disk(f"{self.clients.writer}-rows-0")
 
-    async def lose_disk(self, name):
+    async def episode_writers_rows_wiped(self):
+        await self.lose_disk(f"{self.clients.writer}-rows-0", old_share=0)
+
+    async def lose_disk(self, name, old_share=0.6):
         place, role, _ = name.split("-")
-        if old := self.random.random() < 0.6:
+        if old := self.random.random() < old_share:
             await self.lab("snapshot", name)
         await self.wait(3, 6)
         if not self.replicated and place == self.clients.writer and role in ("rows", "blobs"):
@@ -388,6 +451,7 @@ class Breaker(Operator):
         shared = await self.files_at(site) & await self.files_at(other(site))
         names = self.random.sample(sorted(shared), len(shared) // 3)
         await self.buckets[site].delete_async(names)
+        self.record.add("fault", t0=self.record.now(), words=("remove", f"{site}-blobs-0"))
         self.say("removed", len(names), "files at", site)
         return names
 
@@ -473,7 +537,7 @@ class Breaker(Operator):
         old, new = self.clients.writer, other(self.clients.writer)
         for store in self.random.choice((["rows"], ["rows", "blobs"], ["content", "blobs"], STORES[:3])):
             await self.lab("stall", store, undo=("unstall", store))
-        await self.clients.flood(FLOOD)
+        await asyncio.gather(self.clients.flood(FLOOD), self.batch(), self.batch())
         self.clients.holding = True
         await self.stop("kill", old)
         failover = self.failover(new, *["--confirm-down", old] * ("witness" not in self.places))
@@ -491,7 +555,7 @@ class Breaker(Operator):
         old, new = self.clients.writer, other(self.clients.writer)
         await self.stop("kill", *self.named(new, "auditor"))
         await self.lab("stall", "content", undo=("unstall", "content"))
-        await self.clients.flood(FLOOD)
+        await asyncio.gather(self.clients.flood(FLOOD), self.batch())
         await self.mend()
         await self.stop("pause", store := self.node([new], ("blobs", "content", "cache")))
         await self.harassed(self.wait(0, 6), [new], ("auditor",))
@@ -501,6 +565,106 @@ class Breaker(Operator):
             await self.failover(new, *await self.lose(old))
         elif (await self.command("switch", "--to", new, "--drain-timeout-s", "90")).get("outcome") == "done":
             await self.clients.sweep([new], [key for key in self.clients.touched if "/once-" in key], 3, "switched")
+
+    async def episode_standby_catches_up(self):
+        """Rows arrive in no order after a stall. Pages that list files are read at the standby all the while."""
+        standby, before = other(self.clients.writer), set(self.clients.lists)
+        await self.lab("stall", "rows", undo=("unstall", "rows"))
+        for _ in range(6):
+            await asyncio.gather(self.clients.flood(200), self.wait(1, 3))
+        pages, room = sorted(self.clients.lists.keys() - before), asyncio.Semaphore(16)
+
+        async def read(page):
+            async with room:
+                return (await self.clients.read_with_files(standby, page))["status"]
+
+        await self.mend()
+        until = self.record.now() + 15
+        while pages and self.record.now() < until:
+            pages = [
+                p for p, status in zip(pages, await asyncio.gather(*map(read, pages)), strict=True) if status != 200
+            ]
+
+    async def strand(self, stores):
+        """Stalls those stores under a burst of writes, so that the standby's auditors are left waiting for answers."""
+        for store in stores:
+            await self.lab("stall", store, undo=("unstall", store))
+        await self.batch()
+        await asyncio.gather(self.clients.flood(400), self.wait(0, 7))
+        self.clients.holding = True
+
+    async def fail_over_quickly(self, site):
+        """The old site stays up, and nothing is read back, so calls that began before this outlive it."""
+        if (await self.command("failover", "--to", site)).get("outcome") == "done":
+            await self.fetch_reports()
+
+    async def rejoin_for(self, site, seconds):
+        """Returns the rejoin when it has ended, or after that long: it may need what is being held."""
+        await asyncio.wait([rejoin := asyncio.create_task(self.command("rejoin", "--site", site))], timeout=seconds)
+        return rejoin
+
+    async def episode_stalled_across(self):
+        """A store's link is stalled from before a failover until some way into the rejoin, or past its end."""
+        old = self.clients.writer
+        await self.strand(self.random.choice((*[["rows"]] * 4, ["rows", "blobs"], ["content", "blobs"], STORES)))
+        await self.fail_over_quickly(other(old))
+        rejoin = await self.rejoin_for(old, self.random.choice((0, 1, 2, 2, 3, 3, 4, 15)))
+        await self.mend()
+        await rejoin
+
+    async def episode_frozen_across(self):
+        """Nodes freeze with calls under way, and wake after a failover, a rejoin and perhaps the switch back."""
+        old, new = self.clients.writer, other(self.clients.writer)
+        await self.strand(stalled := self.random.choice((["rows"], ["rows"], ["rows", "blobs"], STORES[:3])))
+        frozen = {self.node([new], ["auditor"]), self.node([old], ["auditor", "controller", "scribe", "web"])}
+        if self.replicated:
+            frozen.add(self.node([new], ["controller"]))
+        await self.stop("pause", *sorted(frozen))
+        await self.fail_over_quickly(new)
+        for store in stalled:
+            await self.end(store)
+        rejoin = await self.rejoin_for(old, 20)
+        if rejoin.done() and self.random.random() < 0.4:
+            await self.switch()
+        await self.mend()
+        await rejoin
+        await self.wait(3, 5)
+
+    async def episode_late_copy(self):
+        """The new site's auditors ask for rows across a stall and a cut, and are frozen just as the link returns."""
+        old, new = self.clients.writer, other(self.clients.writer)
+        pids = {node["name"]: node["pid"] for node in (await describe(self.folder))["nodes"]}
+        await self.lab("stall", "rows", undo=("unstall", "rows"))
+        await asyncio.gather(self.batch(), self.batch(), self.wait(0, 3))
+        self.clients.holding = True
+        await asyncio.gather(
+            *(self.cut(old, place) for place in self.places if place != old and "witness" in self.places)
+        )
+        await self.fail_over_quickly(new)
+        for name in self.named(new, "auditor"):
+            await self.strike("pause", name, pids)
+        await asyncio.gather(self.lab("heal"), self.end("rows"))
+        rejoin = await self.rejoin_for(old, self.random.uniform(1, 4))
+        for name in self.named(new, "auditor"):
+            os.kill(pids[name], signal.SIGCONT)
+        await rejoin
+
+    async def episode_frozen_repair(self):
+        """A repair's controller and one auditor freeze part of the way, and wake after a failover back and a rejoin."""
+        old, new = self.clients.writer, other(self.clients.writer)
+        await self.strand(["rows"])
+        await self.fail_over_quickly(new)
+        await self.mend()
+        pids = {node["name"]: node["pid"] for node in (await describe(self.folder))["nodes"]}
+        first = await self.rejoin_for(old, self.random.uniform(1, 5))
+        for name in (*self.named(new, "controller"), self.node([new], ["auditor"])):
+            await self.strike("pause", name, pids)
+        await self.wait(1, 4)
+        await self.fail_over_quickly(old)
+        second = await self.rejoin_for(new, 15)
+        await self.mend()
+        await asyncio.gather(first, second)
+        await self.wait(3, 5)
 
     async def episode_full_disk(self):
         name = self.node(roles=("keeper", "rows", "content", "blobs"))
@@ -593,11 +757,12 @@ class Breaker(Operator):
 
 
 async def main(options):
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     record = Record(options.record)
     if options.lab:
         info = await describe(options.lab)
         clients = Clients(record, {site: info["sites"][site]["urls"] for site in SITES}, options.rate, options.seed)
-        operator = Breaker(record, clients, options.lab, info, options.seed)
+        operator = Breaker(record, clients, options.lab, info, options.seed, not options.no_tables)
     else:
         urls = {site: getattr(options, site).split(",") for site in SITES}
         clients = Clients(record, urls, options.rate, options.seed)
@@ -605,8 +770,9 @@ async def main(options):
     episodes = [name.removeprefix("episode_") for name in dir(Breaker) if name.startswith("episode_")]
     episodes = options.only.split(",") if options.only else [*episodes, "failover", "storm", "disk"]
     operator.reported = {op["operation"] for op in (await operator.command("history"))["operations"]}
-    load = asyncio.create_task(clients.run())
     try:
+        await operator.adopt_if_lost()
+        clients.start(*[operator.tellers.run()] if operator.tellers else [])
         await asyncio.sleep(3)
         await operator.recover()
         while record.now() < options.minutes * 60:
@@ -617,12 +783,13 @@ async def main(options):
                 if record.now() > options.minutes * 60:
                     break
         await operator.recover()
-        await operator.compare(clients.every_key)
+        await operator.finish()
     except StuckError as error:
         operator.say("STUCK", error)
     finally:
-        load.cancel()
         await clients.close()
+        if operator.tellers:
+            await operator.tellers.close()
         record.add("end")
 
 
@@ -631,6 +798,7 @@ if __name__ == "__main__":
     parser.add_argument("record", type=Path)
     for option in ("--lab", "--only", "--config", "--east", "--west"):
         parser.add_argument(option)
+    parser.add_argument("--no-tables", action="store_true", help="adopt no tables")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--minutes", type=float, default=10)
     parser.add_argument("--rate", type=float, default=100, help="writes a second; there are about four reads to each")
