@@ -64,6 +64,7 @@ To see why the system has its shape, read the first four.
 | [standby-reads](standby-reads.md) | A read at the standby waits for a body that is on its way. |
 | [write-gaps](write-gaps.md) | What one failed node costs the writers, and what shortened it |
 | [congestion](congestion.md) | Auditors back off from a slow store and keep their progress, and their lanes share one reader. |
+| [saturated-link](saturated-link.md) | Copies grow in number only while they are quick, and not until the journal suffers. |
 | [scale](scale.md) | Relays, hot keys, and what 162 machines showed |
 
 ## Evidence

@@ -132,4 +132,4 @@ No drill was changed between runs. We put the first three down to the disk, beca
 The lab shortens Cassandra's ring delay to start quickly. That also cut to one second how long a node that is still joining may be silent. On the slow disk the nodes dropped each other
 from their lists of seeds, and never met again. The lab now sets that limit by itself.
 
-`saturated-link` has spikes of 0.2 to 0.6 s every few seconds once the witness is gone, in both releases. We did not find what starts them.
+`saturated-link` has spikes of 0.2 to 0.6 s every few seconds once the witness is gone, in both releases. We found the cause [later](saturated-link.md).

@@ -73,6 +73,17 @@ writes failed before the auditors had started, 2,321 of 2,405 after, and the lan
 
 The cost is a slower start. With no other load, [copying.py](catching-up/copying.py) caught up with 20,000 pages in 6.3 s, against 4.2 s before (one run each).
 
+### Two rules, or one
+
+The sweeper's rule stands beside the window's, and both mean "slow down when the store is late". We looked at making them one, and did not.
+
+| Option | Outcome |
+| --- | --- |
+| Send the timed write through the other store's window, and let removals wait while that is swamped | Not built. A window bounds what is unanswered, and a replicated removal is never answered. So a first part of 2,000 would all be sent before any sign came back. |
+| Take the size of a part from that window's limit | Not built. The limit grows only while requests wait, and a sweep's single write never does. It also reacts at 0.5 s and not 0.2 s, and a sweep would narrow the window of a switch's copies. The exception for a store that is away would stay. |
+
+Only `starved-content` could judge such a change, and it was marginal before this rule and is sensitive to the machine's load.
+
 ## The two stalls
 
 Neither is explained. The three causes above can each hold a mark still, and a fourth was found by reading. The pacer halves the copies in flight whenever

@@ -57,6 +57,18 @@ of 32 threads at load averages of 51 to 115. Arrivals are random, so at 15 a sec
 - With four copies a read needs two and a write three. Each node reads with its partner, so one pair is always unharmed, and nothing is
   weakened. It costs a fourth node and a third more disk.
 
+We then asked whether a hedge could close the gap. [hedged_garage.py](storage/hedged_garage.py) makes the best one possible: with a node frozen, an
+upload goes to all three at once. Four tries for each node, at a load average of 189:
+
+| Frozen | The quicker of the other two, s | The slower, s |
+| --- | --- | --- |
+| Node 0 | 0.08 to 0.15 | 0.12 to 1.12 |
+| Node 1, which both others prefer | **1.03 to 1.11** | 1.04 to 1.17 |
+| Node 2 | 0.12 | 1.04 to 1.12 |
+
+A hedge would help only where one endpoint is still quick, and there the gap is short already. For node 1 nothing that a client sends, however early, is
+answered within a second. So we built none.
+
 The manual now recommends the pairs to those who need the 0.5 s. The `ha` lab is specified with three nodes, keeps 1000 ms, and misses it.
 
 ## A web process: 3 s for deletes
@@ -66,6 +78,28 @@ Any process that reads holds a lease of 3 s, and a delete must wait it out. Page
 - A lease of 0.4 s would need two renewals in flight over an 80 ms link, and any stall of 0.3 s would stop reads.
 - A closed connection does not show that its process is dead. A proxy or a firewall can close one, and the reader would
   go on serving the deleted page.
+
+Most stops are no failure, though: a deploy, or a server that recycles its workers. Each of those held deletes for 3 s as well. A guard that is
+closing knows that it will begin no more reads, and can say so.
+
+| Option | Verdict |
+| --- | --- |
+| A new call that removes the holder's grants | Not built. A renewal that is still on its way would bring one back, and released keepers would not know the call. |
+| **Stop reading for good, and then renew as having seen every version** | A keeper remembers the highest version that a holder has seen, so the order of arrival does not matter. The wire is unchanged, and a relay passes it on. |
+
+[web_gaps.py](storage/web_gaps.py) stops one of two web processes, four times in each way. The small lab, in memory, at a load average of 81:
+
+| Longest gap, s | Deletes | Uploads |
+| --- | --- | --- |
+| SIGKILL | 2.94 to 3.10 | 0.36 to 0.55 |
+| SIGTERM | 0.28 to 0.35 | 0.26 to 0.39 |
+
+## A web process: 0.6 s for uploads
+
+Nothing holds them. In the gap of 0.55 s above, seven uploads in a row had gone to the dead process's port and been refused at once, and the slowest
+answer of that whole episode took 0.33 s. The clients take the two processes in turn for all their requests, so whether an upload meets the live one is a
+matter of chance, 15 times a second. The other gaps were runs of three to five such uploads. Any load balancer would resend them. We left the clients
+alone, and the figure stands as a miss.
 
 ## The old primary that never came back
 
