@@ -1,5 +1,6 @@
 """The command tree, and the one place where failures become messages and exit codes."""
 
+import gc
 import io
 import sys
 import traceback
@@ -85,6 +86,7 @@ for _command in (
 
 
 def main() -> NoReturn:
+    gc.freeze()  # Or Python would walk every imported module as it exits.
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(encoding="utf-8")
     # A usage error can come before the parser reaches `--json`.
