@@ -59,6 +59,7 @@ To see why the system has its shape, read the first four.
 | [figures](figures.md) | The runs behind the published figures, the failed ones, and earlier comparisons |
 | [catching-up](catching-up.md) | How catching up, failing over and repairing were made quicker |
 | [repairing](repairing.md) | The auditors share reports and repairs, and a repair does not wait for the old site to catch up. |
+| [finding-lag](finding-lag.md) | `lagging` asks the store about each file, and a million files are loaded through LMDB. |
 | [promoting](promoting.md) | Where a failover with many lost rows spends its time, and what was removed or overlapped |
 | [write-cost](write-cost.md) | Where a steady write's CPU time goes, and why the cache client changed |
 | [standby-reads](standby-reads.md) | A read at the standby waits for a body that is on its way. |

@@ -18,7 +18,7 @@ The slower `behind` and the one `emergency` with rows stalled waited longest. We
 
 - **`reads` failed twice at `089bfef`.** Of 100,000 cached reads, 99,345 and 98,973 gave their page, at 6,400 and 7,000 a second for each core.
   The benchmark did not print the other answers. [The web process was shedding load](refused-reads.md), as far as we can tell.
-- **`blobs` gave no result within 9 minutes**, the limit that we had set. We do not know which step it had reached.
+- **`blobs` gave no result within 9 minutes**, the limit that we had set. It was [probably still loading](finding-lag.md).
 - **Our script dropped figures** in the runs of `089bfef`: the page latencies of `steady`, which we therefore ran twice more, and the write latencies of `death`.
 - **`pause` with 20 switches and Patroni** was not run again, for lack of time.
 

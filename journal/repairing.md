@@ -79,3 +79,4 @@ round trip. It reads entries that are not yet known to be safe, since with the w
 On the quiet machine, among 10,000 files, three listings of 1,000 took 0.69, 0.51 and 0.47 s. The failover and its export took 2.6 s. Against the
 34.9 s that `rclone` once took for a million, that would be 50 to 75 times, still short of 100. We did not run the million. On the busy machine
 the controller took 0.3 s of 0.65, nearly all of it the 1,000 requests to the blob store, and the command's own start took the rest.
+[The million came later](finding-lag.md).
