@@ -1,6 +1,7 @@
 """Garage: one separate cluster in each site, with a copy of each object on up to three nodes."""
 
 import hashlib
+import math
 import re
 import sqlite3
 import sys
@@ -19,6 +20,7 @@ from siteswitch_lab.http import call, put_to_s3
 from siteswitch_lab.plan import Node
 from siteswitch_lab.processes import python_environment
 from siteswitch_lab.servers.base import ClusterMember
+from siteswitch_lab.waiting import wait_for
 
 # With the default of one worker, which rests two thirds of the time, blocks are freed more slowly than they come.
 _FREEING = {"resync-worker-count": "4", "resync-tranquility": "0"}
@@ -127,7 +129,7 @@ class Garage(ClusterMember):
 
     def finish_index(self) -> None:
         """Its Merkle trees trail a large load, and would take a processor from whatever is measured next."""
-        self.wait("to finish its index", lambda: self._is_idle("Merkle"))
+        wait_for(self.folder, "its index", lambda: self._is_idle("Merkle"), needs=[self.node.name], seconds=math.inf)
 
     def _is_idle(self, job: str) -> bool:
         [workers] = self._admin("ListWorkers?node=self", {})["success"].values()
