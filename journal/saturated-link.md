@@ -25,7 +25,7 @@ A log of the pacer's steps showed three faults.
    a third of a second late. So the pacer went over the edge every few seconds.
 2. **It grew while its copies were not on the link.** A copy kept its turn until it was stored. While the standby's Garage stalled, the link was idle and the
    limit rose, and then all those turns went to new fetches at once. Freezing that Garage for 3 s made a spike of 420 ms. The run that had 518 ms
-   was on a stalling disk, so this is its likely cause.
+   shared a disk that often stalled, so this may have been its cause. We never saw so high a p99 again.
 3. **Pages and files shared one limit.** Pages cross on one connection, so a limit of 50 did no harm until files took it over.
 
 ## Options
@@ -49,6 +49,7 @@ standby's Garage frozen twice for 3 s. The first three figures are for the 20 s 
 | stalled | 5.3 | 263 | 10.0 | 284 |
 | **G: as F, with or without a witness** | 1.8 | 303 | 9.9 | **401** |
 | | 1.3 | 180 | 9.8 | 208 |
+| | 0.9 | 221 | 10.0 | 191 |
 | on disk | 1.1 | 297 | 8.6 | **474** |
 | stalled | 0.9 | 197 | 9.0 | 290 |
 
