@@ -45,7 +45,7 @@ We thought that this left only a crash in which synced writes of the last 0.1 to
 
 - The database must not accept a new pulse after a failed one. If it did, a lost reply would wipe out the evidence. For the same reason
   the scribe begins again only once the distrust is safe in the journal.
-- The numbers are dropped when the writer moves. Otherwise a site that was rebuilt as the standby would be distrusted in the middle of
+- The numbers are dropped at a switch. Otherwise a site that was rebuilt as the standby would be distrusted in the middle of
   the next switch to it.
 - The number was first the version of the journal's last entry. That stands still while the scribe is cut off, though admitted writes still
   commit, so a restore to that time went unseen. It now rises by at least one each time.
@@ -78,7 +78,10 @@ A repair closes a `maybe_lost` write as "never committed" if the old site lacks 
 and a script then had an acknowledged put closed so. A failover now keeps the old site's last pulses in the journal, and a repair checks them before it believes that site.
 The finding stays open.
 
-That check stays with the repairs, and not with the auditors' check of their marks. Only a repair draws a conclusion from a row that the old site lacks, and
+Seed 5000046 at `fa64732` failed back to the restored site before any repair, which then asked only whether the *other* site had gone back. It now asks of both,
+and a site that takes over again takes its first pulse from its last. A restore of either site therefore leaves such findings open, since a finding does not say which site made the write.
+
+The check of the old pulses stays with the repairs, and not with the auditors' check of their marks. Only a repair draws a conclusion from a row that the old site lacks, and
 the auditors would make a durable write ten times a second to learn it.
 
 ## Since the last pulse

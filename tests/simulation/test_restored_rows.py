@@ -370,7 +370,7 @@ def test_a_backup_from_when_the_writer_was_the_standby_is_not_believed(move):
     assert run_script(partial(restore_to_before_the_move, move), Layout()).offences == []
 
 
-async def restore_the_old_site(restored, world, clients, faults, operator):
+async def restore_the_old_site(restored, back, world, clients, faults, operator):
     rows, backup = await back_up_as_the_marks_stand_still(world, clients, faults)
     await asyncio.sleep(0.5)
     with pytest.MonkeyPatch.context() as patch, faults.lagging("rows", 30):
@@ -383,9 +383,14 @@ async def restore_the_old_site(restored, world, clients, faults, operator):
                 rows.restore(backup)
     world.start("east-auditor-0")
     await asyncio.sleep(5)
-    assert (await operator.order(Rejoin("east"))).counts == {"open" if restored else "restored": 1}
+    if back:
+        assert (await operator.order(Failover("east"))).outcome == "done"
+    await operator.order(Rejoin(operator.standby))
+    findings = world.storage.sites[operator.writer].findings()
+    assert [finding.state for finding in findings] == ["open" if restored else "restored"]
 
 
+@pytest.mark.parametrize("back", [False, True], ids=["as the standby", "as the writer again"])
 @pytest.mark.parametrize("restored", [False, True])
-def test_an_old_site_that_was_restored_cannot_say_that_a_write_never_committed(restored):
-    assert run_script(partial(restore_the_old_site, restored), Layout(web_processes=1)).offences == []
+def test_an_old_site_that_was_restored_cannot_say_that_a_write_never_committed(restored, back):
+    assert run_script(partial(restore_the_old_site, restored, back), Layout(web_processes=1)).offences == []

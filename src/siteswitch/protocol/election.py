@@ -180,7 +180,7 @@ class Ballot:
             operation=operation,
             sites={**state.sites, peer: replace(theirs, standing="fenced", overcollected=overcollected, pulses=pulses)},
             failover=PendingFailover(operation, state.opened, self.doubt, since=since, stayed=stayed),
-            pulses=state.pulses if stayed else {},
+            pulses=state.pulses if stayed else state.sites[site].pulses,
             voids=(*state.voids, (base, state.opened)) if self.doubt else state.voids,
         )
 

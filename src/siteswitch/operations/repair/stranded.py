@@ -85,8 +85,8 @@ async def _settle(means: Means, case: _Case, losses: dict[Version, Loss], replay
     site, (finding, revision, head, since) = means.site, case
 
     def never_committed() -> bool:
-        """If the old site's rows are intact, a write that is not among them never committed."""
-        required = site.journal.state.sites[site.peer_name].required.get("rows", 0)
+        """If the old site's rows are intact, a write that is not among them never committed. It may be this site."""
+        required = max(either.required.get("rows", 0) for either in site.journal.state.sites.values())
         presumed = finding.operation == DAMAGE or ((loss := losses.get(finding.version)) and loss.presumed)
         return (
             finding.finding == "maybe_lost" and not presumed and means.peer is not None and required < finding.version
