@@ -217,6 +217,7 @@ class Promises:
 
     def _no_false_alarm(self) -> Offences:
         """A line that blames the rows alone says that this very write is absent."""
+        reported = {f.version for f in self._findings if f.finding in cases.LOST and f.operation != cases.DAMAGE}
         for line in dict.fromkeys(f for f in self._findings if f.finding in cases.LOST and f.stores == ("rows",)):
             said = f"{line.operation} lists {line.key[1]} {show(line.version)} as {line.finding}"
             arrived = (w for w in self._commits[line.key] if w.revision.version not in self._lost)
@@ -225,6 +226,8 @@ class Promises:
             in_its_epoch = (v for v in in_its_epoch if not self._is_void(v))
             if line.version not in self._lost:
                 yield "true_report", f"{said}, though it arrived"
+            elif line.operation == cases.DAMAGE and line.version in reported:
+                yield "true_report", f"{said}, though a failover had reported it"
             elif any(line.version < other and epoch_of(other) == epoch_of(line.version) for other in in_its_epoch):
                 yield "true_report", f"{said}, though its own site had replaced it with a write that arrived"
 
