@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections.abc import Sequence
+from functools import partial
 from typing import Literal
 
 from siteswitch import clock, metrics
@@ -12,16 +13,21 @@ from siteswitch.catchup.tombstones import undeleted
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Intent
 from siteswitch.site import Site
+from siteswitch.waiting import batches, each
+
+_Copied = Literal["rows", "content", "blobs"]
 
 _PATIENCE_S = {"rows": 0.5, "content": 0.5, "blobs": 0.0}
 """How long a store's own replication may bring nothing before we copy. The blob store has none."""
 BACKLOG = 500
 """So many missing writes are not just the ones in flight, and looking for them is costly."""
+_CONTENT_PART = 350
+"""Late content goes two parts at a time, so that one is on the link while the other is looked for or stored."""
 
 
 async def ensure(
     site: Site,
-    store: Literal["rows", "content", "blobs"],
+    store: _Copied,
     intents: Sequence[Intent],
     poll_s: float,
     *,
@@ -34,6 +40,15 @@ async def ensure(
     """
     if store != "rows":
         intents = [intent for intent in intents if intent.body and intent.body.store == store]
+        if clock.now() >= overdue_at:
+            intents = await undeleted(site.stores, intents)  # By now a busy key has often been deleted.
+    work = partial(_ensure, site, store, poll_s=poll_s, overdue_at=overdue_at)
+    if store == "content" and clock.now() >= overdue_at:
+        return sum(await each(batches(intents, _CONTENT_PART), work, at_once=2))
+    return await work(intents)
+
+
+async def _ensure(site: Site, store: _Copied, intents: Sequence[Intent], poll_s: float, overdue_at: float) -> int:
     progressed_at, flawed = clock.now(), {}
     while intents:
         began = clock.now()
