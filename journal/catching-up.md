@@ -55,6 +55,44 @@ requests took over half a second, while that on its Cassandra was mostly wide op
 ([copying.py](catching-up/copying.py)), and batched reads saved no processor time there. What to try next is the blob store's rate of uploads, and not letting the
 heir take the files over while they are still seconds behind: their lag rose again at the end of every run.
 
+### What held the copies back
+
+We logged each phase of each step, and the windows once a second. All of this is from a machine that other work overloaded three to six times, with the
+lab in memory, so it shows mechanisms and no more.
+
+**The pacer.** It halved the copies in flight whenever one look found this site's keeper 60 ms behind the other's. With the link idle, 12 of 193 looks did,
+and only once two in a row. Each look in between gave back 5%, so the limit stayed at 4 to 20 copies throughout. The window on the other site's store grows only
+while requests wait for it, so it stayed at its narrowest too. At 1,000 writes a second, files took 46 s to catch up, and 17 s with the pacer off (one run each).
+The pacer now [wants a second look](congestion.md), and in the one later run whose log we read, it never left its upper limit.
+
+**Taking turns.** A content lane looked for 2,000 bodies, then fetched the missing ones in waves, and stored each wave while little was on the link. A third
+of those that it looked for had been deleted since. Now it asks the rows about deletes first, and works on two parts of 350 at a time. These are the seconds
+to catch up with 28 s of the standard mix at 900 writes a second, with no load meanwhile, on one lab and mostly in turn:
+
+| | Content | Files |
+| --- | --- | --- |
+| One step at a time | 19.2, 15.9, 17.2, 23.6, 23.0 | 9.1, 10.2, 8.0, 12.0, 10.0 |
+| **Two parts at a time** | 11.0, 16.3, 18.7, 19.4, 15.5 | 7.9, 10.8, 11.0, 9.5, 10.4 |
+
+The ranges overlap. Files, in parts of 64, gained nothing, since one lane already keeps Garage busy. They still go a step at a time.
+
+| Also suspected | What we found |
+| --- | --- |
+| A hot spot in the auditor | None. A copy costs it about 0.3 ms, spread over the driver, three windows and the event loop. |
+| Cassandra doing the work twice | It does. Each copy is replicated back to the writer, and its hint still arrives later. The keyspace spans both sites, so no write stays in one. |
+| Looking for files that are then copied anyway | A tenth to a third of a step, and the other lane uploads meanwhile. It must stay: in Garage a second upload that breaks off leaves no copy. |
+| A slow start | 2 to 3 s for content, mostly a new session to the other site's Cassandra. Files began within a second. |
+
+**Skipping what `retention.revisions` would remove anyway** was not built. These are the bodies in 30 s of the standard load, from drawing its keys:
+
+| | Written | Not deleted since, as now | Each key's newest three | Each key's newest |
+| --- | --- | --- | --- | --- |
+| Pages | 54,000 | 36,600 | 25,400 | 13,600 |
+| Files | 3,000 | 2,140 | 1,740 | 1,060 |
+
+Deletes already spare us most of a busy key's versions. To skip one safely, the three after it must be whole here before the mark passes it, and so a lane
+would have to copy out of order, or hold its mark through the whole backlog. That would save a fifth of the files.
+
 ### Copying only the newest body: dropped
 
 It saves copies, but lets a watermark pass a body that the site does not hold. Say that a page lists version 1 of a file, and version

@@ -95,6 +95,12 @@ After taking it back, our one run of that drill was at a load average of 170. It
 
 We also guessed that an idle journal's sparse entries look like trailing. They cannot, with a heartbeat every 100 ms.
 
+We have since [seen the pacer pinned](catching-up.md#what-held-the-copies-back) in just that way, on one busy machine: a step of 311 pages took 6.6 s.
+It is the likeliest cause. Reading the auditor again found two more, each of which would stop a lane for good with nothing in its log. Both now have a test, and neither has been seen on a lab.
+
+- A dead auditor's duties were dealt out among those that each thought alive. Two with different lists could each leave a lane to the other. Each duty now has a fixed order of heirs.
+- A duty is retried after any error, but a cancellation is no error. If a driver let one out, the duty's task ended and still counted as running.
+
 Next time there will be a reason on record: a lane that stands still for 5 s says what it is doing and how it last failed.
 
 ## One reader for a process's lanes
