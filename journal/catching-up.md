@@ -93,6 +93,25 @@ The ranges overlap. Files, in parts of 64, gained nothing, since one lane alread
 Deletes already spare us most of a busy key's versions. To skip one safely, the three after it must be whole here before the mark passes it, and so a lane
 would have to copy out of order, or hold its mark through the whole backlog. That would save a fifth of the files.
 
+### On a quiet machine
+
+`bench behind`, with the same logging: one run from before both changes, then three with them. Every verdict was `pass`, with no failed write.
+
+| | CPU-seconds waiting for the host | Command, s | Pause, s | Write p99, ms | Caught up after, s: rows | content | files |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 95 | 31.7 | 0.38 | 753 | 24 | 26 | 24 |
+| After | 126 | 25.3 | 0.30 | 471 | 23 | 21 | 21 |
+| After | 14 | 23.9 | 0.39 | 465 | 21 | 23 | 19 |
+| After | 27 | 24.0 | 0.30 | 452 | 23 | 19 | 16 |
+
+The last three columns are from samples 2 s apart. An earlier run of the old code took 26.2 s, so the gain may be smaller than this suggests. **The target of 20 s is still missed.**
+
+Here the pacer had one false alarm, in the old run, which held it at 100 copies or fewer for the second half. The lanes copied about 38,000 rows, 33,000 pages and 3,900 files. Pages that
+were looked for fell from 111,000 to 66,000. An auditor used 0.7 of a core, and a fifth of the machine was idle.
+
+Files are no longer last. The two rows lanes spent 33 to 38 s between them in `fetch_rows`, at 0.75 s for 800 rows: it crosses the link three or four times, one
+after another, and then stores. Two parts at a time should help there too, and is not built. The lanes would all have to end by 17 s, so that alone is not enough.
+
 ### Copying only the newest body: dropped
 
 It saves copies, but lets a watermark pass a body that the site does not hold. Say that a page lists version 1 of a file, and version
