@@ -19,7 +19,7 @@ It does not check bodies. The lab was in memory, on a busy machine. The exceptio
 | | 1.2 and 2 s; 2 and 2 s | 2,311; 901 | The same |
 | The same, after the first change below | 1.2 and 2 s; 2 and 2 s | None | |
 | | 3 and 2 s | 5,922 | "This site cannot be sure of its data" |
-| The same, after both | 2 and 5 ms; 3 and 2 s; 5 and 2 s | None | |
+| The same, after both | 2 and 5 ms; 1.2 and 2 s; 3 and 2 s; 5 and 2 s | None | |
 
 A process refused all but 64 requests at a time once every tick of its event loop had been 20 ms late for a second. At 6,000 reads a second, 256
 of them take 40 ms, which is just enough if the clients fall into step. One short turn starts the second afresh, which may be why three tries at `705eb8d`, on a busy machine
@@ -34,7 +34,18 @@ The rule was made for writes, which take many turns each. It did reads no good: 
 | Fewer connections in the benchmark | It hides the fault. |
 | Never refuse a read | Reads that wait for a store would pile up with no bound. |
 | A higher limit for reads, in the same count as writes | 64 reads in hand would shut out every write. |
-| **Count them apart, and refuse reads beyond 1,000** | A thousand are 0.15 s of work if cached, and 0.35 s if not. Under a flood of writes, reads now keep their share of the process. |
+| Count them apart, and refuse reads only beyond 1,000 | Our first fix. Under a flood of writes, reads took the process, and the drill `overload` failed. |
+| **The same, but while writes are being refused, both share the 64 places** | A thousand reads are 0.15 s of work if cached, and 0.35 s if not. A flood of writes is handled as before. |
+
+These are all our runs of `overload`, on labs in memory and a machine with 32 threads that other work overloaded. ‡ marks a run whose clients could not keep up, which is a premise of the drill.
+The four at a load under 80 alternated.
+
+| Rule | Load average | Verdict | Writes taken in the flood | Median read, s |
+| --- | --- | --- | --- | --- |
+| The old one | 116; 76; 49 | Pass; pass; pass | 2,952; 6,205; 8,511 | 0.51; 0.44; 0.45 |
+| Counted apart | 107; 115 | Fail ‡; fail ‡ | 431; 390 | 5.3; 3.0 |
+| Shared while writes are refused | 160; 119; 122 | Inconclusive ‡; fail ‡; fail ‡ | 3,676; 3,225; 3,027 | 0.54; 0.58; 0.98 |
+| | 64; 51 | Pass; pass | 5,936; 9,050 | 0.45; 0.43 |
 
 ## A lease that ran out in a freeze
 
