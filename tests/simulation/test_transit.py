@@ -3,6 +3,7 @@
 import asyncio
 from dataclasses import replace
 
+from siteswitch.auditor import lanes
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -43,3 +44,24 @@ async def read_a_file_that_does_not_come(world, clients, faults, operator):
 
 def test_only_the_first_read_waits_for_a_store_that_is_behind():
     assert run_script(read_a_file_that_does_not_come, Layout(web_processes=1)).offences == []
+
+
+async def read_a_page_whose_file_is_cached_as_absent(world, clients, faults, operator):
+    evict, let_go = lanes._evict_on_arrival, asyncio.Event()
+
+    async def late(site, waiting):
+        await let_go.wait()
+        await evict(site, waiting)
+
+    lanes._evict_on_arrival = late  # The script has a process of its own.
+    await asyncio.sleep(2)
+    await clients.read(FILE, "west")
+    await clients.write(clients.new_put(FILE), "east")
+    await clients.write(replace(clients.new_put(PAGE), links=(FILE,)), "east")
+    await asyncio.sleep(2)
+    assert [(await clients.read(key, "west")).outcome for key in (FILE, PAGE, FILE)] == ["absent", "found", "found"]
+    let_go.set()
+
+
+def test_once_a_page_is_served_so_is_its_file_though_the_cache_trails():
+    assert run_script(read_a_page_whose_file_is_cached_as_absent, Layout()).offences == []

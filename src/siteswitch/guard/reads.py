@@ -211,6 +211,8 @@ class Reader:
         if not await holds() and not await self._transit.arrival(link.version, holds):
             self._alarm.sound(row.head)
             raise Missing("A file that it lists is missing at this site.")
+        if row.head.version < link.version:  # The cache trails, and would go on hiding the file from this reader.
+            await self._stores.evict([(link.key, link.version)], failed=set())
 
 
 def intact(key: Key, entry: bytes) -> tuple[CachedRow, Payload | None] | None:
