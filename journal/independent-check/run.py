@@ -567,10 +567,11 @@ class Breaker(Operator):
             await self.clients.sweep([new], [key for key in self.clients.touched if "/once-" in key], 3, "switched")
 
     async def episode_standby_catches_up(self):
-        """Rows arrive in no order after a stall. Pages that list files are read at the standby all the while."""
+        """Rows arrive in no order, and before their evictions. The standby has cached "no such file"."""
         standby, before = other(self.clients.writer), set(self.clients.lists)
-        await self.lab("stall", "rows", undo=("unstall", "rows"))
-        for _ in range(6):
+        for store in ("rows", "cache"):
+            await self.lab("stall", store, undo=("unstall", store))
+        for _ in range(4):
             await asyncio.gather(self.clients.flood(200), self.wait(1, 3))
         pages, room = sorted(self.clients.lists.keys() - before), asyncio.Semaphore(16)
 
@@ -578,8 +579,9 @@ class Breaker(Operator):
             async with room:
                 return (await self.clients.read_with_files(standby, page))["status"]
 
-        await self.mend()
-        until = self.record.now() + 15
+        await asyncio.gather(*(self.clients.read(standby, file) for file in {self.clients.lists[p] for p in pages}))
+        await self.end("rows")
+        until = self.record.now() + 8
         while pages and self.record.now() < until:
             pages = [
                 p for p, status in zip(pages, await asyncio.gather(*map(read, pages)), strict=True) if status != 200
