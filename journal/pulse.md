@@ -124,6 +124,9 @@ current too, and the writer served older rows until the next pulse.
 
 That leaves a backup from between that and the first pulse, a fraction of a second, with the auditors down from then on. The next pulse still finds it.
 
+It also leaves a site that fenced itself for a switch and then took the writes back, since no drain or promotion lets its scribe raise the mark. In seed 7000349 at `521ecea`, with the
+auditors killed, a backup from that pause served an older row 0.1 s before the search found it out. This is not mended. The search could raise the mark as far as it has read.
+
 ## A presumed write is maybe lost
 
 A write that was open when its database went back is presumed committed, and was reported `lost` if no site had it. In seed 2009898, five such lines named writes that had never committed.

@@ -96,6 +96,23 @@ They followed the source as it changed, on a busy machine. From 2,000,000 on, on
 The first two failures were a new rule's, and [the third](repair-found-by-seeds.md) the system's. Plain seeds found little. Most of the faults below came from
 a stricter judge, from new detours, and from reading the logs of seeds that had passed.
 
+Another 500 passed at `5d47d3b`. Then came these. All but the first also had `writes_once`, `fresh_reads` and the rule against silent losses applied to seeds whose stores lose data.
+
+| Commit | Seeds | From | Made to take | Failed |
+| --- | --- | --- | --- | --- |
+| `25fda9b` | 400 | 3,000,000 |  |  |
+| `a053580`, before a rebase | 300 | 3,000,400 |  | Two, under the stricter rules only, by the simulated cache's snapshot |
+| The same, before its last fix | 300 | 4,000,000 | Held calls | 4000011, 4000249 |
+| `fa64732` | 100 | 5,000,000 | Held calls | 5000046 |
+| `e025b3f` | 100 | 5,000,100 | A restore |  |
+| `94aaee2`, `a088b8f`, `521ecea`, `71a78a5` | 600 | 7,000,000 | Either, in every second hundred | 7000349, under the stricter rules only |
+
+In 4000011 and 4000249 a line was `maybe_lost` for an older write, but named a newer one whose row had arrived. The repair closed it as never committed. It did the same to any line
+that a report had left unchecked. Those now end as `restored`. The other two are in [pulse](pulse.md).
+
+The detour that holds calls came from [a fault that no seed had found](losses.md#one-loss-with-two-findings). With that fix taken out, 1 of 72 such seeds finds it.
+It found no other fault of that kind.
+
 ## What the judge could not see
 
 Three faults were found by other means after 100,000 seeds had passed over them. Each rule below has a case in `test_safeguards.py` that breaks it with the fix taken out.
