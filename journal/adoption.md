@@ -114,3 +114,20 @@ their tombstones. `tests/adoption/test_losses.py` has the pair.
 A transaction is known only by its stranded rows. So one whose rows were *all* deleted, such as the exchange of one voucher for another that is
 then redeemed, does not join its neighbours. The old site's tombstones could name some of those, but would also join everything that one
 clean-up had deleted. Storing each loss's transaction would settle it, and needs a migration.
+
+## A writer with empty tables
+
+The independent check wiped the writer's database and followed the manual: create the tables, and run `adopt`. In between, the writer served the
+empty tables, and the guard acknowledged 1,281 commits that no trigger had seen. `adopt` then refused, for those rows. Our tests had wiped only the standby.
+
+There were two wrong guesses. Reads at the writer were let through "since a report lists what is lacking", but no report lists a table that is not adopted.
+And a commit with no trigger was taken for a change to tables that nobody had adopted, which is also what a lost trigger looks like.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse whenever `adopt.tables` names a table that is not adopted | The application must run on the guard before the first `adopt`. |
+| Note the tables as unfinished when `adopt` installs its schema | It misses a backup from before a table was adopted. |
+| Refuse while the harness holds live rows of a table that is not adopted here | Taken. It needs no new state. |
+
+A commit that wrote something and has no intent now costs one more query. Django's `migrate` is exempt, since it must make the tables.
+A failover to a site whose first copy is unfinished used to serve half a table, and now serves none.

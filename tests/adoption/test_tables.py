@@ -10,6 +10,7 @@ import pytest
 from siteswitch import guard
 from siteswitch.controller.inspect import check
 from siteswitch.site.wiring import open_site
+from siteswitch.stores.postgres import PostgresRows
 
 SCHEMA = """
     CREATE TYPE mood AS ENUM ('calm', 'cross');
@@ -27,6 +28,8 @@ SCHEMA = """
     CREATE TRIGGER count_visit AFTER INSERT ON posts FOR EACH ROW EXECUTE FUNCTION count_visit();
     CREATE TABLE log (line text)"""
 ODD = '"Odd ""name"" %s"'
+MIGRATED = f"""{SCHEMA}; ALTER TABLE posts DROP length, ADD stars int NOT NULL, ADD luck float8;
+    ALTER TABLE posts RENAME words TO body"""
 TABLES = "users", "posts", ODD
 ADOPT = '\n[adopt]\ntables = ["users", "post*", "Odd*"]\n'
 REFUSED = pytest.raises(asyncpg.InsufficientPrivilegeError, match="siteswitch refuses")
@@ -308,12 +311,7 @@ async def test_a_wiped_standby_serves_nothing_until_it_is_adopted_again(app):
     app.lab.start(*nodes)
     app.rejoin()
     assert "not been adopted" in app.lab.run("switch", "--to", app.standby)[1]["reason"]
-    await app.sql(
-        app.standby,
-        SCHEMA
-        + "; ALTER TABLE posts DROP length, ADD stars int NOT NULL, ADD luck float8;"
-        + "ALTER TABLE posts RENAME words TO body",
-    )
+    await app.sql(app.standby, MIGRATED)
     async with app.guard(app.standby) as standby:
         with pytest.raises(guard.Unavailable):
             await standby.expect_read()
@@ -322,6 +320,40 @@ async def test_a_wiped_standby_serves_nothing_until_it_is_adopted_again(app):
     assert await app.agree(*TABLES) == before
     app.switch()
     await app.write("INSERT INTO users (email) VALUES ('after the wipe')")
+
+
+async def test_a_wiped_writer_serves_and_commits_nothing_until_it_is_adopted_again(app):
+    before = await app.agree(*TABLES)
+    nodes = [node.name for node in app.lab.nodes(app.writer, "rows")]
+    app.lab.wipe(*nodes)
+    app.lab.start(*nodes)
+
+    async def restored():
+        return "not been adopted" in app.lab.run("status")[1].get("sites", {}).get(app.writer, {}).get("note", "")
+
+    async def expect_refusals():
+        async with app.guard() as writer:
+            with pytest.raises(guard.Unavailable):
+                await writer.expect_read()
+        with pytest.raises(guard.Unavailable):
+            await app.write("INSERT INTO users (id, email) OVERRIDING SYSTEM VALUE VALUES (-1, 'too early')")
+
+    await app.until(restored, 120)
+    await app.sql(app.writer, MIGRATED)
+    await expect_refusals()
+    # The states in which `adopt` can be stopped: with its functions installed, and with a table taken but not filled.
+    rows = PostgresRows(app.lab.config().places[app.writer].rows[0])
+    await rows.tables.install()
+    await expect_refusals()
+    parity = 1 - app.lab.config().sites.index(app.writer)
+    await rows.tables.call("take", "public.users", "table:users", True, False, parity)
+    await rows.close()
+    await expect_refusals()
+
+    app.must("adopt")
+    assert await app.agree(*TABLES) == before
+    await app.write("INSERT INTO users (email) VALUES ('after the second wipe')")
+    assert len(await app.agree(*TABLES)) == len(before) + 1
 
 
 async def test_removal_leaves_the_data_and_nothing_else(app):

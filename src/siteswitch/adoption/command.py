@@ -66,7 +66,7 @@ async def remove(job: Job, names: Sequence[str]) -> None:
     """With no names, everything. The writer stops making revisions first, and they are forgotten last."""
     _need_standby(job, "member", "abandoned")
     sites = job.sites
-    known = {kind for at in sites.values() for kind in await at.adopted()}
+    known = {kind for at in sites.values() for kind in [*await at.adopted(), *(await at.standing()).unfilled]}
     kinds = sorted(kind for kind in known if not names or table_of(kind) in names)
     if unknown := sorted(set(names) - set(map(table_of, known))):
         raise Refusal(
@@ -101,6 +101,8 @@ async def remove(job: Job, names: Sequence[str]) -> None:
 
 
 async def _forget(job: Job, at: Tables, kinds: list[str]) -> None:
+    if (await at.standing()).unfilled:
+        await patiently(at.install)  # Its database was lost, and has only the revisions back.
     for kind in kinds if await at.installed() else ():
         after = ""
         while after := await patiently(partial(at.call, "forget_page", kind, after, _PAGE)):

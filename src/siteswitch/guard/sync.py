@@ -148,13 +148,16 @@ class SyncGuard:
             raise
         transaction.version = self.commit(connection)
 
-    def commit(self, connection: Any) -> Version:
-        """As `Guard.commit`. The connection is used only on the caller's thread."""
+    def commit(self, connection: Any, *, migration: bool = False) -> Version:
+        """As `Guard.commit`. The connection is used only on the caller's thread.
+
+        A `migration` may change tables that are not adopted at a site that is waiting for `adopt`.
+        """
 
         async def on_loop(step: Callable[[Transactions], Awaitable[R]]) -> R:
             return self.run(lambda guard: step(guard.transactions))
 
-        return blocking(transactions.commit(connection, on_loop))
+        return blocking(transactions.commit(connection, on_loop, migration=migration))
 
     def run(self, work: Callable[[Guard], Awaitable[R]]) -> R:
         """Await `work(guard)` on the guard's loop. It must not block, and it goes on if the caller is interrupted."""

@@ -21,7 +21,7 @@ from siteswitch.protocol.messages import Read
 from siteswitch.protocol.transactions import MAX_ROWS, table_of
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
-from siteswitch.stores.base import Floors
+from siteswitch.stores.base import Floors, StoreError
 from siteswitch.waiting import Batcher, together
 
 R = TypeVar("R")
@@ -65,6 +65,19 @@ class Transactions:
             raise Unavailable("This process has not heard from the keepers yet.")
         first = await self._intents[any(intent.deleted for intent in intents)].submit(intents)
         return first, self._writer.floors()
+
+    async def expect_unadopted(self) -> None:
+        """No trigger has seen a transaction's changes. That proves nothing if the database has lost its triggers."""
+        tables, floors = self._site.stores.tables(), self._writer.floors()
+        assert tables
+        try:
+            standing = await tables.standing()
+        except StoreError as error:
+            raise Unavailable("This site's database does not answer.") from error
+        if standing.floors.rows < floors.rows:
+            raise Unavailable("This site's database is still catching up.")
+        if standing.unfilled:
+            raise Unavailable(f"This site's tables are not whole: {standing.flaw}.")
 
     async def settle(self, first: Version, count: int, fate: Fate) -> None:
         self._fates.submit([(first + offset, fate) for offset in range(count)])
@@ -150,10 +163,12 @@ async def roll_back(connection: Any) -> bool:
     return True
 
 
-async def commit(connection: Any, on_loop: OnLoop) -> Version:
+async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False) -> Version:
     first = 0
     try:
-        intents = await _intents(connection)
+        intents, wrote = await _intents(connection)
+        if wrote and not intents and not migration:
+            await on_loop(lambda journal: journal.expect_unadopted())
         retry_until = None
         while intents:
             first, floors = await on_loop(lambda journal: journal.intend(intents))
@@ -189,11 +204,13 @@ async def commit(connection: Any, on_loop: OnLoop) -> Version:
     return first + len(intents) - 1
 
 
-async def _intents(connection: Any) -> list[Intent]:
-    settings = "SELECT current_setting('siteswitch.watched', true) AS a, current_setting('transaction_isolation') AS b"
-    [(watched, isolation)] = await query(connection, settings)
+async def _intents(connection: Any) -> tuple[list[Intent], bool]:
+    """And whether the transaction has written anything at all."""
+    settings = """SELECT current_setting('siteswitch.watched', true) AS a,
+                         current_setting('transaction_isolation') AS b, pg_current_xact_id_if_assigned() IS NOT NULL AS c"""
+    [(watched, isolation, wrote)] = await query(connection, settings)
     if watched != "on":
-        return []
+        return [], wrote
     rows = await query(connection, f"SELECT * FROM siteswitch_tables.checked_changes({MAX_ROWS + 1})")
     if rows and isolation != "read committed":
         raise InvalidRequest("A transaction that changes an adopted table must be READ COMMITTED.")
@@ -201,7 +218,7 @@ async def _intents(connection: Any) -> list[Intent]:
         raise InvalidRequest(f"A transaction may change at most {MAX_ROWS:,} rows of adopted tables.")
     for kind, name, _ in rows:
         check_name(kind, name)
-    return [Intent((kind, name), deleted=deleted, part=part) for part, (kind, name, deleted) in enumerate(rows, 1)]
+    return [Intent((kind, name), deleted=gone, part=part) for part, (kind, name, gone) in enumerate(rows, 1)], wrote
 
 
 def check_name(kind: str, name: str) -> None:

@@ -59,15 +59,15 @@ class Viewer:
             rows = [delete for delete in unapplied if delete.part]
             if standing.floors.tombstones < floor or standing.floors.rows < rows_floor:
                 problem = "This site's database is still catching up."
-            # At the writer, a report lists the rows that are lacking.
-            elif standing.undead or (standing.gaps and state.writer != site.name):
+            # At the writer, a report lists the rows that did not fit.
+            elif standing.unfilled or standing.undead or (standing.gaps and state.writer != site.name):
                 problem = f"This site's tables are not whole: {standing.flaw}."
             elif rows:
                 await site.stores.rows[0].apply(rows)
                 problem = "This site's database has not applied a delete."
             else:
                 break
-            if clock.now() > deadline or (standing.gaps and standing.unfinished):
+            if clock.now() > deadline or standing.unfilled:
                 raise Unavailable(problem)
             await asyncio.sleep(0 if rows else 0.02)
         era = f"{state.operation}.{state.promoted:d}.{state.sites[site.name].required.get('rows', 0)}"

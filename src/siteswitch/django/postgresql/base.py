@@ -42,7 +42,7 @@ class DatabaseWrapper(base.DatabaseWrapper):
         scope = current()
         try:
             with self.wrap_database_errors:
-                self.last_version = scope.noting(lambda: guard().commit(self.connection))
+                self.last_version = scope.noting(lambda: guard().commit(self.connection, migration=self._migrating))
         except BaseException:
             self.run_on_commit = []  # Django clears them only after its own errors.
             raise

@@ -27,10 +27,22 @@ _SETTINGS = """
     SET bytea_output = hex SET lc_monetary = 'C' SET search_path = siteswitch_tables, siteswitch, pg_temp
     SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off
     SET enable_hashjoin = off SET enable_mergejoin = off SET jit = off"""
-_PRESENCE = f"""
-    SELECT f.*, to_regnamespace('{_SCHEMA}') IS NOT NULL AS installed,
-           EXISTS (SELECT FROM heads WHERE key > '{TABLE}' AND key < '{TABLE}\\377') AS has_rows
-    FROM floors f"""
+_INSTALLED = f"to_regnamespace('{_SCHEMA}') IS NOT NULL"
+# The tables that have rows in the harness, but for the `known` ones. It takes one look at the index for each table.
+_STRAY = rf"""ARRAY(
+    WITH RECURSIVE stored (prefix) AS (
+        SELECT '{TABLE}'::bytea UNION ALL
+        SELECT (SELECT substr(key, 1, position('\x00'::bytea IN key) - 1) FROM heads
+                WHERE key > prefix || '\x01'::bytea AND key < '{TABLE}\377' ORDER BY key LIMIT 1)
+        FROM stored WHERE prefix IS NOT NULL)
+    SELECT kind FROM stored, convert_from(prefix, 'UTF8') kind
+    WHERE CASE WHEN kind <> ALL ({{known}}) THEN (
+        SELECT true FROM heads WHERE key > prefix AND key < prefix || '\x01'::bytea AND NOT deleted
+        ORDER BY key LIMIT 1)
+    END) AS stray"""
+_PRESENCE = f"SELECT f.*, {_INSTALLED} AS installed, {_STRAY.format(known='ARRAY[]::text[]')} FROM floors f"
+_KNOWN = f"ARRAY(SELECT kind FROM {_SCHEMA}.adopted WHERE enforced OR relation IS NULL)"
+_STANDING = f"SELECT *, {_STRAY.format(known=_KNOWN)} FROM floors, {_SCHEMA}.standing($1, $2)"
 _RETRIED_AT_ONCE = 500
 
 
@@ -43,8 +55,10 @@ class Fitness(Struct, frozen=True):
     """Which first copy is not finished, if any."""
     misfit: str = ""
     """A row that its table cannot take, if any."""
+    unfilled: frozenset[str] = frozenset()
+    """The kinds of the tables that have yet to get their rows. Until then not even the writer serves any."""
     gaps: bool = False
-    """A table lacks rows, as opposed to trailing."""
+    """A table could not take rows, and has no older form of them."""
     undead: bool = False
     """A table would not let go of a deleted row."""
 
@@ -84,7 +98,7 @@ class Tables:
         return tuple((await self.database.fetch(sql, *args, timeout_s=6 * TIMEOUT_S))[0])
 
     async def installed(self) -> bool:
-        return bool((await self.database.fetch(_PRESENCE))[0]["installed"])
+        return bool(await self.database.value(f"SELECT {_INSTALLED}"))
 
     async def install(self) -> None:
         definitions = script(*(f"adopted/{name}" for name in _SCRIPTS))
@@ -115,14 +129,12 @@ class Tables:
         if not self._installed:
             [row] = await self.database.fetch(_PRESENCE)
             if not row["installed"]:
-                unfinished = "its tables have not been adopted" if row["has_rows"] else ""
+                unfinished = "its tables have not been adopted" if row["stray"] else ""
                 unapplied = frozenset(delete.version for delete in deletes)
-                return Fitness(Floors(row[0], row[1]), unapplied, None, unfinished, gaps=row["has_rows"])
+                return Fitness(Floors(row[0], row[1]), unapplied, None, unfinished, unfilled=frozenset(row["stray"]))
         try:
             [row] = await self.database.fetch(
-                f"SELECT * FROM floors, {_SCHEMA}.standing($1, $2)",
-                [from_key(delete.key) for delete in deletes],
-                [delete.version for delete in deletes],
+                _STANDING, [from_key(delete.key) for delete in deletes], [delete.version for delete in deletes]
             )
         except StoreError:
             was, self._installed = self._installed, False
@@ -130,14 +142,16 @@ class Tables:
                 return await self.standing(deletes)
             raise
         self._installed = True
-        names = ", ".join(map(table_of, row["unfinished"]))
+        kinds = sorted(row["unfinished"] + row["stray"])
+        names = ", ".join(map(table_of, kinds))
         return Fitness(
             Floors(row[0], row[1]),
             frozenset(row["unapplied"]),
             json.loads(row["tokens"]),
             names and f"its first copy of {names} is not finished",
             row["problem"] or "",
-            row["gaps"] or any(kind.startswith(TABLE) for kind in row["unfinished"]),
+            frozenset(kind for kind in kinds if kind.startswith(TABLE)),
+            row["gaps"],
             row["undead"],
         )
 

@@ -160,6 +160,10 @@ BEGIN
     IF current_setting('transaction_isolation') <> 'read committed' OR cardinality(changes) <> size THEN
         RAISE EXCEPTION 'siteswitch cannot seal this transaction: it is not READ COMMITTED, or has changed more rows';
     END IF;
+    -- A table that is still being filled would let an insert take the place of a row that is yet to come.
+    IF EXISTS (SELECT FROM adopted WHERE NOT whole AND kind IN (SELECT kind FROM unnest(changes))) THEN
+        RETURN 'FENCED';
+    END IF;
     refusal := record(changes, tombstones_floor, rows_floor);
     IF refusal IS NULL THEN
         DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed';
