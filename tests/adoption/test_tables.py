@@ -122,7 +122,12 @@ async def test_a_stopped_first_copy_is_never_caught_up_and_resumes_under_writes(
     await editors
     assert 0 < users["copied"] < users["rows"] == 30_002
     assert len(await app.agree(*TABLES)) > 30_504
-    assert app.must("status")["sites"]["west"]["stores"]["rows"]["behind_keys"] == 0
+
+    async def verified():
+        """The watermark follows the last edit by a moment."""
+        return app.must("status")["sites"]["west"]["stores"]["rows"]["behind_keys"] == 0
+
+    await app.until(verified, 10)
     assert app.must("adopt")["tables"]["users"] == {"rows": 30_002, "copied": 0, "mended": 0}
 
 

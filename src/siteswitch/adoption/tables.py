@@ -102,6 +102,9 @@ async def adopt(job: Job, plan: Plan) -> None:
     await job.await_standby()
     for name in chosen[writer]:
         await _audit(job, TABLE + name, spare=name not in plan.overwritten)
+    for name in chosen[writer]:  # Only now, since the audits may have put their parents back.
+        for constraint, rows in (await job.here.orphans(TABLE + name)).items():
+            job.problems.append(f"{rows:,} rows of {name} break the foreign key {constraint}. Correct or delete them.")
     for site, tables in job.sites.items():
         await patiently(tables.place_again)
         if misfit := (await tables.standing()).misfit:
@@ -188,5 +191,3 @@ async def _audit(job: Job, kind: str, *, spare: bool) -> None:
         return
     for tables in job.sites.values():
         await patiently(partial(tables.mark_whole, kind))
-    for constraint, rows in (await job.here.orphans(kind)).items():
-        job.problems.append(f"{rows:,} rows of {name} break the foreign key {constraint}. Correct or delete them.")

@@ -207,7 +207,8 @@ async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False) -
 async def _intents(connection: Any) -> tuple[list[Intent], bool]:
     """And whether the transaction has written anything at all."""
     settings = """SELECT current_setting('siteswitch.watched', true) AS a,
-                         current_setting('transaction_isolation') AS b, pg_current_xact_id_if_assigned() IS NOT NULL AS c"""
+                         current_setting('transaction_isolation') AS b,
+                         pg_current_xact_id_if_assigned() IS NOT NULL AS c"""
     [(watched, isolation, wrote)] = await query(connection, settings)
     if watched != "on":
         return [], wrote
