@@ -105,7 +105,7 @@ Another 500 passed at `5d47d3b`. Then came these. All but the first also had `wr
 | The same, before its last fix | 300 | 4,000,000 | Held calls | 4000011, 4000249 |
 | `fa64732` | 100 | 5,000,000 | Held calls | 5000046 |
 | `e025b3f` | 100 | 5,000,100 | A restore |  |
-| `94aaee2`, `a088b8f`, `521ecea`, `71a78a5` | 600 | 7,000,000 | Either, in every second hundred | 7000349, under the stricter rules only |
+| `94aaee2`, `a088b8f`, `521ecea`, `71a78a5` | 700 | 7,000,000 | Either, in every second hundred | 7000349, under the stricter rules only |
 
 In 4000011 and 4000249 a line was `maybe_lost` for an older write, but named a newer one whose row had arrived. The repair closed it as never committed. It did the same to any line
 that a report had left unchecked. Those now end as `restored`. The other two are in [pulse](pulse.md).
