@@ -51,8 +51,25 @@ We had guessed that the database was the limit, at 16 µs a loss under one lock.
 
 ## Results
 
-In `lost-rows`, with the profiler on and at a load of 85 to 135, the scribe's processor time for the promotion fell from 1.56 s to 0.91 and 0.93, and the
-controller's for the report from 2.1 s to 1.4.
+`3e8ff3d` and `94e0749` in turn, three times, on a 32-thread machine that ran nothing else, with the lab on its disk. The first pair waited most for the host.
 
-Setting aside 57,000 rows of 2 KB that are here took 3.2 to 3.7 s in one stream, and 2.1 to 2.6 s in four, once 3.8, at loads of 85 to 165. The server's processor time
-rose from 2.9 s to about 4.6, as the streams contend for the log and for the ends of the indexes.
+| Seconds | Before | After |
+| --- | --- | --- |
+| `lost-rows`: the promotion | 1.76, 1.55, 1.57 | 1.34, 0.82, 0.88 |
+| The scribe's processor time in it | 1.26, 1.18, 1.24 | 0.91, 0.68, 0.72 |
+| From the command to its end | 2.36, 2.13, 2.14 | 1.97, 1.34, 1.41 |
+| From the command to the report's end | 4.55, 4.23, 4.14 | 4.13, 3.41, 3.16 |
+| `strand.py`: 57,000 losses whose rows never came | 0.72, 0.54, 0.52 | 0.39, 0.37, 0.34 |
+| The same with their rows of 2 KB here | 3.52, 3.36, 3.16 | 1.90, 1.53, 1.59 |
+| The server's processor time for that | 3.35, 3.19, 3.04 | 4.62, 4.11, 4.22 |
+
+The report's own step hardly changed: 1.7 to 2.1 s against 1.9 to 2.1. Its gain is nearly all the promotion's.
+
+One run of `emergency` with rows stalled followed there, at `94e0749`. Writes opened after 1.93 s and the report took 4.75 s, but the repair took 39.1 s.
+That machine waited 1,588 processor seconds for its host, against 121 and 240 in [the earlier runs](repairing.md#results), so the repairs cannot be compared.
+
+**The rejoin showed no gain from the split.** Setting aside took 9.9 s in that run, six times what `strand.py` takes, and the repair began after 12 s.
+The old site's database has then just recovered from a crash, with a cold cache, and writes every row to its log again, in the lab's segments of 2 MiB.
+We suspect the disk rather than the locks, and did not find out. Marking a row as stranded where it lies would avoid the copy, and needs a new column.
+
+A run on the busy machine, at a load of 150, passed every check, but its clients were 6 s late and its times mean nothing.
