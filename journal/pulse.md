@@ -124,8 +124,9 @@ current too, and the writer served older rows until the next pulse.
 
 That leaves a backup from between that and the first pulse, a fraction of a second, with the auditors down from then on. The next pulse still finds it.
 
-It also leaves a site that fenced itself for a switch and then took the writes back, since no drain or promotion lets its scribe raise the mark. In seed 7000349 at `521ecea`, with the
-auditors killed, a backup from that pause served an older row 0.1 s before the search found it out. This is not mended. The search could raise the mark as far as it has read.
+It also left a site that fenced itself for a switch and then took the writes back, since no drain or promotion let its scribe raise the mark. In seed 7000349 at `521ecea`, with the
+auditors killed, a backup from that pause served an older row 0.1 s before the search found it out. The search, which each new scribe makes, now raises the mark as far as it has read.
+It leaves a mark that has fallen, since that may be the only sign of a restore.
 
 ## A presumed write is maybe lost
 

@@ -370,6 +370,37 @@ def test_a_backup_from_when_the_writer_was_the_standby_is_not_believed(move):
     assert run_script(partial(restore_to_before_the_move, move), Layout()).offences == []
 
 
+async def restore_to_an_aborted_switch(world, clients, faults, operator):
+    rows, _ = await back_up_as_the_marks_stand_still(world, clients, faults)
+    fence, backups = rows.fence, []
+
+    async def back_up_once_fenced(epoch, *, writable):
+        done = await fence(epoch, writable=writable)
+        if not writable and not backups:
+            backups.append(copy.deepcopy(rows.tables))
+            world.kill("west-scribe-0")
+        return done
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(rows, "fence", back_up_once_fenced)
+        await operator.order(Switch("west", max_pause_s=2))
+    await asyncio.sleep(5)
+    assert (await clients.write(clients.new_put(FILE), "east")).outcome == "acknowledged"
+    await asyncio.sleep(2)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(rows, "pulse", unreachable)
+        patch.setattr(rows, "holds", unreachable)
+        rows.restore(backups[0])
+        await asyncio.sleep(1)
+        assert (await clients.read(FILE, "east")).outcome == "unavailable"
+    world.start("east-auditor-0")
+    world.start("west-scribe-0")
+
+
+def test_a_backup_from_the_pause_of_an_aborted_switch_is_not_believed():
+    assert run_script(restore_to_an_aborted_switch, Layout(caches=0)).offences == []
+
+
 async def restore_the_old_site(restored, back, world, clients, faults, operator):
     rows, backup = await back_up_as_the_marks_stand_still(world, clients, faults)
     await asyncio.sleep(0.5)

@@ -59,12 +59,13 @@ class Office:
         await repeat("settling abandoned intents", self._settle_abandoned, 0.25)
 
     async def _raise_floor(self, drained: list[str]) -> None:
-        """A backup from when this site was the standby is believed with no pulse, so its mark must give it away, even
+        """A backup from when this site was fenced is believed with no pulse, so its mark must give it away, even
         if the auditors are down. `drained` has the lives in which a switch has just found every row."""
         site, term = self._site, self.term
         if drained:
             await term.make_safe(term.state.opened)
             await site.stores.advance("rows", 0, term.state.opened, drained)
+        await term.changed.until(lambda: len(term.lives) == len(site.stores.rows), math.inf)  # Each search raises it.
         mark, published = (await site.stores.marks())["rows"], term.state.sites[site.name].marks
         if mark > published.get("rows", 0):
             term.amend_site(site.name, marks=published | {"rows": mark})

@@ -24,7 +24,7 @@ async def take_pulse(site: Site, term: Term, shard: int) -> None:
     """If the shard may have lost a commit since the last time, the site's rows are distrusted when this returns."""
     rows = site.stores.rows[shard]
     life = await rows.life()
-    if (unsearched := life != term.lives.get(shard)) and await _lacks_a_commit(site, term, shard):
+    if (unsearched := life != term.lives.get(shard)) and await _lacks_a_commit(site, term, shard, life):
         log.warning("shard %d lacks a write that it had committed", shard + 1)
         term.distrust(site.name, "rows")
     last = term.state.pulses.get(shard, 0)
@@ -42,18 +42,23 @@ async def take_pulse(site: Site, term: Term, shard: int) -> None:
     term.state = replace(term.state, pulses=term.state.pulses | {shard: beat if intact else 0})
 
 
-async def _lacks_a_commit(site: Site, term: Term, shard: int) -> bool:
-    """Of those above its watermark that the journal knows of."""
+async def _lacks_a_commit(site: Site, term: Term, shard: int, life: str) -> bool:
+    """Of those above its watermark that the journal knows of. If it has them all, the watermark moves past them."""
     stores, rows = site.stores, site.stores.rows[shard]
 
     async def mark() -> int:
         return min((await rows.marks())["rows"])
 
-    end, ledger = await term.make_all_safe(), Ledger(max(await mark(), site.journal.tip.start))
-    async for batch in site.journal.replay(ledger, end):
+    end, since = await term.make_all_safe(), await mark()
+    through, start = since, site.journal.tip.start
+    async for batch in site.journal.replay(Ledger(max(since, start)), end):
         commits = [intent for intent in batch.committed if stores.shard_index(intent.key) == shard]
         missing = {intent.version for intent in commits} - await rows.holds(objects_of(commits))
         # A row that the auditors have passed meanwhile may have been collected.
         if missing and max(missing) > await mark():
             return True
+        through = batch.through
+    # A mark that has fallen must stay as evidence of that.
+    if since >= max(start, term.state.sites[site.name].rows_floor):
+        await rows.advance("rows", None, since, through, life)
     return False
