@@ -1,0 +1,42 @@
+"""Letting go of adopted tables at a site that does not have their rows."""
+
+import pytest
+
+from siteswitch import guard
+
+SCHEMA = "CREATE TABLE notes (id serial PRIMARY KEY, words text)"
+INSERT = "INSERT INTO notes (words) VALUES ('new')"
+
+
+async def test_tables_can_be_let_go_at_a_site_whose_database_was_lost(app):
+    await app.everywhere(SCHEMA)
+    await app.sql(app.writer, INSERT)
+    app.configure('\n[adopt]\ntables = ["notes"]\n')
+    app.must("adopt")
+    nodes = [node.name for node in app.lab.nodes(app.standby, "rows")]
+    app.lab.wipe(*nodes)
+    app.lab.start(*nodes)
+    app.rejoin()
+    await app.sql(app.standby, SCHEMA)
+    app.must("adopt", "--remove")
+    async with app.guard(app.standby) as standby:
+        await standby.expect_read()
+    assert await app.rows(app.standby, "SELECT FROM siteswitch.heads WHERE key > 'table:'") == []
+
+
+async def test_a_writer_with_no_first_copy_refuses_until_its_tables_are_let_go(app):
+    app.must("adopt", "--observe")
+    app.lab.kill(app.writer)
+    app.fail_over(outcome="needs_attention")
+    async with app.guard() as writer:
+        with pytest.raises(guard.Unavailable, match="first copy"):
+            await writer.expect_read()
+    with pytest.raises(guard.Unavailable, match="first copy"):
+        await app.write(INSERT)
+
+    app.must("reconcile", "--give-up-on", app.standby)
+    app.must("adopt", "--remove")
+    await app.write(INSERT)
+    async with app.guard() as writer:
+        await writer.expect_read()
+    assert await app.rows(app.writer, "SELECT words FROM notes") == [("new",)]
