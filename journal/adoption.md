@@ -131,3 +131,16 @@ And a commit with no trigger was taken for a change to tables that nobody had ad
 
 A commit that wrote something and has no intent now costs one more query. Django's `migrate` is exempt, since it must make the tables.
 A failover to a site whose first copy is unfinished used to serve half a table, and now serves none.
+
+## Refused transactions kept the missing rows out
+
+In one of five restores of the writer's database, the independent check saw the site refuse all writes for 70 s, until it failed over. Each of the application's
+twelve connections locked rows, waited 2 s for the database to take its commit, was refused, and began again. The auditors wait only half a second for a lock.
+
+| Option | Verdict |
+| --- | --- |
+| End the transactions that hold the rows, as at the standby | The database does not know that it is behind, and at a healthy writer they must not be ended. |
+| Check before each transaction begins | It misses applications that call only `commit`. |
+| After one such refusal, a guard checks before it journals | Taken. A refused transaction then holds its locks only for its own statements, and a healthy site pays nothing. |
+
+An application that keeps those rows locked by itself can still hold the site up.

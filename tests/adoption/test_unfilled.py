@@ -1,18 +1,49 @@
-"""Letting go of adopted tables at a site that does not have their rows."""
+"""Adopted tables at a site that does not have all their rows."""
 
 import pytest
 
 from siteswitch import guard
+from siteswitch.protocol.messages import Distrust
+from siteswitch.site.wiring import open_site
 
 SCHEMA = "CREATE TABLE notes (id serial PRIMARY KEY, words text)"
 INSERT = "INSERT INTO notes (words) VALUES ('new')"
 
 
-async def test_tables_can_be_let_go_at_a_site_whose_database_was_lost(app):
+async def test_transactions_stop_waiting_with_their_locks_for_a_database_that_lacks_rows(app):
     await app.everywhere(SCHEMA)
-    await app.sql(app.writer, INSERT)
     app.configure('\n[adopt]\ntables = ["notes"]\n')
     app.must("adopt")
+    auditors = [node.name for node in app.lab.nodes(app.writer, "auditor")]
+
+    async with app.guard() as opened, app.connect() as connection:
+
+        async def insert():
+            async with opened.transaction(connection):
+                await connection.execute(INSERT)
+            return True
+
+        async def refused():
+            try:
+                await opened.expect_read()
+            except guard.Unavailable:
+                return True
+
+        app.lab.kill(*auditors)
+        async with open_site(app.lab.config(), app.writer) as site:
+            await site.journal.survey()
+            await site.journal.amend(Distrust(app.writer, "rows"))
+        await app.until(refused)
+        with pytest.raises(guard.Unavailable, match="takes no writes"):
+            await insert()
+        with pytest.raises(guard.Unavailable, match="still catching up"):
+            await insert()
+        app.lab.start(*auditors)
+        await app.until(insert)
+    assert len(await app.agree("notes")) == 1
+
+
+async def test_tables_can_be_let_go_at_a_site_whose_database_was_lost(app):
     nodes = [node.name for node in app.lab.nodes(app.standby, "rows")]
     app.lab.wipe(*nodes)
     app.lab.start(*nodes)

@@ -45,6 +45,7 @@ class Transactions:
         # Apart, since a site that writes alone refuses every call that has a delete.
         self._intents = [Batcher(site.tasks, self._admit, at_once=500, size=50, linger_s=0.002) for _ in range(2)]
         self._fates = Batcher(site.tasks, self._settle, at_once=50, size=50, linger_s=0.002)
+        self._turned_away = False
 
     async def _admit(self, transactions: list[list[Intent]]) -> list[Version]:
         try:
@@ -63,11 +64,19 @@ class Transactions:
         # Without the floors, a database that has gone backwards would pass.
         if not await lease.changed.until(lambda: lease.holder.state, FENCED_S):
             raise Unavailable("This process has not heard from the keepers yet.")
+        if self._turned_away:
+            await self.expect_whole()
+            self._turned_away = False
         first = await self._intents[any(intent.deleted for intent in intents)].submit(intents)
         return first, self._writer.floors()
 
-    async def expect_unadopted(self) -> None:
-        """No trigger has seen a transaction's changes. That proves nothing if the database has lost its triggers."""
+    async def give_up(self) -> None:
+        """Later transactions fail at once for as long as rows are lacking. Their locks would keep those rows out."""
+        self._turned_away = True
+        raise Unavailable("This site's database takes no writes just now.")
+
+    async def expect_whole(self) -> None:
+        """Raises while the database lacks rows, or whole tables and their triggers."""
         tables, floors = self._site.stores.tables(), self._writer.floors()
         assert tables
         try:
@@ -167,8 +176,8 @@ async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False) -
     first = 0
     try:
         intents, wrote = await _intents(connection)
-        if wrote and not intents and not migration:
-            await on_loop(lambda journal: journal.expect_unadopted())
+        if wrote and not intents and not migration:  # No trigger has seen it, but the triggers may have been lost.
+            await on_loop(lambda journal: journal.expect_whole())
         retry_until = None
         while intents:
             first, floors = await on_loop(lambda journal: journal.intend(intents))
@@ -177,7 +186,7 @@ async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False) -
                 break
             retry_until = retry_until or clock.now() + FENCED_S
             if clock.now() > retry_until:
-                raise Unavailable("This site's database takes no writes just now.")
+                await on_loop(lambda journal: journal.give_up())
             await on_loop(lambda journal: journal.settle(first, len(intents), Fate.REFUSED))  # noqa: B023
     except BaseException:
         if await roll_back(connection) and first:
