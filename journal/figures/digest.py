@@ -1,6 +1,7 @@
 """Run `siteswitch bench ARGUMENTS` in the current checkout, and print its verdict and main figures on one line."""
 
 import json
+import os
 import re
 import subprocess
 import sys
@@ -8,7 +9,7 @@ import time
 
 LEFT_OUT = """format name verdict promises requests switches failovers write_gaps record page options cores
 pause_by_kind_seconds claimed_pause_seconds group_pause_seconds patroni_pause_seconds cores_under_load
-write_latency_ms writes_acknowledged generator_p99_lateness_ms load_average_before""".split()  # noqa: SIM905
+stages_ms writes_acknowledged generator_p99_lateness_ms load_average_before""".split()  # noqa: SIM905
 UNITS = re.compile("_seconds|_latency_ms")
 
 
@@ -19,7 +20,9 @@ def brief(value: object) -> str:
 
 
 start = time.monotonic()
-done = subprocess.run([".venv/bin/siteswitch", "bench", *sys.argv[1:], "--json"], capture_output=True, text=True)
+limit = ["timeout", "--signal=INT", "--kill-after=30", os.environ.get("LIMIT_SECONDS", "900")]
+command = [*limit, ".venv/bin/siteswitch", "bench", *sys.argv[1:], "--json"]
+done = subprocess.run(command, capture_output=True, text=True)
 result = json.loads(done.stdout or '{"verdict": "none"}')
 busy = sum(role["all"] for role in result.get("cores_under_load", {}).values())
 print(brief({name: part for name, part in result.items() if name not in LEFT_OUT}))
