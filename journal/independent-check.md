@@ -1,8 +1,8 @@
 # The independent check
 
 The lab's judge and the simulator were written beside the harness, so they may share its blind spots. This check was written from the
-brief, the interface and the manual, before any source was read. It uses only Lorewiki's HTTP, the `siteswitch` command, and the
-buckets and process ids that `lab info` gives.
+brief, the interface and the manual, before any source was read. It uses only Lorewiki's HTTP, the `siteswitch` command, the guard's
+documented calls, and the stores and process ids that `lab info` gives. Give it a fresh lab.
 
 ```sh
 siteswitch lab up --dir lab --web 2
@@ -29,16 +29,28 @@ python journal/independent-check/doctor.py record.jsonl    # shows that the chec
 | `at_most_once` | A write takes a second version, though its first was in no report. |
 | `old_disk_hides_nothing` | After its database goes back, the writer ever shows less than it had acknowledged, and `report --operation damage` has no line at that version or above. |
 | `bodies_return` | A third of one bucket's files are removed, and a current one is still away 2 minutes later, with no command given. |
-| `repair` | A lost write ends neither restored, as a listed conflict nor given up. A replay passes over a write that lasted. A conflict has no rival write, or a key is given up on nobody's word. |
-| `recovers` | With the faults over, the runbook does not bring both sites to the same answer for every key. |
-| `interface` | A status, header or exit code is not the documented one, or `counts` does not count the lines. |
+| `transactions_whole` | The writer's tables are not what the transactions present in them imply, but for the delete of one that is reported. A failover keeps a transaction above one that it lost. Of two lost ones that share a row, only one is replayed. |
+| `transactions_kept` | The writer lacks a transaction that was acknowledged or read, and no report lists it. Either site lacks one that both had. |
+| `numbers_once` | A sequence gives one number to two acknowledged transactions. |
+| `findings_are_true` | One loss is in a failover's report and in `damage`. `damage` has a line though no such disk was lost. A `lost` write was refused, or the new writer serves it. |
+| `conflicts_have_rivals` | Nothing can have been written above a conflict, or for a transaction, above any row of its group. |
+| `conflicts_settle` | After `conflicts resolve` the key is not what was chosen, as `conflicts show` gave it. `--keep stranded` brings back a deleted key, or is refused with no delete. |
+| `repair` | A lost write ends neither restored, as a listed conflict nor given up. A replay passes over a write that lasted. A key is given up on nobody's word. A transaction's line says otherwise than the tables. |
+| `recovers` | With the faults over, the runbook does not bring both sites to the same answer for every key and row within 5 minutes. A last `audit` finds more than orphans, or a last `adopt` mends a row. |
+| `interface` | A status, header or exit code is not the documented one, or `counts` does not count the lines. `--dry-run` or a wrong `--expect-epoch` moves the writer. |
+
+The rules on one writer, refusals, omissions, deletes and wrong data also hold for adopted rows. A commit that goes round the guard breaks `one_writer`.
 
 ## Method
 
 The load is open-loop: pages and files, conditions, deletes, and resends up to 75 s later, at both sites. Over half of the writes go to
 keys that are written once, or that rest during a failover until they are read back, so that no later write hides a loss.
 
-Episodes come in a seeded order. They kill, freeze, wipe, restore and fill nodes, cut links one way or both, skew clocks, and stall
+A small bank runs at each site on three adopted tables, with 10 transactions a second and now and then one of up to 1,500 rows. Each adds a receipt that
+nothing changes, and may move money and add, edit or delete notes. So one `SELECT` says which transactions are present, and what every other row must be.
+That is stricter than a constant sum, which a transfer that is lost or applied twice would keep.
+
+Episodes come in a seeded order, or in that of `--only`. They kill, freeze, wipe, restore and fill nodes, cut links one way or both, skew clocks, and stall
 stores, around switches, failovers, going alone and rejoins. Three switches or failovers in ten have their command killed. After each
 episode the runbook is followed, writes stop, and every key that was touched is read at both sites.
 
@@ -49,11 +61,17 @@ episode the runbook is followed, writes stop, and every key that was touched is 
 | `files_vanish_with_the_writer` | The standby loses a third of its files just before a failover to it. |
 | `harassed_repair` | 3,000 more keys are at risk. Auditors and controllers are killed and frozen during `failover`, `rejoin` and `reconcile`. |
 | `backlog` | The standby's auditors work off 3,000 keys while they and a store fail, and it takes over part of the way. |
+| `stalled_across`, `frozen_across` | A store's link is stalled, or an auditor and another node are frozen, from before a failover until into the rejoin or past it. |
+| `late_copy` | The new site's auditors ask for rows across a stall and a cut, and are frozen for a few seconds as the link returns. |
+| `frozen_repair` | A repair's controller freezes, and wakes after a failover back. |
+| `standby_catches_up` | Rows reach the standby while its evictions are held, and pages are read there between reads of their files. |
+| `writers_rows_wiped` | The writer's database is emptied under the running bank. The tables are created again, and adopted. |
 
-`doctor.py` falsifies a passing record in 24 ways, at least one for each rule. All 24 are caught.
+`doctor.py` falsifies a passing record in 41 ways, at least one for each rule. DOCTOR
 
-It cannot see a lost write that was overwritten before anyone read it, or bytes that stay in a store unserved. It does not count false
-alarms, and does not cover adopted tables. A delete that got no answer excuses "not found" for writes sent up to 60 s after it.
+It cannot see a lost write that was overwritten before anyone read it, or bytes that stay in a store unserved. It cannot tell a false `stale` or
+`dangling`. A delete that got no answer excuses "not found" for writes sent up to 60 s after it. It leaves out adopted buckets, Django, schema changes,
+settling a table's conflicts, `lagging`, `abort`, hooks and tokens.
 
 ## What it found
 
@@ -84,7 +102,26 @@ a site was catching up on files, and its three Garage nodes kept losing their qu
 A `small` lab took 280 s during the first. With the disk at about 10%, the whole of the first one's episode took 135 s. We did not separate the disk's share from the auditors'
 own load on Garage. The check stops at such a failure, so the sites were not compared after either.
 
-The checker was wrong to want the body of a conflict back after it vanished: the manual promises that only of current bodies.
+**It could not have seen [one loss with two findings](losses.md#one-loss-with-two-findings),** which a test found by chance. So it gained the bank, the rules on false
+findings, and episodes that outlast a failover. At `25fda9b`, before that fix, 15 episodes of `stalled_across` and `frozen_across` did not repeat the fault. We guess that a request
+which is already in a stalled link arrives before the rejoin does anything. `late_copy` first cuts the link and then freezes the asker, and gave 4 double findings in 9 episodes.
+After the fix it gave none in 11. The same work found four more things.
+
+**A writer that had lost its database served empty tables, and acknowledged commits that nothing protected.** The manual said to create the tables and run `adopt`.
+From the moment that they existed, `expect_read` passed, over 1,200 commits were acknowledged at version `0-0`, and the sequence began again at 1. `adopt` then refused,
+and advised `--overwrite-standby`, which would have deleted those commits. The product's test wiped only the standby. `73b0b33` fixed it.
+
+**The standby served a page while it said that the page's file did not exist.** A rule that had held for millions of requests broke 4 times, 3 s after a stall of the rows ended.
+We blamed rows that arrive out of order. In fact the file was there, and a cached "not found" had not yet been evicted. Holding the evictions then gave 46 in one episode.
+`f64a21b` fixed it, and there was none in 29,026 tries.
+
+**A transaction was replayed though the one that it rested on became a conflict.** The first added a row and the second deleted it, so that row had nothing to replay
+and joined no group. A voucher could have been redeemed that was never issued. `fceb47d` fixed it.
+
+**A standby that is catching up shows half of a transfer.** The manual had said that only of deletes. It [now says it of all rows](../docs/adoption.md#what-changes-for-the-tables), and the check counts such reads.
+
+The checker was wrong to expect `--keep stranded` to succeed on a key that had been deleted and then written anew: a delete is never undone.
+It was wrong to want the body of a conflict back after it vanished: the manual promises that only of current bodies.
 It was also wrong in wanting a report line for a page that was written after the failover and listed a dangling file. And at
 first its operator never repeated `reconcile --give-up-on`, which had left a finding open at a site that wrote alone.
 

@@ -748,7 +748,7 @@ class Breaker(Operator):
         await asyncio.gather(faults(), orders(), orders())
 
     async def play(self, names):
-        for name in self.random.sample(names, len(names)):
+        for name in names:
             self.say("==", name)
             self.record.add("episode", name=name)
             await self.wait(1, 2)
@@ -781,7 +781,8 @@ async def main(options):
             if not options.lab:
                 await operator.watch()
                 continue
-            async for _ in operator.play(episodes):
+            order = episodes if options.only else operator.random.sample(episodes, len(episodes))
+            async for _ in operator.play(order):
                 if record.now() > options.minutes * 60:
                     break
         await operator.recover()
