@@ -213,7 +213,12 @@ class Check:
             whole = audit["operation"].get("complete") and audit["lines"] is not None
             self.expect("recovers", whole, "the last audit is not complete", audit["operation"])
             for line in audit["lines"] or ():
-                harmless = line["finding"] == "orphan"  # The manual leaves some strays to the audit.
+                # The manual leaves strays to the audit, and the bytes that a body store's old disk brings back.
+                old = {name for f in disks if f["words"][0] == "restore" for name in f["words"][1:]}
+                sites = [site for site in ("east", "west") if site in line.get("note", "")]
+                stores = [f"{site}-{store}-0" for site in sites for store in line.get("stores", ())]
+                bodies = stores and all(name in old and name.split("-")[1] in ("blobs", "content") for name in stores)
+                harmless = line["finding"] == "orphan" or (line["finding"] == "resurrected" and bodies)
                 self.expect("recovers", harmless, "the last audit finds what no repair had", line)
         for command in self.of["command"]:
             if command.get("healthy"):

@@ -333,7 +333,7 @@ def conflict_has_only_earlier_writes(events, check):
 
 
 def resolving_keeps_the_wrong_write(events, check):
-    event = next(e for e in check.of["resolved"] if e["keep"] == "stranded" and e["before"]["status"] == 200)
+    event = next(e for e in check.of["resolved"] if e["keep"] == "stranded" and e["outcome"] == "done")
     event["after"] = event["before"]
 
 
