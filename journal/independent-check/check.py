@@ -213,8 +213,9 @@ class Check:
             whole = audit["operation"].get("complete") and audit["lines"] is not None
             self.expect("recovers", whole, "the last audit is not complete", audit["operation"])
             for line in audit["lines"] or ():
-                # The manual leaves strays to the audit, and the bytes that a body store's old disk brings back.
+                # The manual leaves strays to the audit, and bytes from an old disk or a hint into a wiped Cassandra.
                 old = {name for f in disks if f["words"][0] == "restore" for name in f["words"][1:]}
+                old |= {f"{f['words'][1]}-content-0" for f in disks if f["words"][0] == "wipe"}
                 sites = [site for site in ("east", "west") if site in line.get("note", "")]
                 stores = [f"{site}-{store}-0" for site in sites for store in line.get("stores", ())]
                 bodies = stores and all(name in old and name.split("-")[1] in ("blobs", "content") for name in stores)

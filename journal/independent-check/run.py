@@ -21,6 +21,7 @@ from tellers import Tellers
 
 COMMAND = str(Path(sys.executable).with_name("siteswitch"))
 STORES = ("rows", "content", "blobs", "cache")
+STALLS = (["rows"], ["rows", "blobs"], ["content", "blobs"], STORES[:3])
 FLOOD = 3000
 
 
@@ -532,17 +533,20 @@ class Breaker(Operator):
                     group.create_task(strike_one(name))
         return await task
 
-    async def episode_harassed_repair(self):
+    async def episode_harassed_give_up(self):
+        await self.episode_harassed_repair(burnt_share=1, stalls=(["content", "blobs"],))
+
+    async def episode_harassed_repair(self, burnt_share=0.25, stalls=STALLS):
         """Thousands of keys are at risk, and auditors and controllers fail during the report and the repair."""
         old, new = self.clients.writer, other(self.clients.writer)
-        for store in self.random.choice((["rows"], ["rows", "blobs"], ["content", "blobs"], STORES[:3])):
+        for store in self.random.choice(stalls):
             await self.lab("stall", store, undo=("unstall", store))
         await asyncio.gather(self.clients.flood(FLOOD), self.batch(), self.batch())
         self.clients.holding = True
         await self.stop("kill", old)
         failover = self.failover(new, *["--confirm-down", old] * ("witness" not in self.places))
         await self.harassed(failover, [new], once=lambda: self.clients.writer == new, gap_s=0.15)
-        if self.random.random() < 0.25:
+        if self.random.random() < burnt_share:
             self.burnt = old
             await self.lab("wipe", old)
             await self.harassed(self.command("reconcile", "--give-up-on", old), [new])
