@@ -36,7 +36,7 @@ python journal/independent-check/doctor.py record.jsonl    # shows that the chec
 | `conflicts_have_rivals` | Nothing can have been written above a conflict, or for a transaction, above any row of its group. |
 | `conflicts_settle` | After `conflicts resolve` the key is not what was chosen, as `conflicts show` gave it. `--keep stranded` brings back a deleted key, or is refused with no delete. |
 | `repair` | A lost write ends neither restored, as a listed conflict nor given up. A replay passes over a write that lasted. A key is given up on nobody's word. A transaction's line says otherwise than the tables. |
-| `recovers` | With the faults over, the runbook does not bring both sites to the same answer for every key and row within 5 minutes. A last `audit` finds more than orphans, or a last `adopt` mends a row. |
+| `recovers` | With the faults over, the runbook does not bring both sites to the same answer for every key and row within 5 minutes. A last `audit` finds more than the strays that the manual allows, or a last `adopt` mends a row. |
 | `interface` | A status, header or exit code is not the documented one, or `counts` does not count the lines. `--dry-run` or a wrong `--expect-epoch` moves the writer. |
 
 The rules on one writer, refusals, omissions, deletes and wrong data also hold for adopted rows. A commit that goes round the guard breaks `one_writer`.
@@ -60,6 +60,7 @@ episode the runbook is followed, writes stop, and every key that was touched is 
 | `files_vanish`, `body_store_lost` | Files are removed from a bucket, all of a body store's nodes are restored, or they are wiped in quick turn. No `audit` is run. |
 | `files_vanish_with_the_writer` | The standby loses a third of its files just before a failover to it. |
 | `harassed_repair` | 3,000 more keys are at risk. Auditors and controllers are killed and frozen during `failover`, `rejoin` and `reconcile`. |
+| `harassed_give_up` | The same, and the old site is wiped and given up on. |
 | `backlog` | The standby's auditors work off 3,000 keys while they and a store fail, and it takes over part of the way. |
 | `stalled_across`, `frozen_across` | A store's link is stalled, or an auditor and another node are frozen, from before a failover until into the rejoin or past it. |
 | `late_copy` | The new site's auditors ask for rows across a stall and a cut, and are frozen for a few seconds as the link returns. |
@@ -67,7 +68,7 @@ episode the runbook is followed, writes stop, and every key that was touched is 
 | `standby_catches_up` | Rows reach the standby while its evictions are held, and pages are read there between reads of their files. |
 | `writers_rows_wiped` | The writer's database is emptied under the running bank. The tables are created again, and adopted. |
 
-`doctor.py` falsifies a passing record in 41 ways, at least one for each rule. DOCTOR
+`doctor.py` falsifies a passing record in 41 ways, at least one for each rule. All 41 are caught, over three records, since no one record had something for each.
 
 It cannot see a lost write that was overwritten before anyone read it, or bytes that stay in a store unserved. It cannot tell a false `stale` or
 `dangling`. A delete that got no answer excuses "not found" for writes sent up to 60 s after it. It leaves out adopted buckets, Django, schema changes,
@@ -97,10 +98,11 @@ and a restored database now serves nothing until a pulse succeeds. It did not re
 **A rejoin gives up early if the old site's only controller dies.** It ended `needs_attention` with 1,697 of 3,263 findings open, and a `reconcile`
 repaired them. No promise broke, and a repair now waits for that controller.
 
-**Two rejoins on the `ha` lab took over 5 minutes, which breaks `recovers`. This is open.** They ended `done` after about 321 s and 354 s, with no finding open. Each time
+**Two rejoins on the `ha` lab took over 5 minutes, which breaks `recovers`.** They ended `done` after about 321 s and 354 s, with no finding open. Each time
 a site was catching up on files, and its three Garage nodes kept losing their quorum. Several labs shared one disk, on which tasks stalled 65 to 80% of the time.
 A `small` lab took 280 s during the first. With the disk at about 10%, the whole of the first one's episode took 135 s. We did not separate the disk's share from the auditors'
-own load on Garage. The check stops at such a failure, so the sites were not compared after either.
+own load on Garage. The check stops at such a failure, so the sites were not compared after either. At `2fc9425`, with the disk under 10% stalled, the slowest of 11 rejoins took 51 s.
+That does not show that a saturated disk is borne.
 
 **It could not have seen [one loss with two findings](losses.md#one-loss-with-two-findings),** which a test found by chance. So it gained the bank, the rules on false
 findings, and episodes that outlast a failover. At `25fda9b`, before that fix, 15 episodes of `stalled_across` and `frozen_across` did not repeat the fault. We guess that a request
@@ -120,7 +122,20 @@ and joined no group. A voucher could have been redeemed that was never issued. `
 
 **A standby that is catching up shows half of a transfer.** The manual had said that only of deletes. It [now says it of all rows](../docs/adoption.md#what-changes-for-the-tables), and the check counts such reads.
 
-The checker was wrong to expect `--keep stranded` to succeed on a key that had been deleted and then written anew: a delete is never undone.
+**A writer whose database had gone back took no writes for 70 s, until a failover.** The bank's transactions kept their rows locked while their commits waited to be refused,
+and the auditors needed those locks to put the missing rows back. It was one in five such episodes. Since `1519515` a guard refuses at once, and seven more all recovered.
+
+**`reconcile --give-up-on` can call a file that it removed "deleted since". This is open.** At `2fc9425` on `ha`, auditors and a controller were killed and frozen while it ran.
+Of 952 files that it removed, 148 ended `removed` rather than `given_up`, though no client had deleted them. Nothing more was lost, but the list of what was given up omits them.
+That broke `repair` and `page_needs_its_file`. We guess that a page of the repair was done twice, and took its own tombstones for users'.
+
+**One `status` printed its answer and then died of SIGSEGV. This is open.** It was on `ha`, in libc, and seemingly not on the main thread. It was one in about 2,600 commands, 1,200 of them a try to repeat it on `small`.
+
+Two small things broke a rule at `1519515`, and the rules stand. A `failover` to the site that already writes answers `done` with the last failover's report, even if that was
+incomplete. And a conflict was still listed after its old site's database and the other's blobs had been wiped; `show` and `--keep stranded` said that neither site held it.
+
+The checker was wrong to want a last `audit` to find no deleted bytes after a blob store's old disk (5 files) or a wiped Cassandra (8 pages). The manual states both, and none was served.
+It was wrong to expect `--keep stranded` to succeed on a key that had been deleted and then written anew: a delete is never undone.
 It was wrong to want the body of a conflict back after it vanished: the manual promises that only of current bodies.
 It was also wrong in wanting a report line for a page that was written after the failover and listed a dangling file. And at
 first its operator never repeated `reconcile --give-up-on`, which had left a finding open at a site that wrote alone.
@@ -150,10 +165,18 @@ which were overloaded (load averages of 15 to 190), and the power cuts on seven 
 | `5d47d3b` | `--no-witness` | 95,594 | 3 | 2 | Held |
 | `166f128` | `ha`, only `alone`, `switches` and `backlog` | 260,802 | 4 | 3 | Held |
 | `705eb8d` | `small` | 121,287 | 8 | 5 | Held; two rules were not tested |
+| `a31bd1d` | `small`, in memory, with the bank from here on | 242,202 | 19 | 16 | **`page_needs_its_file` broke**, since fixed |
+| `97cef27` | `small`, in memory | 494,963 | 19 | 13 | **`recovers` broke once**, since fixed. All 23 rules were tested. |
+| `2fc9425` | `ha` | 619,153 | 18 | 11 | **The 148 files and the SIGSEGV.** The rest held; two rules were not tested. |
+| `1519515` | `small` | 414,586 | 18 | 8 | **The two small things.** The rest held; two rules were not tested. |
+| `1519515` | `--no-witness` | 98,177 | 5 | 3 | Held; two rules were not tested |
 
-The six before the last shared a 32-core machine with other work, at load averages of 150 to 260. Their slowest report took 18 s. The one at `166f128` repeats the two kinds of episode in which
+The six from `4c7e013` to `166f128` shared a 32-core machine with other work, at load averages of 150 to 260. Their slowest report took 18 s. The one at `166f128` repeats the two kinds of episode in which
 `recovers` broke, with fewer other labs on the disk, and its rejoins took 36 s at most. Neither earlier `ha` run reached a switch with only
 stores trailing. The first `small` one was stopped 75 s into the refill of a wiped blob store, and that episode was not judged.
+
+In the last four runs, 45 of 7,899 reads of the tables saw part of a transaction. None of those was at a site that was known to be the writer.
+`--keep stranded` is thinly tested: in a long run most keys have been deleted since, so it succeeded only 8 times in all.
 
 At `83c132c` there were 375,915 acknowledged writes, of which 63,693 were deletes; 30 switches done and 12 aborted; 25 killed commands; and 62 cuts,
 47 stalls, 24 kills, 17 freezes, 6 wipes, 5 old disks and 2 full ones. The longest pause of a switch with only stores trailing was 2.7 s, and
