@@ -1,7 +1,9 @@
 """The command tree, and the one place where failures become messages and exit codes."""
 
+import contextlib
 import gc
 import io
+import os
 import sys
 import traceback
 from itertools import takewhile
@@ -10,6 +12,7 @@ from typing import NoReturn
 import click
 
 from siteswitch.cli import adopt, findings, install, look, orders
+from siteswitch.cli.client import still_asking
 from siteswitch.cli.outcome import USAGE_EXIT, Failure, note, print_json
 from siteswitch.cli.session import common_options, examples
 from siteswitch.config import ConfigError
@@ -89,6 +92,18 @@ def main() -> NoReturn:
     gc.freeze()  # Or Python would walk every imported module as it exits.
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(encoding="utf-8")
+    try:
+        _run()
+    except SystemExit as end:
+        if still_asking() and isinstance(end.code, int):
+            # An ordinary exit frees OpenSSL's state, and a thread that is still using it would crash the process.
+            with contextlib.suppress(BrokenPipeError):
+                sys.stdout.flush()
+            os._exit(end.code)
+        raise
+
+
+def _run() -> NoReturn:
     # A usage error can come before the parser reaches `--json`.
     as_json = "--json" in takewhile(lambda argument: argument != "--", sys.argv[1:])
     try:

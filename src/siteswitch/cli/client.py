@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from http.client import HTTPException
 from queue import Empty, SimpleQueue
 from threading import Event, Thread
+from threading import enumerate as threads
 from typing import TypeVar
 
 from siteswitch.cli.connection import Connection, target
@@ -24,6 +25,7 @@ _STATUS_S = 8
 _STATUS_GRACE_S = 0.15
 _OTHER_SITE_GRACE_S = 2
 _LOST = (OSError, HTTPException)
+_THREAD = "asking a controller"
 
 _T = TypeVar("_T")
 
@@ -160,11 +162,15 @@ class Controllers:
 
         # Daemon threads, because the command must not wait at its exit for a controller that is frozen.
         for controller in self._order:
-            Thread(target=run, args=[controller], daemon=True).start()
+            Thread(target=run, args=[controller], name=_THREAD, daemon=True).start()
         return answers, settled
 
     def _connect(self, controller: Controller) -> Connection:
         return Connection(controller.address, self._tls, self._token)
+
+
+def still_asking() -> bool:
+    return any(thread.name == _THREAD for thread in threads())
 
 
 def _no_contact(troubles: dict[Controller, Exception]) -> NoContact:
