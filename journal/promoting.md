@@ -73,3 +73,8 @@ The old site's database has then just recovered from a crash, with a cold cache,
 We suspect the disk rather than the locks, and did not find out. Marking a row as stranded where it lies would avoid the copy, and needs a new column.
 
 A run on the busy machine, at a load of 150, passed every check, but its clients were 6 s late and its times mean nothing.
+
+## What reading ahead cost
+
+With it, the controller took 345 MiB for a report of 600,000 keys, against 234 before. We think that the cancelled task's traceback kept the first window alive, and
+now drop the task. One run on an overloaded machine then took 220 MiB for 487,000 keys, which is also read in three passes.

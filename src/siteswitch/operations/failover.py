@@ -33,6 +33,7 @@ async def failover(run: Run, order: cases.Failover, observer: Observer) -> Ended
         progress = await follow(run, partial(m.Seize, operation.id, order.confirm_down, order.expect_epoch), OPEN_S)
     finally:
         reading.cancel()
+        del reading  # Its traceback would keep the first window in memory throughout the report.
     return await _failure(run, progress) or await _report(run, reader)
 
 
