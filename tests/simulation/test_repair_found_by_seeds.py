@@ -603,3 +603,30 @@ async def replace_a_write_that_a_voided_failover_took_as_lost(world, clients, fa
 def test_nothing_is_collected_before_a_rejoin_has_seen_what_the_other_site_took_as_lost():
     script = replace_a_write_that_a_voided_failover_took_as_lost
     assert run_script(script, Layout(witness=False, revisions=1)).offences == []
+
+
+async def give_up_and_die_before_recording_it(world, clients, faults, operator):
+    casebook = world.storage.sites["west"].casebook
+    record = casebook.record
+
+    async def die_first(findings):
+        if any(finding.state == "given_up" for finding in findings):
+            casebook.record = record
+            raise StoreError("the run that gave up is gone")
+        await record(findings)
+
+    await clients.write(replace(clients.new_put(FILE), deleted=True), "east")
+    with faults.lagging("blobs", 30):
+        assert (await clients.write(clients.new_put(FILE), "east")).outcome == "acknowledged"
+        await asyncio.sleep(1)
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+            casebook.record = die_first
+            for _ in range(2):
+                await operator.order(Reconcile(give_up_on="east"))
+    found = [(f.state, f.note) for f in world.storage.sites["west"].findings() if f.finding == "dangling"]
+    assert found == [("given_up", "removed")]
+
+
+def test_a_file_that_giving_up_removed_is_not_taken_for_one_that_a_user_deleted():
+    assert run_script(give_up_and_die_before_recording_it, Layout()).offences == []

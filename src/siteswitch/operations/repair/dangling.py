@@ -7,10 +7,10 @@ from msgspec.structs import replace
 
 from siteswitch.catchup.bodies import body_size, intents_of, missing_bodies
 from siteswitch.guard.errors import ConditionFailed
-from siteswitch.operations.repair.means import OPEN, SMALL_BYTES, Ending, Means, runs_of_rows
-from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
+from siteswitch.operations.repair.means import OPEN, SMALL_BYTES, Ending, Means, request_for, runs_of_rows
+from siteswitch.protocol.keys import Condition, Head, Key, Result, Revision, Write
 from siteswitch.protocol.versions import Version, show
-from siteswitch.stores.base import Garbage
+from siteswitch.stores.base import Floors, Garbage
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import with_broken_links
 from siteswitch.waiting import FAULTS, each, each_by_size
@@ -39,6 +39,13 @@ async def make_whole(means: Means, found_at: dict[Key, Version], at_peer: bool) 
         if alike and alike[0] < found_at[head.key]:
             remedies.setdefault(head.key, ("given_up", f"rolled back to {show(alike[0])}"))
 
+    async def recall_removal(head: Head) -> None:
+        """Or it may have removed the key, which is no user's delete."""
+        verdict = await here.shard(head.key).preview(_removal(head.key, found_at[head.key]), Floors(0, 0))
+        if verdict.result == Result.DUPLICATE:
+            remedies[head.key] = "given_up", "removed"
+
+    await each((h for k, h in heads.items() if h.deleted and h.version > found_at[k]), recall_removal, at_once=16)
     if means.give_up:
         await each((h for k, h in heads.items() if h.body and h.version > found_at[k]), recall_rollback, at_once=16)
     return remedies
@@ -129,5 +136,8 @@ async def _last_resort(means: Means, revision: Revision, head: Head) -> Ending:
         if head.last_delete < older.version < head.version and ((body := await means.body_of(older)) or not older.body):
             done = await means.write(Write(older, unchanged), body)
             return ("given_up", f"rolled back to {show(older.version)}") if done else OPEN
-    done = await means.write(Write(Revision(head.key, 0, deleted=True), unchanged), None)
-    return ("given_up", "removed") if done else OPEN
+    return ("given_up", "removed") if await means.write(_removal(head.key, head.version), None) else OPEN
+
+
+def _removal(key: Key, version: Version) -> Write:
+    return Write(Revision(key, 0, deleted=True), Condition(one_of=(version,)), request_for("give up", version))
