@@ -5,7 +5,124 @@
 ## Method
 
 The comparison alternated on one machine. `first-working` had one line added to its load generator, `gc.set_threshold(20_000)`, since
-today's clients [no longer time their own collector](write-cost.md). The other runs took two more machines, one for each commit, with a fresh lab for each run.
+today's clients [no longer time their own collector](write-cost.md). The runs of `97cef27` took another machine, with a fresh lab for each.
+
+| Runs of `97cef27`, in order | CPU-seconds that they waited for the host |
+| --- | --- |
+| `death` on `ha`, `emergency` with rows stalled | 379 |
+| `pause` with Patroni, `reads` | 58 |
+| `behind`, `steady`, `reads` | 4 |
+| `emergency` with rows stalled, `behind` | 17 |
+| `steady`, `death` | 5 |
+| `journal`, `report` | 9 |
+
+No run failed, and none was repeated for a better figure. We did not try `death` on `ha` at the standard rate.
+
+These were the 20 pauses, in seconds: 0.510, 0.604, 0.252, 0.316, 0.281, 0.267, 0.277, 0.281, 0.225, 0.345, 0.255, 0.380, 0.272, 0.275, 0.276, 0.209, 0.401, 0.294, 0.299, 0.286.
+The first two commands took 4.3 and 4.5 s, against a usual 2.2. The rate after each was 134% and 123% of the rate before it, so writes were probably queueing then.
+Cold processes or a slow spell of the host would both fit. At `83c132c` the same benchmark paused for less, on another machine.
+
+`steady` gave a page p99 of about 139 ms, against 183 and 190 before. Those runs waited ten times as long for the host, so we do not claim that as a gain.
+
+## The figures that these replaced
+
+They are of `c633691`, or of `089bfef`, which differs only in how the lab starts Cassandra. The comparison is of `ee67586`, a few fixes earlier. Those of `reads` are of `50b0788`,
+less some unrelated changes. Those marked † are of `83c132c`. That commit served up to 18,000 cached reads a second on a quick machine, and 6,000 to 7,300 in turn with the newer code.
+
+### Targets
+
+| Measure | Benchmark | Target | Result | Met |
+| --- | --- | --- | --- | --- |
+| Planned pause, also for the worst of 16 groups of keys | `pause` | median 0.3 s, worst 0.5 s | [three runs of 7 switches](#against-the-first-working-version) | yes |
+| What clients see in those switches | | no error, and 95% of the rate within 2 s | the same runs | yes |
+| Patroni's `switchover`, 20 switches of each † | | 5 times the pause | median 2.39 s against 0.211 s: 11 times | yes |
+| A switch that starts 30 s behind | `behind` | 20 s | 32.8 and 26.2 s, no errors | **no** |
+| Its pause | | 0.5 s | 0.62 and 0.32 s | **in one of two** |
+| Failover to open writes, with content and files 30 s behind | `emergency` | 2 s | [three runs](#against-the-first-working-version) | yes |
+| The report of its 57,000 keys | | 5 s | the same runs | yes |
+| Their repair | | 30 s, and about 2 s on the link | the same runs | yes |
+| Failover to open writes, with rows behind too | `emergency --stall rows --stall content --stall blobs` | 2 s | 2.6 s | **no** |
+| The report of its 60,000 keys | | 5 s | 5.5 s | **no** |
+| Their repair | | 30 s, and about 2 s on the link | 32.1 s | **no**, narrowly |
+| The report of 600,000 keys | `report --rate 3800` | 30 s | 17.8 s | yes |
+| Finding 1,000 lagging files among a million, by the API | `blobs` | 100 times quicker than `rclone check` | [150 times](../docs/performance.md#finding-lagging-files) | yes |
+| The same by the `lagging` command | | the same | 85 times | **no** |
+| Their time, as the store grows | | flat | the same runs | yes |
+| Steady page writes | `steady` | p99 130 ms | p99 190 and 183 ms; p50 131 and 126 ms | **no** |
+| 200 writes/s to one page, and no others | | p99 130 ms | p99 110 and 108 ms | yes |
+| Cached page reads through Lorewiki, for each web core | `reads` | 12,000/s | 6,700, 7,700 and 8,000/s | **no** |
+| The journal alone | `journal` | 20,000 intents/s | 44,700/s, p99 143 ms | yes |
+| Memory, the most in any run but † | | 300 MiB a process | keeper 76, scribe 147, auditor 209, controller 234 | yes |
+
+Every verdict was `pass`.
+
+### Against the first working version
+
+`bench pause --switches 7` and then `bench emergency`, at the tag `first-working` and at `ee67586` in turn. Each cell gives the three
+runs in order. We gave the older clients today's garbage collector threshold, so that neither version's latencies include the clients' own pauses.
+
+| | `first-working` | `ee67586` |
+| --- | --- | --- |
+| Median pause, s | 0.337, 0.283, 0.296 | 0.229, 0.252, 0.220 |
+| Worst pause, s | 0.351, 0.347, 0.316 | 0.315, 0.376, 0.276 |
+| Worst pause of a group of keys, s | 0.396, 0.361, 0.338 | 0.316, 0.378, 0.330 |
+| Slowest command, s | 5.3, 3.6, 3.4 | 2.9, 3.6, 3.1 |
+| Failed writes in a switch or the 2 s after | 114, 0, 0 | 0, 0, 0 |
+| Write p99 in that time, ms | 739, 490, 473 | 410, 500, 444 |
+| Write p99.9 in that time, ms | 968, 626, 582 | 544, 773, 599 |
+| Least write rate after a switch | not measured | 99%, 96%, 99% |
+| Write p50 between switches, ms | 236, 150, 146 | 130, 142, 124 |
+| Write p99 between switches, ms | 490, 292, 284 | 232, 245, 225 |
+| Failover to open writes, s | 1.03, 1.04, 0.99 | 1.01, 1.00, 1.07 |
+| The complete report of 57,000 keys, s | 4.3, 4.0, 4.0 | 3.0, 2.9, 3.1 |
+| Their repair, s | 47.1, 46.5, 44.2 | 16.6, 14.6, 16.5 |
+| The controller's memory, MiB | 294, 300, 297 | 151, 151, 152 |
+| CPU-seconds spent waiting for the host | 328, 23, 26 | 107, 67, 27 |
+
+The median pause and the report are about a quarter shorter, repair takes about a third of the time, and the controller half the memory.
+The worst pause, the slowest writes in a switch and opening writes show no clear gain. On an overloaded machine, an earlier commit [paused for up to 1 s](#earlier-figures).
+
+### The slowest requests
+
+`bench death` kills one node of the writing site, and starts it again after 5 s. This is one run on the `small` lab. Each row has about
+11,000 writes, deletes included, and 6,000 to 8,000 reads. Latencies are of successes, and the gap is measured like a pause.
+
+| Killed | Write p99, p99.9, ms | Failed writes | Gap, s | Read p99, p99.9, ms | Failed reads |
+| --- | --- | --- | --- | --- | --- |
+| Nothing (9,000 writes) | 212, 226 | 0 | 0.05 | 41, 389 | 0 |
+| The keeper | 300, 314 | 0 | 0.10 | 37, 387 | 0 |
+| An auditor | 223, 244 | 0 | 0.06 | 64, 408 | 0 |
+| The controller | 237, 279 | 0 | 0.09 | 62, 429 | 0 |
+| The cache node | 411, 451 | 0 | 0.30 | 87, 395 | 2 |
+| One of six web processes | 1,922, 3,050 | 1,747 | 2.9 | 79, 397 | 607 |
+| The only scribe | 6,018, 7,353 | 7,121 | 7.3 | 68, 206 | 224 |
+| The only database primary | 221, 235 | 10,571 | 9.6 | 41, 223 | 1,870 |
+| The only Cassandra node | 219, 266 | 9,678 | 17.4 | 60, 396 | 1,298 |
+| The only Garage node | 402, 432 | 533 | 5.5 | 131, 276 | 305 |
+
+The clients have no load balancer, and keep calling the dead web process. Deletes wait for its lease to run out.
+
+The `ha` lab has spares, and overloads one machine at the standard rate. This is one run of `bench death --size ha --rate 1000`. We did not keep its write latencies.
+
+| Killed | Failed writes | Gap, s | Read p99, p99.9, ms | Failed reads |
+| --- | --- | --- | --- | --- |
+| Nothing | 0 of 4,500 | 0.12 | 200, 651 | 0 of 3,120 |
+| The database primary, whose Patroni lease lasts 20 s | 19,993 of 25,890 | 20.2 | 66, 117 | 2,542 of 13,977 |
+| A Cassandra node | 0 of 5,894 | 0.08 | 107, 389 | 0 of 4,069 |
+| A Garage node | 0 of 5,629 | 0.10 | 90, 434 | 0 of 3,881 |
+
+### Everything else
+
+| Benchmark | Measure | Result |
+| --- | --- | --- |
+| `steady`, four runs | A 16 KB upload | p50 153 to 178 ms, p99 228 to 249 ms |
+| | A delete | p50 218 to 231 ms, p99 258 to 277 ms |
+| `steady --rate 1000` † | A page | p50 95 ms, p99 101 ms |
+| `reads` | Uncached page reads, for each web core | 2,700, 3,300 and 3,200/s |
+
+### Their runs
+
+The comparison alternated on one machine. The other runs took two more machines, one for each commit, with a fresh lab for each run.
 
 | Commit | Runs, in order, with the CPU-seconds that each waited for the host |
 | --- | --- |
@@ -14,7 +131,7 @@ today's clients [no longer time their own collector](write-cost.md). The other r
 
 The slower `behind` and the one `emergency` with rows stalled waited longest. We did not repeat them for a better figure.
 
-## Failed and unfinished runs
+### Failed and unfinished runs
 
 - **`reads` failed twice at `089bfef`.** Of 100,000 cached reads, 99,345 and 98,973 gave their page, at 6,400 and 7,000 a second for each core.
   The benchmark did not print the other answers. [The web process was shedding load](refused-reads.md), as far as we can tell.
