@@ -125,11 +125,13 @@ and joined no group. A voucher could have been redeemed that was never issued. `
 **A writer whose database had gone back took no writes for 70 s, until a failover.** The bank's transactions kept their rows locked while their commits waited to be refused,
 and the auditors needed those locks to put the missing rows back. It was one in five such episodes. Since `1519515` a guard refuses at once, and seven more all recovered.
 
-**`reconcile --give-up-on` can call a file that it removed "deleted since". This is open.** At `2fc9425` on `ha`, auditors and a controller were killed and frozen while it ran.
+**`reconcile --give-up-on` called files that it had removed "deleted since".** At `2fc9425` on `ha`, auditors and a controller were killed and frozen while it ran.
 Of 952 files that it removed, 148 ended `removed` rather than `given_up`, though no client had deleted them. Nothing more was lost, but the list of what was given up omits them.
-That broke `repair` and `page_needs_its_file`. We guess that a page of the repair was done twice, and took its own tombstones for users'.
+That broke `repair` and `page_needs_its_file`. We guess that a page of the repair was done twice, and took its own tombstones for users'. `2b9787a` has a fix, and
+three such episodes held on it. That says little: one on the code before it held too.
 
-**One `status` printed its answer and then died of SIGSEGV. This is open.** It was on `ha`, in libc, and seemingly not on the main thread. It was one in about 2,600 commands, 1,200 of them a try to repeat it on `small`.
+**One `status` printed its answer and then died of SIGSEGV.** It was on `ha`, in libc, and seemingly not on the main thread. It was one in about 2,600 commands, 1,200 of them a try to repeat it on `small`.
+`fdc510b` has a fix. The fault is too rare for the 280 commands since to confirm it, and `ha` was not run again.
 
 Two small things broke a rule at `1519515`, and the rules stand. A `failover` to the site that already writes answers `done` with the last failover's report, even if that was
 incomplete. And a conflict was still listed after its old site's database and the other's blobs had been wiped; `show` and `--keep stranded` said that neither site held it.
@@ -170,13 +172,14 @@ which were overloaded (load averages of 15 to 190), and the power cuts on seven 
 | `2fc9425` | `ha` | 619,153 | 18 | 11 | **The 148 files and the SIGSEGV.** The rest held; two rules were not tested. |
 | `1519515` | `small` | 414,586 | 18 | 8 | **The two small things.** The rest held; two rules were not tested. |
 | `1519515` | `--no-witness` | 98,177 | 5 | 3 | Held; two rules were not tested |
+| `2b9787a` | `small`, in memory | 634,169 | 30 | 19 | Held, and all 23 rules were tested. `alone_while_fenced` and `harassed_repair` were not reached. |
 
 The six from `4c7e013` to `166f128` shared a 32-core machine with other work, at load averages of 150 to 260. Their slowest report took 18 s. The one at `166f128` repeats the two kinds of episode in which
 `recovers` broke, with fewer other labs on the disk, and its rejoins took 36 s at most. Neither earlier `ha` run reached a switch with only
 stores trailing. The first `small` one was stopped 75 s into the refill of a wiped blob store, and that episode was not judged.
 
-In the last four runs, 45 of 7,899 reads of the tables saw part of a transaction. None of those was at a site that was known to be the writer.
-`--keep stranded` is thinly tested: in a long run most keys have been deleted since, so it succeeded only 8 times in all.
+In the last five runs, 54 of 12,215 reads of the tables saw part of a transaction. None of those was at a site that was known to be the writer.
+`--keep stranded` is thinly tested: in a long run most keys have been deleted since, so it succeeded only 8 times before the last run.
 
 At `83c132c` there were 375,915 acknowledged writes, of which 63,693 were deletes; 30 switches done and 12 aborted; 25 killed commands; and 62 cuts,
 47 stalls, 24 kills, 17 freezes, 6 wipes, 5 old disks and 2 full ones. The longest pause of a switch with only stores trailing was 2.7 s, and

@@ -549,7 +549,7 @@ class Breaker(Operator):
         if self.random.random() < burnt_share:
             self.burnt = old
             await self.lab("wipe", old)
-            await self.harassed(self.command("reconcile", "--give-up-on", old), [new])
+            await self.harassed(self.command("reconcile", "--give-up-on", old), [new], gap_s=0.6)
         await self.mend()
         await self.harassed(self.command("rejoin", "--site", old, kill_after_s=self.maybe_killed()), [new, old])
         await self.harassed(self.command("reconcile"), [new])
