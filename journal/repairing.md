@@ -83,7 +83,7 @@ the controller took 0.3 s of 0.65, nearly all of it the 1,000 requests to the bl
 
 ## Giving up, twice
 
-The independent check killed auditors and controllers during `reconcile --give-up-on`. Of 952 files that it removed, 148 ended as "deleted since", so the list
+The independent check killed auditors and controllers during `reconcile --give-up-on`. Of 952 files that it gave up, 148 ended as "deleted since", so the list
 of what had been given up left them out. The page was done again, and found its own tombstones. A rollback had long been recognised by its body, but a tombstone
 has none. The removal now carries an idempotency key made from the version that it removes, and a repair asks for that key. It is remembered for 2 hours, so
 a first repair later than that after the crash would still say "deleted since".
