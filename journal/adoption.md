@@ -129,7 +129,7 @@ And a commit with no trigger was taken for a change to tables that nobody had ad
 | Note the tables as unfinished when `adopt` installs its schema | It misses a backup from before a table was adopted. |
 | Refuse while the harness holds live rows of a table that is not adopted here | Taken. It needs no new state. |
 
-A commit that wrote something and has no intent now costs one more query. Django's `migrate` is exempt, since it must make the tables.
+`expect_read` went from 0.24 to 0.58 ms, in one run each. A commit that wrote something and has no intent now costs one more query. Django's `migrate` is exempt, since it must make the tables.
 A failover to a site whose first copy is unfinished used to serve half a table, and now serves none.
 
 ## Refused transactions kept the missing rows out

@@ -133,3 +133,8 @@ The lab shortens Cassandra's ring delay to start quickly. That also cut to one s
 from their lists of seeds, and never met again. The lab now sets that limit by itself.
 
 `saturated-link` has spikes of 0.2 to 0.6 s every few seconds once the witness is gone, in both releases. We found the cause [later](saturated-link.md).
+
+## The same with three labs at a time
+
+At `2fc9425` to `2b9787a` we ran 34 long drills, two at a time beside the independent check, at load averages of 53 to 125. All passed at the first try: every drill that `make test`
+leaves out, and the rolling restart with spare scribes. That includes the four above that had failed a promise. The twelve seeds that had once failed were not run again.
