@@ -63,7 +63,13 @@ def bodies_without_rows(trial: Trial) -> None:
     trial.send("GET", keys)
     arrived = trial.wait_until(lambda: len(lost & new.writes_in_content()) >= 10, 20)
     trial.premise(arrived, "ten new pages' content at the standby, without their rows")
-    trial.premise(old.copy_cached_bodies(new, lost) >= 10, "ten of their cache entries planted at the standby")
+
+    def plant() -> bool:
+        """A read need not fill the cache: an eviction may overtake it, or the node may trail the last deletes."""
+        trial.send("GET", keys)
+        return old.copy_cached_bodies(new, lost) >= 10
+
+    trial.premise(trial.wait_until(plant, 20), "ten of their cache entries planted at the standby")
     lose_writer(trial, 1)
     unstall(trial, "rows")
     trial.send("PUT", keys[::2])
