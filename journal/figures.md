@@ -16,7 +16,7 @@ today's clients [no longer time their own collector](write-cost.md). The runs of
 | `steady`, `death` | 5 |
 | `journal`, `report` | 9 |
 
-No run failed, and none was repeated for a better figure. We did not try `death` on `ha` at the standard rate.
+No run failed. Only `report` was repeated, once, at `2b9787a`, after a fix to the controller's memory. It waited 25 CPU-seconds. We did not try `death` on `ha` at the standard rate.
 
 These were the 20 pauses, in seconds: 0.510, 0.604, 0.252, 0.316, 0.281, 0.267, 0.277, 0.281, 0.225, 0.345, 0.255, 0.380, 0.272, 0.275, 0.276, 0.209, 0.401, 0.294, 0.299, 0.286.
 The first two commands took 4.3 and 4.5 s, against a usual 2.2. The rate after each was 134% and 123% of the rate before it, so writes were probably queueing then.
