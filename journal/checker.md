@@ -136,8 +136,8 @@ from their lists of seeds, and never met again. The lab now sets that limit by i
 
 ## The same with three labs at a time
 
-At `2fc9425` to `2b9787a` we ran 34 long drills, two at a time beside the independent check, at load averages of 53 to 125. All passed at the first try: every drill that `make test`
-leaves out, and the rolling restart with spare scribes. That includes the four above that had failed a promise. The twelve seeds that had once failed were not run again.
+At `2fc9425` to `2b9787a` we ran 48 long drills, two or three at a time, at load averages of 39 to 125. All passed at the first try: every drill that `make test`
+leaves out, the rolling restart with spare scribes, and the twelve seeds that had once failed. That includes the five above.
 
 In one run of the tests, `bodies-without-rows` held every promise but was inconclusive: after one round of reads, the writer's cache had fewer than ten entries to plant at the standby.
 The drill took it that a read fills the cache, which nothing promises. We did not find out whether an eviction had overtaken the fills or the node had trailed.
