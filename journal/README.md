@@ -20,6 +20,7 @@ To see why the system has its shape, read the first four.
 | [going-alone](going-alone.md) | When one site may write with no other place, and what it must then keep |
 | [long-outage](long-outage.md) | What is kept while a site is away, and what happens when the disk fills |
 | [rolling-restart](rolling-restart.md) | How a scribe stops without failing a write |
+| [status](status.md) | `status` asks two places, so that its zero is true. |
 | [wire](wire.md) | The nodes speak a small protocol of their own, not gRPC. |
 
 ## The stores

@@ -47,6 +47,12 @@ def drained(module_lab, wait_for):
     return lambda: wait_for(lambda: module_lab.run("status")[1]["at_risk_keys"] == 0)
 
 
+@pytest.fixture(autouse=True)
+def _leave_no_stall(module_lab):
+    yield
+    reconnect(module_lab)
+
+
 def twice_at_once(lab, *words):
     with ThreadPoolExecutor() as pool:
         runs = [pool.submit(lab.run, *words, "--via", site) for site in ("east", "west")]
@@ -177,6 +183,7 @@ def test_stranded_writes_are_reported_restored_or_kept(module_lab, east, west, c
     stranded = {name: east.put(f"pages/{quote(name, safe='')}") for name in (*HOSTILE, *changed)}
     east.delete("pages/gone")
     time.sleep(1)  # For the fates to leave the site.
+    wait_for(lambda: west.head(("page", "gone")).deleted)
     operation = fail_over(lab)
 
     expected = dict.fromkeys(stranded, ("lost", "open")) | {"gone": ("resurrected", "removed")}

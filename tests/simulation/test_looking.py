@@ -43,3 +43,25 @@ async def status_without_a_scribe(world, clients, faults, operator):
 
 def test_a_writer_with_no_scribe_is_not_said_to_take_writes():
     assert run_script(status_without_a_scribe, Layout()).offences == []
+
+
+async def status_just_after_writes(world, clients, faults, operator):
+    async def counts(site):
+        name = f"{site}-controller-0"
+        status = await world.ask(name, world.services[name].status(), 30)
+        return status.at_risk_keys, status.sites["west"].stores["rows"].behind_keys
+
+    await asyncio.sleep(10)
+    assert await counts("west") == (0, 0)
+    with faults.hung(world.storage.sites["west"].servers["content"]):
+        for written, site in enumerate(("east", "west", "east", "west"), 1):
+            assert (await clients.write(clients.new_put(PAGES[written]), "east")).outcome == "acknowledged"
+            assert (await counts(site))[0] == written
+    await asyncio.sleep(10)
+    with faults.cut([("east", "west")]):
+        assert (await clients.write(clients.new_put(PAGES[0]), "east")).outcome == "acknowledged"
+        assert await counts("west") == (1, 1)
+
+
+def test_status_counts_every_write_that_was_acknowledged_before_it_was_asked():
+    assert run_script(status_just_after_writes, Layout()).offences == []

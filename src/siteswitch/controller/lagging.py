@@ -3,17 +3,14 @@
 It takes the journal's intents above the watermarks and looks for each in the stores, so its cost follows the lag.
 """
 
-import contextlib
 from collections.abc import Sequence
 
 from siteswitch.catchup.bodies import missing_bodies
 from siteswitch.catchup.tombstones import objects_of
 from siteswitch.config import BodyStore
-from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import Lagging, LaggingWrite
 from siteswitch.protocol.journal import DURABLE, Intent, Lane, Store
-from siteswitch.protocol.ledger import Batch, BrokenChain, Ledger
-from siteswitch.protocol.messages import Page, Read
+from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.tips import Tips, newest, voting
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
@@ -21,7 +18,6 @@ from siteswitch.stores.sharded import Stores
 from siteswitch.waiting import together
 
 _MOST = 100_000
-_READ_S = 2.0
 
 
 async def lagging(site: Site) -> Lagging:
@@ -34,7 +30,7 @@ async def lagging(site: Site) -> Lagging:
 
     async def check_through(tips: Tips) -> None:
         while tips and ledger.read < newest(tips).last and len(writes) < _MOST:
-            batch = await _read_on(site, ledger, tips)
+            batch = await journal.read_toward(ledger, tips)
             writes.extend(await _lacking(stores, marks, batch.committed, committed=True))
 
     await journal.refresh_nearest()
@@ -48,18 +44,6 @@ async def lagging(site: Site) -> Lagging:
         len(writes) >= _MOST and f"the list ends at {_MOST:,} writes",
     ]
     return Lagging(sorted(writes, key=lambda write: write.version)[:_MOST], "; ".join(d for d in doubts if d))
-
-
-async def _read_on(site: Site, ledger: Ledger, tips: Tips) -> Batch:
-    """The next entries, safe or not, since the scribe may be dead. The nearest keeper may not have them yet."""
-    call = Read(ledger.read, unsafe=True)
-    page: Page | None = await site.journal.read(call)
-    if not (page and page.entries):
-        page = await site.network.call(max(tips, key=lambda keeper: tips[keeper].last), call, _READ_S)
-    with contextlib.suppress(BrokenChain):
-        if page and page.entries:
-            return ledger.feed(page.entries)
-    raise Unreachable("a new epoch has replaced the end of the journal")
 
 
 async def _lacking(

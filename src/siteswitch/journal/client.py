@@ -1,6 +1,7 @@
 """The journal as every other process sees it: ask the keepers, read the chain, tell the scribe."""
 
 import asyncio
+import contextlib
 from collections.abc import AsyncIterator, Callable, Sequence
 from typing import TypeVar
 
@@ -13,7 +14,7 @@ from siteswitch.protocol import messages as m
 from siteswitch.protocol import quorum
 from siteswitch.protocol.journal import Entry, State
 from siteswitch.protocol.ledger import Batch, BrokenChain, Ledger
-from siteswitch.protocol.tips import decisive, newest, voting
+from siteswitch.protocol.tips import Tips, decisive, newest, voting
 from siteswitch.protocol.versions import Version, show
 from siteswitch.waiting import Signal, Tasks, persist, repeat
 
@@ -182,6 +183,17 @@ class Journal:
         if entry and entry.version > self._read.version:
             self._read = entry
             self.changed.notify()
+
+    async def read_toward(self, ledger: Ledger, tips: Tips) -> Batch:
+        """The next entries, safe or not, since the scribe may be dead. The nearest keeper may not have them yet."""
+        call = m.Read(ledger.read, wait_s=0.02, unsafe=True)
+        page: m.Page | None = await self.read(call)
+        if not (page and page.entries):
+            page = await self.network.call(max(tips, key=lambda keeper: tips[keeper].last), call, 2.0)
+        with contextlib.suppress(BrokenChain):
+            if page and page.entries:
+                return ledger.feed(page.entries)
+        raise Unreachable("a new epoch has replaced the end of the journal")
 
     async def follow(self, ledger: Ledger, *, pace_s: float = 0, unsafe: bool = False) -> AsyncIterator[Batch]:
         """Feed the ledger for ever. A batch comes at least every half second, and may be empty."""

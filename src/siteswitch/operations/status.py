@@ -1,7 +1,7 @@
 """Who writes, how far each store trails, and what a failover would lose now.
 
-It follows the journal and remembers the keys above each watermark, so an answer costs no query. A lag that cannot be
-known is None, never zero.
+It follows the journal and remembers the keys above each watermark, so an answer costs one round trip to the keepers and
+no search of a store. A lag that cannot be known is None, never zero.
 """
 
 import asyncio
@@ -18,19 +18,22 @@ from siteswitch.protocol import quorum
 from siteswitch.protocol.cases import Operation, SiteStatus, Status, StoreLag
 from siteswitch.protocol.journal import DURABLE, HOLED, STORES, Intent, Lane, State, Store
 from siteswitch.protocol.ledger import Ledger
+from siteswitch.protocol.tips import newest
 from siteswitch.protocol.versions import Version, sequence_of
 from siteswitch.site import Site
 from siteswitch.waiting import FAULTS, repeat
 
 _WRITES_KEPT = 200_000
+_MOST_UNREAD = 20_000
 _SILENT_S = 2.0
 
 
 class _Backlog:
     """One store's keys above its mark. Past a limit the oldest are only counted, so a key may count twice."""
 
-    def __init__(self) -> None:
-        self._versions, self.hashes = array("q"), array("q")
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._versions, self._hashes = array("q"), array("q")
         """Of its writes, oldest first. Keeping the keys themselves would take ten times the memory."""
         self._batches: deque[tuple[Version, int]] = deque()
         """Each one's newest version and its time."""
@@ -42,31 +45,33 @@ class _Backlog:
     def add(self, intents: list[Intent], elapsed_ms: int) -> None:
         if intents := sorted((i for i in intents if i.version > self.mark), key=lambda i: i.version):
             self._versions.extend(intent.version for intent in intents)
-            self.hashes.extend(hash(intent.key) for intent in intents)
+            self._hashes.extend(hash(intent.key) for intent in intents)
             if len(self._batches) > 100 and elapsed_ms - self._batches[-1][1] < 1000:
                 elapsed_ms = self._batches.pop()[1]
             self._batches.append((intents[-1].version, elapsed_ms))
-        if len(self.hashes) > _WRITES_KEPT:
+        if len(self._hashes) > _WRITES_KEPT:
             oldest = slice(_WRITES_KEPT // 10)
-            self._spilled.append((max(self._versions[oldest]), keys := len(set(self.hashes[oldest]))))
+            self._spilled.append((max(self._versions[oldest]), keys := len(set(self._hashes[oldest]))))
             self.spilled += keys
-            del self._versions[oldest], self.hashes[oldest]
+            del self._versions[oldest], self._hashes[oldest]
 
     def prune(self, mark: Version) -> None:
         if mark > self.mark:
             self.mark, self.moved_at = mark, clock.now()
-        verified = next((index for index, version in enumerate(self._versions) if version > mark), len(self.hashes))
-        del self._versions[:verified], self.hashes[:verified]
+        verified = next((index for index, version in enumerate(self._versions) if version > mark), len(self._hashes))
+        del self._versions[:verified], self._hashes[:verified]
         while self._batches and self._batches[0][0] <= mark:
             self._batches.popleft()
         while self._spilled and self._spilled[0][0] <= mark:
             self.spilled -= self._spilled.popleft()[1]
 
-    def lag(self, now_ms: float) -> StoreLag:
-        behind = len(set(self.hashes)) + self.spilled
-        return StoreLag(
-            behind, round(max(0.001, (now_ms - self._batches[0][1]) / 1000), 3) if behind and self._batches else 0
-        )
+    def keys(self, latest: list[Intent]) -> set[int]:
+        return {hash(i.key) for i in latest if i.version > self.mark and _concerns(i, self._store)}.union(self._hashes)
+
+    def lag(self, latest: list[Intent], now_ms: float) -> StoreLag:
+        behind = len(self.keys(latest)) + self.spilled
+        oldest_ms = self._batches[0][1] if self._batches else now_ms
+        return StoreLag(behind, round(max(0.001, (now_ms - oldest_ms) / 1000), 3) if behind else 0)
 
 
 def _concerns(intent: Intent, store: Store) -> bool:
@@ -128,7 +133,7 @@ class Observer:
         sites, start = self._site.config.sites, self._journal.tip.start
         marks = [mark for site in sites for store in STORES if (mark := self._marks(site).get(store, 0)) >= start]
         self._ledger = Ledger(min(marks, default=start))
-        self._backlogs = {site: {store: _Backlog() for store in STORES} for site in sites}
+        self._backlogs = {site: {store: _Backlog(store) for store in STORES} for site in sites}
         async for batch in self._journal.follow(self._ledger, pace_s=0.1):
             if not self._prune():
                 return
@@ -140,6 +145,7 @@ class Observer:
     async def status(self) -> Status:
         site, journal = self._site, self._journal
         await journal.refresh_nearest()
+        ledger, reading = self._ledger, site.tasks.spawn(self._latest())
         status = Status(None, None, None, None, None, {}, quorum.holding(journal.places, journal.tips))
         with contextlib.suppress(*FAULTS):
             async with asyncio.timeout(0.25):
@@ -147,34 +153,45 @@ class Observer:
                 status.open_findings = sum(lines for (_, state), lines in counts.items() if state == "open")
                 status.conflicts = sum(lines for (_, state), lines in counts.items() if state == "conflict")
                 status.operation = next(filter(self._is_running, await notable(site)), None)
+        latest = await reading
         if not any(tip.state for tip in journal.tips.values()):
             unknown = {store: StoreLag() for store in STORES}
             status.sites = {name: SiteStatus("unreachable", unknown, "no keeper answers") for name in site.config.sites}
             return status
         state = journal.state
-        self._prune()
+        if not (self._prune() and self._ledger is ledger):
+            latest = None
         status.epoch, status.writer = state.epoch, state.writer
-        status.sites = {name: self._site_status(name, state) for name in site.config.sites}
+        status.sites = {name: self._site_status(name, state, latest) for name in site.config.sites}
         standby = site.config.peer_of(state.writer)
         if (
-            self._current()
+            latest is not None
             and not self._flaws.get(standby)
             and all(self._marks(standby).get(store, 0) >= journal.tip.start for store in DURABLE)
         ):
             backlogs = [self._backlogs[standby][store] for store in DURABLE]
-            keys = {hash(intent.key) for intent in self._ledger.open.values()}.union(*(b.hashes for b in backlogs))
+            keys = set().union(*(backlog.keys(latest) for backlog in backlogs))
             status.at_risk_keys = len(keys) + max(backlog.spilled for backlog in backlogs)
         return status
 
     def _is_running(self, operation: Operation) -> bool:
         return operation.outcome is None and self._colleagues.reachable(self._site.config.find(operation.controller)[0])
 
-    def _current(self) -> bool:
-        journal = self._journal
-        unread = sequence_of(journal.tip.safe) - sequence_of(self._ledger.read)
-        return bool(self._backlogs) and journal.decisive(journal.tips) and unread < 10_000
+    async def _latest(self) -> list[Intent] | None:
+        """The writes that may have been acknowledged, and that the backlogs lack. Any quorum knows of them all."""
+        journal, ledger, committed = self._journal, self._ledger.fork(), []
+        if not (self._backlogs and journal.decisive(journal.tips)):
+            return None
+        with contextlib.suppress(*FAULTS):
+            async with asyncio.timeout(_SILENT_S):
+                tips = await journal.survey()
+                if journal.decisive(tips) and sequence_of(newest(tips).last) - sequence_of(ledger.read) < _MOST_UNREAD:
+                    while ledger.read < newest(tips).last:
+                        committed += (await journal.read_toward(ledger, tips)).committed
+                    return [*committed, *ledger.open.values()]
+        return None
 
-    def _site_status(self, name: str, state: State) -> SiteStatus:
+    def _site_status(self, name: str, state: State, latest: list[Intent] | None) -> SiteStatus:
         journal, published = self._journal, state.sites[name]
         result = SiteStatus("standby", {store: StoreLag() for store in STORES})
         silent_s = min(tip.silent_s for tip in journal.tips.values())
@@ -193,11 +210,11 @@ class Observer:
         fresh = journal.tip.elapsed_ms - published.reported_ms < 1000 * _SILENT_S and silent_s < _SILENT_S
         if name == self._site.name:
             fresh = clock.now() - self._own_marks[0] < _SILENT_S
-        if fresh and self._current() and result.state not in ("unreachable", "fenced"):
-            marks = self._marks(name)
+        if fresh and latest is not None and result.state not in ("unreachable", "fenced"):
+            marks, now_ms = self._marks(name), journal.tip.elapsed_ms + 1000 * silent_s
             for store in STORES:
                 if marks.get(store, 0) >= journal.tip.start:
-                    result.stores[store] = self._backlogs[name][store].lag(journal.tip.elapsed_ms + 1000 * silent_s)
+                    result.stores[store] = self._backlogs[name][store].lag(latest, now_ms)
                 elif marks.get(store) == HOLED:
                     result.note = f"it has lost some of its {store}, and is copying them back"
                 else:

@@ -1,5 +1,6 @@
 """Pairs the journal's intents with their fates, for anyone who follows it from a watermark."""
 
+import copy
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -33,6 +34,11 @@ class Ledger:
         self._started = False
         self.read: Version = mark
         self.open: dict[Version, Intent] = {}
+
+    def fork(self) -> "Ledger":
+        other = copy.copy(self)
+        other.open = dict(self.open)
+        return other
 
     def feed(self, entries: Iterable[Entry]) -> Batch:
         batch = Batch(since=self.read)
