@@ -111,9 +111,21 @@ The first became a conflict and the second was replayed: a voucher redeemed that
 finding, and a deleted row has none. Now every row of a transaction joins its group: the lost ones from `losses`, and the deleted ones from
 their tombstones. `tests/adoption/test_losses.py` has the pair.
 
-A transaction is known only by its stranded rows. So one whose rows were *all* deleted, such as the exchange of one voucher for another that is
-then redeemed, does not join its neighbours. The old site's tombstones could name some of those, but would also join everything that one
-clean-up had deleted. Storing each loss's transaction would settle it, and needs a migration.
+That left three holes, since a transaction was known only by its stranded rows. Each gave a wrong balance on real stores.
+
+- One whose rows were *all* deleted, such as the exchange of one voucher for another that is then redeemed, did not join its neighbours.
+- When giving up on a site, nothing said that a deleted row had come from a transaction that was gone.
+- A row that is deleted, added and deleted again keeps only its second tombstone, so the first transaction's link was swept away.
+
+| Option | Verdict |
+| --- | --- |
+| Read the transactions from the old site's tombstones | They miss one that only added rows, and are not there when giving up. |
+| Take losses with consecutive versions for one transaction | A tombstone that has been swept looks like the end of a transaction. |
+| A new column in `losses` | It stalls a rolling upgrade. |
+| Keep each loss's place and its transaction's size in `expected` and `size` | Taken. A row of a table uses neither, and older processes ignore both. An intent grows by one byte. |
+
+Nothing names the row of a swept revision. It can only be one that was deleted later, so its transaction joins all of those. That may make
+needless conflicts where an application deletes the same primary key again and again. Losses that an older release recorded are grouped as before.
 
 ## A writer with empty tables
 

@@ -9,6 +9,7 @@ import pytest
 
 from siteswitch import guard
 from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.versions import NEWER_THAN_ANY
 from siteswitch.stores.postgres import PostgresRows
 
 SCHEMA = """
@@ -127,6 +128,67 @@ async def test_transactions_that_share_a_row_that_one_deleted_stand_or_fall_toge
     assert await balances(app, *range(80, 88)) == [99, 100, 100, 100, 99, 101, 99, 101]
     assert {key for (_, key), line in app.report().items() if line["state"] == "conflict"} == {"80", "81", "82", "83"}
     assert await app.rows(app.writer, "SELECT FROM cards WHERE id IN (8000, 8001)") == []
+
+
+def conflicts(app):
+    return {int(key) for (_, key), line in app.report().items() if line["state"] == "conflict"}
+
+
+def exchange_a_card(old, new, first):
+    """Both rows of the transaction in the middle end up deleted."""
+    return (
+        f"{transfer(first, first + 1)}; INSERT INTO cards VALUES ({old})",
+        f"DELETE FROM cards WHERE id = {old}; INSERT INTO cards VALUES ({new})",
+        f"DELETE FROM cards WHERE id = {new}; {transfer(first + 2, first + 3)}",
+    )
+
+
+async def test_a_transaction_whose_rows_are_all_deleted_joins_its_neighbours(app):
+    await caught_up(app)
+    app.lab.stall("rows")
+    await app.write(
+        *exchange_a_card(8100, 8101, 260),
+        *exchange_a_card(8103, 8102, 264),
+        *exchange_a_card(8104, 8105, 268),
+        f"{transfer(260, 261)}; INSERT INTO cards VALUES (8106)",
+        f"{transfer(268, 269)}; INSERT INTO cards VALUES (8107)",
+        "DELETE FROM cards WHERE id IN (8106, 8107)",  # Nothing of it is lost, so it joins nothing.
+    )
+    lose_the_writer(app)
+    await app.write(transfer(260, 264))
+    bring_it_back(app)
+    await app.agree(*TABLES)
+    assert await balances(app, *range(260, 272)) == [99, 100, 100, 100, 101, 100, 100, 100, 98, 102, 99, 101]
+    assert conflicts(app) == set(range(260, 268))
+
+
+async def test_a_row_that_was_deleted_twice_still_joins_its_transactions(app):
+    await caught_up(app)
+    app.lab.stall("rows")
+    await app.write(*exchange_a_card(8111, 8110, 272), "INSERT INTO cards VALUES (8111)")
+    await app.write("DELETE FROM cards WHERE id = 8111")
+    lose_the_writer(app)
+    await app.write(transfer(272, 276))
+    # As the auditors do in their own time. It leaves only the second tombstone.
+    await app.sql(app.writer, f"SET search_path = siteswitch; SELECT retire({NEWER_THAN_ANY}, 0, 1, 10000)")
+    bring_it_back(app)
+    await app.agree(*TABLES)
+    assert await balances(app, *range(272, 276)) == [99, 100, 100, 100]
+    assert conflicts(app) == set(range(272, 276))
+
+
+async def test_giving_up_replays_no_transaction_that_deleted_a_row_of_one_that_is_gone(app):
+    await caught_up(app)
+    app.lab.stall("rows")
+    await app.write(*exchange_a_card(8120, 8121, 280))
+    here, there = (PostgresRows(app.lab.config().places[site].rows[0]) for site in (app.writer, app.standby))
+    await there.copy_in([(await here.history(("table:accounts", str(id_))))[0] for id_ in (282, 283)])
+    await asyncio.gather(here.close(), there.close())
+    lose_the_writer(app)
+    counts = app.must("reconcile", "--give-up-on", app.standby)["counts"]
+    bring_it_back(app)
+    await app.agree(*TABLES)
+    assert (counts["conflict"], await balances(app, *range(280, 284))) == (2, [100] * 4)
 
 
 async def test_rows_that_arrive_in_any_order_are_kept_and_a_failover_leaves_whole_transactions(app):

@@ -18,7 +18,7 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.keys import MAX_NAME_BYTES
 from siteswitch.protocol.messages import Read
-from siteswitch.protocol.transactions import MAX_ROWS, table_of
+from siteswitch.protocol.transactions import MAX_ROWS, in_transaction, table_of
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.stores.base import Floors, StoreError
@@ -228,7 +228,7 @@ async def _intents(connection: Any) -> tuple[list[Intent], bool]:
         raise InvalidRequest(f"A transaction may change at most {MAX_ROWS:,} rows of adopted tables.")
     for kind, name, _ in rows:
         check_name(kind, name)
-    return [Intent((kind, name), deleted=gone, part=part) for part, (kind, name, gone) in enumerate(rows, 1)], wrote
+    return in_transaction([Intent((kind, name), deleted=gone) for kind, name, gone in rows]), wrote
 
 
 def check_name(kind: str, name: str) -> None:

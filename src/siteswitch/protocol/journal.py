@@ -44,6 +44,8 @@ class Intent(Struct, frozen=True, array_like=True, gc=False):
     """For a replay, the version of the stranded write."""
     part: int = 0
     """For a row of an application's transaction, its place there, from 1. See `transactions`."""
+    parts: int = 0
+    """How many rows that transaction has."""
 
     @property
     def first_version(self) -> Version:

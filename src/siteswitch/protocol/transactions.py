@@ -5,8 +5,10 @@ delete, one that deletes is acknowledged only once its fate is safe. So a failov
 which would remove the rows that it deleted without bringing the rows that it added.
 """
 
-from collections.abc import Collection, Hashable, Iterable
+from collections.abc import Collection, Hashable, Iterable, Sequence
 from typing import NamedTuple, TypeVar
+
+from msgspec.structs import replace
 
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Key
@@ -39,6 +41,10 @@ def is_row(key: Key) -> bool:
 
 def table_of(kind: str) -> str:
     return kind.removeprefix(TABLE)
+
+
+def in_transaction(intents: Sequence[Intent]) -> list[Intent]:
+    return [replace(intent, part=part, parts=len(intents)) for part, intent in enumerate(intents, 1)]
 
 
 def transaction_of(intent: Intent) -> Version:

@@ -5,9 +5,8 @@ gone over twice: once to gather the writes, and once they have been replayed, to
 """
 
 import contextlib
-from collections.abc import Container, Sequence
+from collections.abc import Sequence
 from functools import partial
-from itertools import chain
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -16,24 +15,22 @@ from siteswitch.guard.errors import ConditionFailed, Unavailable
 from siteswitch.guard.transactions import Transactions
 from siteswitch.guard.writes import Writer
 from siteswitch.network.calls import Unreachable
+from siteswitch.operations.repair.groups import group_rows, unreleased_losses
 from siteswitch.operations.repair.means import OPEN, Ending, Means, request_for
 from siteswitch.operations.repair.page import repair_page
 from siteswitch.protocol.cases import LOST, Finding
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.keys import Key, Result, Revision
-from siteswitch.protocol.transactions import MAX_ROWS, Change, connected
+from siteswitch.protocol.transactions import MAX_ROWS, Change, in_transaction
 from siteswitch.protocol.versions import Version, show
 from siteswitch.site import Site
 from siteswitch.stores.base import Floors, NotSent
-from siteswitch.stores.losses import pages_of_losses
 from siteswitch.waiting import FAULTS, batches, each, persist
 
 if TYPE_CHECKING:
     from siteswitch.stores.postgres.tables import Tables
 
 Group = list[Change]
-Span = tuple[Version, int]
-"""A transaction's first version, and how many rows it has."""
 
 _PAGE = 1_000
 _AT_ONCE = 4
@@ -44,7 +41,8 @@ _CHANGED = "a row of its transaction has changed since"
 class _Data(msgspec.Struct):
     """A tombstone that came from the journal has none."""
 
-    transaction: Span = (0, 0)
+    transaction: tuple[Version, int] = (0, 0)
+    """Its first version, and how many rows it has."""
     row: msgspec.Raw = msgspec.Raw()
 
 
@@ -52,9 +50,20 @@ def _data(revision: Revision) -> _Data:
     return msgspec.json.decode(revision.data or b"{}", type=_Data)
 
 
+def _intent_of(revision: Revision) -> Intent:
+    first, size = _data(revision).transaction
+    return Intent(revision.key, revision.version, part=size and revision.version - first + 1, parts=size)
+
+
 def change_for(revision: Revision, below: Version, request: bytes, origin: Version) -> Change:
     image = None if revision.deleted else bytes(_data(revision).row).decode()
     return Change(*revision.key, image, None, None, None, below, request, origin)
+
+
+def _intents(group: Group) -> list[Intent]:
+    return in_transaction(
+        [Intent((c.kind, c.name), deleted=c.image is None, request=c.request, origin=c.origin) for c in group]
+    )
 
 
 async def write_rows(site: Site, writer: Writer, groups: Sequence[Group]) -> None:
@@ -64,12 +73,7 @@ async def write_rows(site: Site, writer: Writer, groups: Sequence[Group]) -> Non
 
     async def write(groups: Sequence[Group], *, checked: bool) -> None:
         parts = [(change, part, len(group)) for group in groups for part, change in enumerate(group)]
-        first, floors = await journal.intend(
-            [
-                Intent((c.kind, c.name), deleted=c.image is None, request=c.request, origin=c.origin, part=part + 1)
-                for c, part, _ in parts
-            ]
-        )
+        first, floors = await journal.intend([intent for group in groups for intent in _intents(group)])
         numbered = [c._replace(version=v, first=v - part, size=size) for v, (c, part, size) in enumerate(parts, first)]
         try:
             problem = await tables.replay(numbered, floors, checked=checked)
@@ -152,9 +156,11 @@ class RowsRepairer:
         heads = await self._stores.heads(writes)  # First, or another run's replay could pass for a change.
         replayed = await self._tables.replayed(list(requests.values()))
         waiting: list[Group] = []
-        stranded = await self._stranded(keys)
-        gone = (keys - writes.keys()) | (await self._partly_gone(keys, stranded) if self._give_up else set())
-        for members in await self._transactions(keys, set(stranded.values())):
+        lost, stranded = await unreleased_losses(self._stores, keys), await self._stranded(keys)
+        gone = keys - writes.keys()
+        if self._give_up:
+            gone |= {intent.key for intent in lost if intent.version not in stranded}
+        for members in await group_rows(self._means, keys, lost, stranded.values()):
             group = [
                 change_for(writes[key][0], writes[key][0].version, requests[key], writes[key][1])
                 for key in sorted(members & writes.keys())
@@ -174,30 +180,16 @@ class RowsRepairer:
                 waiting.append(group)
         await self._write_all(sorted(waiting, key=lambda group: min(change.below for change in group)))
 
-    async def _stranded(self, keys: set[Key]) -> dict[Version, Span]:
-        """The transaction of each of these keys' stranded writes."""
-        spans: dict[Version, Span] = {}
+    async def _stranded(self, keys: set[Key]) -> dict[Version, Intent]:
+        """These keys' stranded writes, each with its place in its transaction."""
+        found: dict[Version, Intent] = {}
 
         async def read(page: Sequence[Key]) -> None:
             for stores in self._means.everywhere:
-                spans.update({r.version: _data(r).transaction for r in await stores.stranded(page)})
+                found.update({revision.version: _intent_of(revision) for revision in await stores.stranded(page)})
 
         await each(list(batches(sorted(keys), _PAGE)), read, _AT_ONCE)
-        return spans
-
-    async def _partly_gone(self, keys: set[Key], stranded: Container[Version]) -> set[Key]:
-        """Those with a lost write that no site has. Nothing says which other rows its transaction changed."""
-        pages = pages_of_losses(self._stores.rows[0], _PAGE, unreleased=True)
-        return keys & {loss.intent.key async for page in pages for loss in page if loss.intent.version not in stranded}
-
-    async def _transactions(self, keys: set[Key], spans: set[Span]) -> list[set[Key]]:
-        """These keys, grouped by the lost transactions that changed them. Those may share a row that is now deleted."""
-        rows, versions = self._stores.rows[0], [range(first, first + size) for first, size in spans if size > 1]
-        key_at = {loss.intent.version: loss.intent.key for loss in await rows.lost([*chain(*versions)])}
-        applied = await rows.revisions([version for version in chain(*versions) if version not in key_at])
-        key_at |= {revision.version: revision.key for revision in applied}
-        changed = ([key_at[version] for version in span if version in key_at] for span in versions)
-        return [group & keys for group in connected([*([key] for key in keys), *changed]) if group & keys]
+        return found
 
     async def _write_all(self, waiting: list[Group]) -> None:
         """One may need another's row, or the unique value that another frees, so go round while any gets in."""

@@ -62,15 +62,17 @@ def to_verdict(row: Record) -> Verdict:
 
 
 def from_loss(loss: Loss) -> Row:
+    """A row of a transaction has no body and no condition, so `size` and `expected` hold its `parts` and `part`."""
     i = loss.intent
-    body = _from_body(i.body)
-    return i.version, from_key(i.key), i.deleted, *body, i.request, i.expected, i.origin, loss.certain, False
+    body, expected = ((None, i.parts, None), i.part) if i.parts else (_from_body(i.body), i.expected)
+    return i.version, from_key(i.key), i.deleted, *body, i.request, expected, i.origin, loss.certain, False
 
 
 def to_loss(row: Record) -> Loss:
     version, key, deleted, store, size, digest, request, expected, origin, certain, _ = row
+    expected, part, parts = (0, expected, size) if size and not store else (expected, 0, 0)
     body = _to_body(store, size, digest)
-    return Loss(Intent(to_key(key), version, deleted, body, request, expected, origin), certain)
+    return Loss(Intent(to_key(key), version, deleted, body, request, expected, origin, part, parts), certain)
 
 
 def from_garbage(garbage: Garbage) -> Row:
