@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from siteswitch.protocol.cases import LOST
+from siteswitch.protocol.cases import LOST, newest_by_key
 from siteswitch.protocol.journal import Loss
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
@@ -17,8 +17,7 @@ async def moot_among(site: Site, source: Rows, page: Sequence[Loss]) -> list[Ver
     through = max(kept) if len(kept) == len(page) else page[-1].intent.version
     released = [loss.intent for loss in page if loss.intent.version not in kept and loss.intent.version <= through]
     keys = list(dict.fromkeys(intent.key for intent in released))
-    for casebook in (site.stores.casebook, site.peer.casebook) if keys else ():
-        findings = await casebook.findings(keys=keys, limit=100 * len(keys))
-        covered = {f.key: f.version for f in sorted(findings, key=lambda f: f.version) if f.finding in LOST}
+    for stores in (site.stores, site.peer) if keys else ():
+        covered = newest_by_key(f for f in await stores.findings_of(keys) if f.finding in LOST)
         released = [intent for intent in released if intent.version > covered.get(intent.key, 0)]
     return [intent.version for intent in released]

@@ -15,6 +15,7 @@ from siteswitch.config import BodyStore
 from siteswitch.protocol.journal import HOLED
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.site import Site
+from siteswitch.stores.wholeness import verified
 from siteswitch.waiting import FAULTS, together
 
 log = logging.getLogger(__name__)
@@ -95,12 +96,11 @@ class SpotChecks:
         heads = await unexplained(site, await self._verified((await site.stores.heads(keys)).values()))
         heads = await unexplained(site, await unwhole(site.stores, heads))
         # A store that was restored shows it by its beacon, and then only the writes since need checking.
-        marks = await site.stores.proven_marks()
-        return [head for head in heads if head.body and head.version <= marks[head.body.store]]
+        return verified(heads, await site.stores.proven_marks())
 
     async def _verified(self, heads: Iterable[Head]) -> list[Head]:
         published = self._site.journal.state.sites[self._site.name]
         marks = await self._site.stores.marks()
         if marks["rows"] < published.rows_floor:
             return []  # Rows that have gone back name bodies that were rightly removed.
-        return [head for head in heads if head.body and head.version <= marks[head.body.store]]
+        return verified(heads, marks)

@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Sequence
 from functools import partial
 
 from siteswitch.catchup.bodies import body_size, fetch_bodies, intents_of, missing_bodies
+from siteswitch.protocol.cases import newest_by_key
 from siteswitch.protocol.keys import Head
 from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores
@@ -58,8 +59,7 @@ async def unexplained(site: Site, heads: Sequence[Head]) -> list[Head]:
     # A removal can reach the standby's content store ahead of its delete.
     sites = [site.stores] if site.journal.state.writer == site.name else [site.stores, site.peer]
     here, *others = await together(stores.heads(keys) for stores in sites)
-    found = await site.stores.casebook.findings(None, ["open"], keys=keys, limit=100 * len(keys))
-    listed = {finding.key: finding.version for finding in sorted(found, key=lambda finding: finding.version)}
+    listed = newest_by_key(await site.stores.findings_of(keys, "open"))
     return [
         head
         for head in heads

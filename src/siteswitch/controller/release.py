@@ -2,6 +2,7 @@
 
 from collections.abc import Awaitable, Callable
 
+from siteswitch.protocol.cases import newest_by_key
 from siteswitch.site import Site
 from siteswitch.stores.losses import pages_of_losses
 
@@ -18,8 +19,7 @@ async def release_settled(site: Site, exchange: Callable[[], Awaitable[None]]) -
             if standing == "member":
                 await exchange()
             keys = list(dict.fromkeys(loss.intent.key for loss in losses))
-            needed = await site.stores.casebook.findings(None, ["open", "conflict"], keys=keys, limit=100 * len(keys))
-            kept = {finding.key: finding.version for finding in sorted(needed, key=lambda finding: finding.version)}
+            kept = newest_by_key(await site.stores.findings_of(keys, "open", "conflict"))
             if settled := [i.version for i in (loss.intent for loss in losses) if i.version > kept.get(i.key, 0)]:
                 if not await _all_verified(site) or journal.state.operation != state.operation:
                     return

@@ -1,1 +1,1 @@
-"""The process that hosts one role: `siteswitch node`."""
+"""The process that hosts one role: `siteswitch serve`."""

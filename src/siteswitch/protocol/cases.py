@@ -1,5 +1,6 @@
 """Operations, their findings and the status, as controllers store them and operators see them."""
 
+from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import UNSET, Struct, UnsetType, field
@@ -38,6 +39,10 @@ class Finding(Struct, frozen=True, array_like=True, gc=False):
     def rank(self) -> tuple[Version, int]:
         """A line only moves forward: to a newer version, or from open to conflict to an end."""
         return self.version, {"open": 0, "conflict": 1}.get(self.state, 2)
+
+
+def newest_by_key(findings: Iterable[Finding]) -> dict[Key, Version]:
+    return {finding.key: finding.version for finding in sorted(findings, key=lambda finding: finding.version)}
 
 
 class Order(Struct, frozen=True, tag_field="type", tag=str.lower, kw_only=True, forbid_unknown_fields=True):

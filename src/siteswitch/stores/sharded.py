@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, TypeVar
 
+from siteswitch.protocol.cases import Finding, FindingState
 from siteswitch.protocol.journal import LANES, Lane, Loss
 from siteswitch.protocol.keys import Head, Key, Revision, key_hash
 from siteswitch.protocol.versions import Version
@@ -87,6 +88,16 @@ class Stores:
     async def sizes(self, objects: Iterable[ObjectId]) -> dict[Version, int]:
         found = await self.by_shard(objects, lambda o: o[0], lambda rows, part: rows.sizes([o[1] for o in part]))
         return {version: size for part in found for version, size in part.items()}
+
+    async def findings_of(self, keys: Sequence[Key], *states: FindingState) -> list[Finding]:
+        """All of them. A key has one for each operation that has listed it, and every audit may."""
+        found, after, limit = list[Finding](), None, 100 * len(keys)
+        while page := await self.casebook.findings(None, states, keys=keys, after=after, limit=limit):
+            found += page
+            if len(page) < limit:
+                break
+            after = page[-1].key, page[-1].operation
+        return found
 
     async def stranded(self, keys: Iterable[Key]) -> list[Revision]:
         found = await self.by_shard(dict.fromkeys(keys), lambda key: key, lambda rows, part: rows.stranded(part))

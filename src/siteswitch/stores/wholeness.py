@@ -4,8 +4,9 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 
 from siteswitch.payload import Payload
-from siteswitch.protocol.journal import Store
+from siteswitch.protocol.journal import Lane, Store
 from siteswitch.protocol.keys import Body, Head, Key, Link
+from siteswitch.protocol.versions import Version
 from siteswitch.stores.base import ObjectId
 from siteswitch.stores.sharded import Stores
 from siteswitch.waiting import each, runs_of
@@ -27,6 +28,11 @@ async def in_runs(
     """Ask for the digests a few megabytes at a time. A store is not told the sizes, and may fetch all at once."""
     runs = runs_of(bodies, lambda item: min(item[1].size, _FETCHED_AT_ONCE_BYTES) if item[1] else 0, _RUN_BYTES)
     return [digest for run in runs for digest in await digests([object_ for object_, _ in run])]
+
+
+def verified(heads: Iterable[Head], marks: dict[Lane, Version]) -> list[Head]:
+    """Those whose bodies their store's watermark vouches for."""
+    return [head for head in heads if head.body and head.version <= marks[head.body.store]]
 
 
 async def is_whole(stores: Stores, object_: ObjectId, body: Body | None) -> bool:

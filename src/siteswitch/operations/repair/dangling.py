@@ -12,7 +12,7 @@ from siteswitch.protocol.keys import Condition, Head, Key, Result, Revision, Wri
 from siteswitch.protocol.versions import Version, show
 from siteswitch.stores.base import Floors, Garbage
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.wholeness import with_broken_links
+from siteswitch.stores.wholeness import verified, with_broken_links
 from siteswitch.waiting import FAULTS, each, each_by_size
 
 _AT_ONCE = 200
@@ -56,12 +56,9 @@ async def _with_doubtful_links(stores: Stores, heads: list[Head]) -> list[Head]:
     if not (keys := list(dict.fromkeys(link.key for head in heads for link in head.links))):
         return []
     marks = await stores.marks()  # First, since a finding is recorded before a mark passes it.
-    unsettled = {f.key for f in await stores.casebook.findings(None, ["open"], keys=keys, limit=100 * len(keys))}
-    sound = {
-        key: head.version
-        for key, head in (await stores.heads(key for key in keys if key not in unsettled)).items()
-        if head.body and head.version <= marks[head.body.store]
-    }
+    unsettled = {finding.key for finding in await stores.findings_of(keys, "open")}
+    listed = await stores.heads(key for key in keys if key not in unsettled)
+    sound = {head.key: head.version for head in verified(listed.values(), marks)}
     return [replace(h, links=tuple(link for link in h.links if link.version > sound.get(link.key, 0))) for h in heads]
 
 

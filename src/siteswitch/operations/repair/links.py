@@ -6,9 +6,9 @@ from collections.abc import Sequence
 from siteswitch.guard.errors import ConditionFailed
 from siteswitch.operations.repair.means import Means
 from siteswitch.operations.repair.page import repair_keys
-from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.cases import Finding, newest_by_key
 from siteswitch.protocol.keys import Condition, Link, Write
-from siteswitch.stores.base import Casebook
+from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import broken_links
 
 
@@ -17,7 +17,7 @@ async def unlink(means: Means, findings: Sequence[Finding]) -> list[Finding]:
     stores = means.site.stores
     heads = await stores.heads(finding.key for finding in findings)
     broken = set(await broken_links(stores, (link for head in heads.values() for link in head.links)))
-    waiting = set() if means.give_up else await _awaited(stores.casebook, broken)
+    waiting = set() if means.give_up else await _awaited(stores, broken)
     stuck = [h for h in heads.values() if not broken.isdisjoint(h.links) and waiting.isdisjoint(h.links)]
     for revision in await stores.revisions((head.key, head.version) for head in stuck):
         with contextlib.suppress(ConditionFailed):
@@ -28,10 +28,9 @@ async def unlink(means: Means, findings: Sequence[Finding]) -> list[Finding]:
     return await repair_keys(means, [finding for finding in findings if means.give_up or finding.key in rewritten])
 
 
-async def _awaited(casebook: Casebook, links: set[Link]) -> set[Link]:
+async def _awaited(stores: Stores, links: set[Link]) -> set[Link]:
     """Less those that an earlier run gave up on. It may have ended before it could write their rows again."""
-    keys = sorted({link.key for link in links})
-    findings = await casebook.findings(None, ["open", "given_up"], keys=keys, limit=100 * len(keys))
-    ended = {f.key: f.version for f in sorted(findings, key=lambda f: f.version) if f.state == "given_up"}
+    findings = await stores.findings_of(sorted({link.key for link in links}), "open", "given_up")
+    ended = newest_by_key(finding for finding in findings if finding.state == "given_up")
     unsettled = {finding.key for finding in findings if finding.state == "open"}
     return {link for link in links if link.key in unsettled or link.version > ended.get(link.key, 0)}

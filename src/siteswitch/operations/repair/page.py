@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from siteswitch.operations.repair.dangling import make_whole
 from siteswitch.operations.repair.means import OPEN, Ending, Means
 from siteswitch.operations.repair.stranded import Replay, replay_write, settle_lost
-from siteswitch.protocol.cases import LOST, Failover, Finding
+from siteswitch.protocol.cases import LOST, Failover, Finding, newest_by_key
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages import Distrust
 from siteswitch.protocol.versions import Version
@@ -28,9 +28,8 @@ async def repair_page(means: Means, replay: Replay, mend: Mend, findings: Sequen
     """The findings that have ended, in their new states."""
     ended = await settle_lost(means, [finding for finding in findings if finding.finding in LOST], replay)
     ended += [replace(f, state="restored") for f in findings if f.finding not in LOST]
-    by_version = sorted(ended, key=lambda finding: finding.version)  # A key may have several.
     theirs = await _found_elsewhere(means.site, ended)
-    remedies = await mend({finding.key: finding.version for finding in by_version}, bool(theirs))
+    remedies = await mend(newest_by_key(ended), bool(theirs))
     if not means.peer:
         ended = await _without_peer(means, ended, theirs)
     return [

@@ -61,7 +61,7 @@ async def _cases(means: Means, findings: Sequence[Finding]) -> list[_Case]:
         for revision in revisions:
             stranded.setdefault(revision.key, []).append(revision)
     others: dict[Key, list[Finding]] = {}
-    for other in await stores.casebook.findings(keys=keys, limit=100 * len(keys)):
+    for other in await stores.findings_of(keys):
         if other.finding in LOST:
             others.setdefault(other.key, []).append(other)
     heads = await stores.heads(keys)

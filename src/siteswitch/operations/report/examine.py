@@ -6,14 +6,14 @@ from siteswitch.catchup.bodies import missing_bodies
 from siteswitch.catchup.vanished import unexplained, unwhole
 from siteswitch.config import BodyStore
 from siteswitch.operations.report.window import Window
-from siteswitch.protocol.cases import LOST, Finding, promotion_notes
+from siteswitch.protocol.cases import LOST, Finding, newest_by_key, promotion_notes
 from siteswitch.protocol.journal import STORES, Intent, Loss, Store
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages import Examine
 from siteswitch.protocol.transactions import transaction_of
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch.site import Site
-from siteswitch.stores.wholeness import with_broken_links
+from siteswitch.stores.wholeness import verified, with_broken_links
 from siteswitch.waiting import together
 
 
@@ -53,18 +53,16 @@ async def _vanished_among(site: Site, operation: str, keys: set[Key]) -> list[Fi
     if not keys:
         return []
     marks, heads = await site.stores.marks(), await site.stores.heads(sorted(keys))
-    verified = [head for head in heads.values() if head.body and head.version <= marks[head.body.store]]
-    gone = await unexplained(site, await unwhole(site.stores, verified))
+    gone = await unexplained(site, await unwhole(site.stores, verified(heads.values(), marks)))
     return [Finding(operation, h.key, h.version, "dangling", (h.body.store,)) for h in gone if h.body]
 
 
 async def _findings(site: Site, operation: str, window: Window, keys: list[Key]) -> list[Finding]:
     stores = site.stores
     heads = await stores.heads(key for key in window.lost if key not in window.written)
-    known = await stores.casebook.findings(keys=keys, limit=100 * len(keys))
+    known = await stores.findings_of(keys)
     notes = {f.key: f for f in known if f.operation == promotion_notes(operation)}
-    earlier = sorted((f for f in known if f.finding in LOST and f.operation != operation), key=lambda f: f.version)
-    reported = {f.key: f.version for f in earlier}
+    reported = newest_by_key(f for f in known if f.finding in LOST and f.operation != operation)
     newest = {key: window.written[key] for key in keys if key in window.written}
     lost: dict[Key, Loss] = {}
     for key in window.lost:
