@@ -13,6 +13,7 @@ import time
 import msgspec
 import pytest
 
+from siteswitch.api.routing import Refusal
 from siteswitch.protocol.cases import Switch
 from siteswitch.stores.base import StoreError
 
@@ -72,6 +73,37 @@ def test_a_frozen_controller_is_passed_over_and_is_left_no_order(pair):
         assert pair.run("status", "--json")[1]["seen_from"] == "east"
 
 
+def test_a_command_that_is_still_asking_a_frozen_controller_skips_the_interpreters_exit(pair):
+    """That exit frees OpenSSL's state under the thread. The crash is rare, so a handler stands in for it."""
+    script = """
+import atexit, os, threading
+from siteswitch.cli import connection, main
+connection._CONNECT_S = 3600
+atexit.register(lambda: threading.active_count() > 1 and os._exit(99))
+main()
+"""
+    pair.stop("west")
+    pair.east.outcome = "aborted"
+    with socket.create_server(("127.0.0.1", pair.ports["west"])):
+        command = [sys.executable, "-c", script, "-c", pair.path, "audit", "--json"]
+        done = subprocess.run(command, capture_output=True)
+    assert (done.returncode, json.loads(done.stdout)["outcome"]) == (4, "aborted")
+
+
+def test_a_refusal_of_the_second_copy_does_not_deny_what_the_first_has_started(pair):
+    start, troubles = pair.east.start, [StoreError("the answer is lost"), Refusal(401, "Its tokens are older.")]
+
+    async def troubled(*order, **options):
+        operation = await start(*order, **options)
+        if troubles:
+            raise troubles.pop(0)
+        return operation
+
+    pair.east.start = pair.west.start = troubled
+    code, result, _ = pair.run(*SWITCH, "--yes", "--json")
+    assert (code, [result["operation"]], troubles) == (0, list(pair.east.operations), [])
+
+
 def test_an_operation_is_followed_through_another_controller(pair):
     process = started(pair)
     pair.stop("west")
@@ -127,6 +159,13 @@ def test_status_hears_the_other_site_before_it_trusts_a_writer_that_may_just_hav
 
     pair.west.status = slowly
     assert pair.run("status", "--json")[1]["writer"] == "west"
+
+
+def test_status_writes_the_epoch_as_an_order_takes_it(pair):
+    pair.east.now.epoch = 1002
+    epoch = pair.run("status", "--via", "east")[1].decode().splitlines()[0].split()[-1]
+    assert pair.run(*SWITCH, "--yes", "--expect-epoch", epoch)[0] == 0
+    assert pair.east.orders() == [Switch(to="west", expect_epoch=1002)]
 
 
 def test_status_says_unknown_and_loads_nothing_heavy(pair):

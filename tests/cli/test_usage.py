@@ -49,6 +49,7 @@ def test_a_file_saved_on_windows_reads_the_same(run, tmp_path):
         (["status", "-c", "missing.toml"], "missing.toml"),
         (["status", "--watch"], "--watch"),
         (["report", "--finding", "maybe-lost"], "maybe_lost"),
+        (["report", "--state", "Open"], "given_up"),
         (["explain", "page", b"\xff"], "UTF-8"),
         (["serve", "nobody", "--data-dir", "data"], "nobody"),
     ],

@@ -1,6 +1,5 @@
 """The command tree, and the one place where failures become messages and exit codes."""
 
-import contextlib
 import gc
 import io
 import os
@@ -11,7 +10,7 @@ from typing import NoReturn
 
 import click
 
-from siteswitch.cli import adopt, findings, install, look, orders
+from siteswitch.cli import adopt, findings, install, look, orders, wording
 from siteswitch.cli.client import still_asking
 from siteswitch.cli.outcome import USAGE_EXIT, Failure, note, print_json
 from siteswitch.cli.session import common_options, examples
@@ -97,9 +96,7 @@ def main() -> NoReturn:
     except SystemExit as end:
         if still_asking() and isinstance(end.code, int):
             # An ordinary exit frees OpenSSL's state, and a thread that is still using it would crash the process.
-            with contextlib.suppress(BrokenPipeError):
-                sys.stdout.flush()
-            os._exit(end.code)
+            os._exit(end.code)  # `click.echo` has flushed all that it wrote.
         raise
 
 
@@ -116,7 +113,7 @@ def _run() -> NoReturn:
         failure = Failure("refused", error.format_message(), error.exit_code)
     except Exception as error:
         failure = _failure(error)
-        note(f"{failure.outcome.capitalize() if failure.exit_code != USAGE_EXIT else 'Error'}: {failure}")
+        note(f"{wording.outcome(failure.outcome) if failure.exit_code != USAGE_EXIT else 'Error'}: {failure}")
     if as_json:
         print_json({**failure.fields, "outcome": failure.outcome, "reason": str(failure)})
     sys.exit(failure.exit_code)

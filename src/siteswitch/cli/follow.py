@@ -54,8 +54,9 @@ def _follow(controllers: Controllers, id_: str, type_: str, order: Json) -> Json
             progress.show(operation)
             accepted = True
         except Failure as failure:
-            # Once the order is accepted, one controller's refusal to talk no longer means that nothing changed.
-            if not accepted and not (isinstance(failure, NoContact) and controllers.orders_sent):
+            # Once any copy may have been taken, one controller's refusal to talk no longer means that nothing changed.
+            refused_copies = 0 if isinstance(failure, NoContact) else 1
+            if not accepted and controllers.orders_sent <= refused_copies:
                 raise
             if time.monotonic() - heard > _PATIENCE_S:
                 raise failure if isinstance(failure, NoContact) else NoContact(str(failure)) from None

@@ -24,6 +24,10 @@ def counts(by_name: dict[str, int]) -> str:
     return ", ".join(f"{number:,} {name}" for name, number in by_name.items() if number) or "none"
 
 
+def _plural(number: int, noun: str) -> str:
+    return f"{number:,} {noun}{'' if number == 1 else 's'}"
+
+
 def outcome(name: str) -> str:
     return name.replace("_", " ").capitalize()
 
@@ -52,22 +56,14 @@ def step(step: Json, running: bool = False) -> str:
 
 def lagging(result: Json) -> str:
     writes = result["writes"]
-    lines = [f"{result['site']} lacks {len(writes):,} write{'' if len(writes) == 1 else 's'}."]
+    lines = [f"{result['site']} lacks {_plural(len(writes), 'write')}."]
     if not result["complete"]:
         lines.append(f"The list is incomplete: {result['reason']}.")
-    rows = [
-        (
-            w["kind"],
-            w["version"],
-            " ".join(w["stores"]),
-            "yes" if w["committed"] else "unknown",
-            escaping.name(w["key"]),
-        )
-        for w in writes
-    ]
-    return "\n".join(
-        lines + (["", table([("KIND", "VERSION", "LACKED BY", "COMMITTED", "KEY"), *rows])] if rows else [])
-    )
+    rows = [("KIND", "VERSION", "LACKED BY", "COMMITTED", "KEY")]
+    for each in writes:
+        committed = "yes" if each["committed"] else "unknown"
+        rows.append((each["kind"], each["version"], " ".join(each["stores"]), committed, escaping.name(each["key"])))
+    return "\n".join([*lines, "", table(rows)] if writes else lines)
 
 
 def hook(hook: Json) -> str:
@@ -119,12 +115,10 @@ def status(status: Json) -> str:
         at = f": {running['steps'][-1]['name']}" if running["steps"] else ""
         doing = f"{order(running)} by {running['who']}, for {duration(running['seconds'])}{at}"
     at_risk = status["at_risk_keys"]
+    loss = "unknown" if at_risk is None else f"up to {_plural(at_risk, 'key')}" if at_risk else "nothing"
     summary = [
         ("Writer", writer(status)),
-        (
-            "A failover would lose",
-            "unknown" if at_risk is None else f"up to {at_risk:,} key{'s' * (at_risk > 1)}" if at_risk else "nothing",
-        ),
+        ("A failover would lose", loss),
         ("Open findings", count(status["open_findings"])),
         ("Conflicts", count(status["conflicts"])),
         ("Operation", doing),

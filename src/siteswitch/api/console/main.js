@@ -2,7 +2,7 @@
 
 import { get, token } from "./api.js";
 import { conflicts } from "./conflicts.js";
-import { field, h, notice, pause, put } from "./dom.js";
+import { capital, field, h, notice, pause, put } from "./dom.js";
 import { historyScreen } from "./history.js";
 import { overview } from "./overview.js";
 import { record } from "./plot.js";
@@ -61,7 +61,7 @@ function show() {
   const [asked, argument] = location.hash.slice(1).split("/");
   const name = Object.hasOwn(screens, asked) ? asked : "overview";
   put(document.querySelector("nav"), Object.keys(screens).map((each) =>
-    h("a", { href: `#${each}`, "aria-current": each === name && "page" }, each[0].toUpperCase() + each.slice(1))));
+    h("a", { href: `#${each}`, "aria-current": each === name && "page" }, capital(each))));
   screen = screens[name](session, argument);
   put(main, h("h1.unseen", name), screen.element);
   if (status !== undefined) screen.update?.(status);

@@ -10,9 +10,11 @@ const SLOW_SECONDS = 5;
 const tile = (label, value, detail, tone = "") =>
   h(`div.card.tile.${tone}`, h("span.quiet", label), h("strong", value), h("span.quiet", detail));
 
+const silentPlaces = (session, status) => session.places.filter((place) => !status?.places_answering.includes(place));
+
 function tiles(session, status) {
   const { writer, epoch, at_risk_keys: risk, open_findings: open, conflicts, places_answering: places } = status ?? {};
-  const silent = session.places.filter((place) => !places?.includes(place));
+  const silent = silentPlaces(session, status);
   return [
     tile("Writer", writer ?? "unknown", `epoch ${epoch ?? "unknown"}`, status?.sites[writer]?.takes_writes ? "good" : "bad"),
     tile("A failover now would lose", risk == null ? "unknown" : risk ? `up to ${plural(risk, "key")}` : "nothing",
@@ -33,7 +35,7 @@ function storeRow(site, store, { behind_seconds: seconds, behind_keys: keys }) {
 function buttons(session, status, site) {
   if (!session.mayAct || !status) return [];
   const { state } = status.sites[site];
-  const silent = session.places.filter((place) => !status.places_answering.includes(place));
+  const silent = silentPlaces(session, status);
   if (state === "writer" || state === "unreachable") return [];
   if (site === status.writer) return orderButton("alone", site, silent);
   if (state === "standby") return [orderButton("switch", site), orderButton("failover", site, silent)];
