@@ -28,4 +28,6 @@ An acknowledged write is held by two places, so any two know of it. `lagging` al
 The tail is read into a copy of the ledger, since a later epoch may void it. A write with no fate yet counts as behind, because its answer goes to the client before its fate goes to the journal.
 If two places do not answer within 2 s, the figures are unknown.
 
+Looking for more of the kind, we found that `switch --dry-run` took an unknown lag for none, and that an `abort` which no scribe heard said that no switch was draining.
+
 `switch` and `failover` do not ask for the status, so neither is slower. `report`, `rejoin` and the other commands that look for the writer pay the round trip.

@@ -1,7 +1,10 @@
-"""`explain` and `status`, when only a part of a site answers."""
+"""What the commands say when they can see only a part of a site, or of the journal."""
 
 import asyncio
 
+from siteswitch.network.calls import Unreachable
+from siteswitch.protocol.cases import Abort, Switch
+from siteswitch.protocol.messages import Inherit, Inquire, Read
 from siteswitch.protocol.versions import show
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -65,3 +68,47 @@ async def status_just_after_writes(world, clients, faults, operator):
 
 def test_status_counts_every_write_that_was_acknowledged_before_it_was_asked():
     assert run_script(status_just_after_writes, Layout()).offences == []
+
+
+async def rehearse_with_the_journal_unread(world, clients, faults, operator):
+    call = world.network.call
+
+    async def read_nothing(node, message, timeout_s):
+        if isinstance(message, Read):
+            raise Unreachable("lost")
+        return await call(node, message, timeout_s)
+
+    await asyncio.sleep(10)
+    world.network.call = read_nothing
+    await asyncio.sleep(1)
+    rehearsal = await operator.order(Switch("west", dry_run=True))
+    assert rehearsal.outcome == "refused"
+    assert rehearsal.reason.startswith("How far west trails is not known")
+    world.network.call = call
+    await asyncio.sleep(5)
+    assert (await operator.order(Switch("west", dry_run=True))).reason.startswith("west is caught up")
+
+
+def test_a_dry_run_does_not_call_an_unknown_lag_caught_up():
+    assert run_script(rehearse_with_the_journal_unread, Layout()).offences == []
+
+
+async def abort_with_silent_scribes(world, clients, faults, operator):
+    call, aborts = world.network.call, []
+
+    async def abort_unheard(node, message, timeout_s):
+        if isinstance(message, Inquire) and message.cancel:
+            raise Unreachable("lost")
+        if isinstance(message, Inherit) and not aborts:
+            aborts.append(world.loop.start(world.loop.outside, operator.order(Abort())))
+            await asyncio.sleep(1)
+        return await call(node, message, timeout_s)
+
+    await asyncio.sleep(10)
+    world.network.call = abort_unheard
+    assert (await operator.order(Switch("west"))).outcome == "done"
+    assert (await aborts[0]).outcome == "unknown"
+
+
+def test_an_abort_that_no_scribe_heard_does_not_say_that_no_switch_is_draining():
+    assert run_script(abort_with_silent_scribes, Layout()).offences == []

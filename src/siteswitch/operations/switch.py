@@ -10,7 +10,8 @@ from siteswitch.operations.run import Ended, Run, counted, notable
 from siteswitch.operations.status import Observer
 from siteswitch.protocol import cases
 from siteswitch.protocol import messages as m
-from siteswitch.protocol.journal import State
+from siteswitch.protocol.journal import DURABLE, State, Store
+from siteswitch.waiting import persist
 
 
 async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
@@ -104,8 +105,10 @@ async def abort(run: Run) -> Ended:
             moved = run.site.journal.state.operation == operation.id
             if moved or any(progress and cases.FENCE in progress.steps for progress in replies.values()):
                 return Ended("refused", "The switch has fenced, and will finish or abort by itself.")
-            if replies:
-                return Ended("done", f"Switch {operation.id} is being aborted, before any fence.")
+            if not replies:
+                why = f"No scribe at {operation.order.to} answers, so switch {operation.id} may go on."
+                return Ended("unknown", why, "Ask `status`.")
+            return Ended("done", f"Switch {operation.id} is being aborted, before any fence.")
     return Ended("done", "No switch is draining.")
 
 
@@ -134,8 +137,16 @@ async def _check_standby(run: Run, state: State) -> None:
 
 
 async def _predict_pause(run: Run, order: cases.Switch, observer: Observer) -> Ended:
-    status = await observer.status()
-    lags = {store: lag for store, lag in status.sites[order.to].stores.items() if store != "cache"}
+    async def known_lags() -> dict[Store, cases.StoreLag]:
+        stores = (await observer.status()).sites[order.to].stores
+        if any(stores[store].behind_keys is None for store in DURABLE):
+            raise Unreachable(f"How far {order.to} trails is not known.")
+        return {store: stores[store] for store in DURABLE}
+
+    try:
+        lags = await persist(known_lags, 3)
+    except Unreachable as error:
+        return Ended("refused", str(error), "See `status`.")
     store = max(lags, key=lambda name: lags[name].behind_seconds or 0)
     behind_s = lags[store].behind_seconds or 0
     # The handoff crosses the link once. Under load, the last writes must also commit, and their files be fetched.
