@@ -52,7 +52,7 @@ def complaint(tmp_path, *changes):
         ("format = 1", "format =\xa01", "That is a no-break space."),
         ('= "east"', "= “east”", "That is a left double quotation mark."),
         ("?sslmode=verify-full", "?sslmode=prefer", "`places.east.rows[0].primary` would be reached without TLS."),
-        ('ca_file = "stores-ca.pem"', "", "`places.east.content` would be reached without TLS."),
+        ('ca_file = "/etc/ssl/stores-ca.pem"', "", "`places.east.content` would be reached without TLS."),
         ("https://s3.west", "http://s3.west", "`places.west.blobs` would be reached without TLS."),
         ("format = 1", "format = 1\nretention.revisions = 9999999999", "`retention.revisions`"),
         ("format = 1", "format = 1\nslices = 1000000", "`slices`"),

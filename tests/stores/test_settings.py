@@ -1,12 +1,14 @@
 """Stores that are set up as a team's own often are, and the lab's are not."""
 
 import asyncio
+import ssl
 
 import asyncpg
 import pytest
+import trustme
 from msgspec.structs import replace
 
-from siteswitch.config import Place, Secret
+from siteswitch.config import BlobsConfig, Place, Secret
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.connect import connect
 from siteswitch.stores.postgres.database import Database
@@ -69,3 +71,13 @@ async def test_a_key_that_may_only_read_is_a_problem(seaweedfs):
     assert await store.beacon() >= 0
     [problem] = await store.problems()
     assert "let the key use it" in problem.fix
+
+
+async def test_an_endpoint_whose_authority_is_unknown_gets_a_fix_that_names_the_setting():
+    tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    trustme.CA().issue_cert("127.0.0.1").configure_cert(tls)
+    async with await asyncio.start_server(lambda _, writer: writer.close(), "127.0.0.1", 0, ssl=tls) as server:
+        endpoint, key = f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}", Secret("key")
+        config = BlobsConfig(endpoints=[endpoint], bucket="media", region="east", access_key=key, secret_key=key)
+        [problem] = await S3Bodies(config).problems()
+    assert "`ca_file`" in problem.fix

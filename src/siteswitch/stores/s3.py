@@ -127,7 +127,9 @@ class S3Bodies:
         try:
             versioned = await self._keeps_old_versions()
         except StoreError as error:
-            return [Problem(self._name, str(error), "Start the store, create the bucket, and let the key use it.")]
+            # The library words a certificate that it distrusts as it does a refused connection.
+            fix = "Start the store, create the bucket, and let the key use it. A private authority needs `ca_file`."
+            return [Problem(self._name, str(error), fix)]
         problem = "The bucket keeps old versions, so the bytes of a deleted file stay in it."
         return [Problem(self._name, problem, "Use a bucket without versioning.")] if versioned else []
 
