@@ -1,10 +1,14 @@
 """Adopted tables at a site that does not have all their rows."""
 
+import asyncio
+
 import pytest
 
 from siteswitch import guard
+from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.messages import Distrust
 from siteswitch.site.wiring import open_site
+from siteswitch.stores.postgres import PostgresRows
 
 SCHEMA = "CREATE TABLE notes (id serial PRIMARY KEY, words text)"
 INSERT = "INSERT INTO notes (words) VALUES ('new')"
@@ -41,6 +45,28 @@ async def test_transactions_stop_waiting_with_their_locks_for_a_database_that_la
         app.lab.start(*auditors)
         await app.until(insert)
     assert len(await app.agree("notes")) == 1
+
+
+async def test_a_guard_that_has_served_notices_rows_of_a_table_that_is_not_adopted_at_its_site(app):
+    """As after a restore from before the table was adopted. They may also be there before the schema is."""
+    rows, key = PostgresRows(app.lab.config().places[app.standby].rows[0]), ("table:later", "1")
+    async with app.guard(app.standby) as warm, app.guard(app.standby) as asleep:
+        await asyncio.gather(warm.expect_read(), asleep.expect_read())
+        try:
+            unused = min((await rows.marks())["rows"])  # A mark is the version of an entry, not of a write.
+            await rows.copy_in([Revision(key, unused, data=b'{"row": {"id": "1"}}')])
+            with pytest.raises(guard.Unavailable, match="first copy of later"):
+                await warm.expect_read()
+            await rows.tables.uninstall()
+            await rows.tables.install()
+            with pytest.raises(guard.Unavailable, match="first copy of later, notes"):
+                await asleep.expect_read()
+        finally:
+            await rows.tables.call("forget_page", key[0], "", 10)
+            await rows.tables.call("forget_page", key[0], "", 10)
+            await rows.close()
+        app.must("adopt", "--overwrite-standby")
+        await app.until(warm.expect_read)
 
 
 async def test_tables_can_be_let_go_at_a_site_whose_database_was_lost(app):

@@ -1,5 +1,10 @@
 """How a read or a write can end, other than with success."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from siteswitch.stores.base import StoreError
+
 
 class GuardError(Exception):
     pass
@@ -44,3 +49,11 @@ class WrongSite(Refused):
 
 class OutcomeUnknown(GuardError):
     """The write may or may not take effect. Resend it with the same idempotency key to find out."""
+
+
+@contextmanager
+def asking_the_database() -> Iterator[None]:
+    try:
+        yield
+    except StoreError as error:
+        raise Unavailable("This site's database does not answer.") from error

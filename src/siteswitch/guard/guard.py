@@ -11,7 +11,7 @@ import msgspec
 from siteswitch.config import Config
 from siteswitch.guard import transactions
 from siteswitch.guard.crowds import Crowds
-from siteswitch.guard.errors import InvalidRequest, Unavailable
+from siteswitch.guard.errors import InvalidRequest, asking_the_database
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.pooling import through_relays
 from siteswitch.guard.reads import Found, Reader
@@ -23,7 +23,6 @@ from siteswitch.protocol.keys import MAX_NAME_BYTES, Body, Condition, Key, Revis
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.site.wiring import open_site
-from siteswitch.stores.base import StoreError
 
 MAX_DATA_BYTES = 4 << 20
 MAX_LINKS = 1_000
@@ -79,10 +78,8 @@ class Guard:
         """Whether a failover lost the key's newest write, which is yet to be repaired."""
         key = self._key(kind, name)
         tables = self._site.stores.tables(key)
-        try:
+        with asking_the_database():
             return tables is not None and await tables.is_lost(key)
-        except StoreError as error:
-            raise Unavailable("This site's database does not answer.") from error
 
     async def expect_read(self) -> View:
         """Call it before reading adopted tables. Once it returns, they lack all that was deleted before it began."""

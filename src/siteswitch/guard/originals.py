@@ -12,7 +12,14 @@ from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
 from siteswitch.config import Config
-from siteswitch.guard.errors import ConditionFailed, OutcomeUnknown, Overtaken, Unavailable, WrongSite
+from siteswitch.guard.errors import (
+    ConditionFailed,
+    OutcomeUnknown,
+    Overtaken,
+    Unavailable,
+    WrongSite,
+    asking_the_database,
+)
 from siteswitch.guard.writes import Writer
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Body, Condition, Key, Revision, Write
@@ -79,13 +86,11 @@ class Originals:
 
     async def bring(self, key: Key) -> None:
         stores, kind = self._site.stores, key[0]
-        try:
+        with asking_the_database():
             if kind not in self.buckets or await stores.heads([key]):
                 return
             tables = stores.tables()
             adopted = (await tables.adopted()).get(kind) if tables else None
-        except StoreError as error:
-            raise Unavailable("This site's database does not answer.") from error
         try:
             if adopted and adopted.whole:
                 self.buckets.pop(kind, None)

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from siteswitch import clock
-from siteswitch.guard.errors import InvalidRequest, OutcomeUnknown, Unavailable
+from siteswitch.guard.errors import InvalidRequest, OutcomeUnknown, Unavailable, asking_the_database
 from siteswitch.guard.writes import FENCED_S, Writer
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Fate, Intent
@@ -21,7 +21,7 @@ from siteswitch.protocol.messages import Read
 from siteswitch.protocol.transactions import MAX_ROWS, in_transaction, table_of
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
-from siteswitch.stores.base import Floors, StoreError
+from siteswitch.stores.base import Floors
 from siteswitch.waiting import Batcher, together
 
 R = TypeVar("R")
@@ -45,7 +45,7 @@ class Transactions:
         # Apart, since a site that writes alone refuses every call that has a delete.
         self._intents = [Batcher(site.tasks, self._admit, at_once=500, size=50, linger_s=0.002) for _ in range(2)]
         self._fates = Batcher(site.tasks, self._settle, at_once=50, size=50, linger_s=0.002)
-        self._turned_away = False
+        self._refused = False
 
     async def _admit(self, transactions: list[list[Intent]]) -> list[Version]:
         try:
@@ -64,29 +64,24 @@ class Transactions:
         # Without the floors, a database that has gone backwards would pass.
         if not await lease.changed.until(lambda: lease.holder.state, FENCED_S):
             raise Unavailable("This process has not heard from the keepers yet.")
-        if self._turned_away:
+        if self._refused:
             await self.expect_whole()
-            self._turned_away = False
+            self._refused = False
         first = await self._intents[any(intent.deleted for intent in intents)].submit(intents)
         return first, self._writer.floors()
 
-    async def give_up(self) -> None:
+    async def note_refusal(self) -> None:
         """Later transactions fail at once for as long as rows are lacking. Their locks would keep those rows out."""
-        self._turned_away = True
-        raise Unavailable("This site's database takes no writes just now.")
+        self._refused = True
 
     async def expect_whole(self) -> None:
         """Raises while the database lacks rows, or whole tables and their triggers."""
         tables, floors = self._site.stores.tables(), self._writer.floors()
         assert tables
-        try:
+        with asking_the_database():
             standing = await tables.standing()
-        except StoreError as error:
-            raise Unavailable("This site's database does not answer.") from error
-        if standing.floors.rows < floors.rows:
-            raise Unavailable("This site's database is still catching up.")
-        if standing.unfilled:
-            raise Unavailable(f"This site's tables are not whole: {standing.flaw}.")
+        if problem := standing.shortfall(floors):
+            raise Unavailable(problem)
 
     async def settle(self, first: Version, count: int, fate: Fate) -> None:
         self._fates.submit([(first + offset, fate) for offset in range(count)])
@@ -186,7 +181,8 @@ async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False) -
                 break
             retry_until = retry_until or clock.now() + FENCED_S
             if clock.now() > retry_until:
-                await on_loop(lambda journal: journal.give_up())
+                await on_loop(lambda journal: journal.note_refusal())
+                raise Unavailable("This site's database takes no writes just now.")
             await on_loop(lambda journal: journal.settle(first, len(intents), Fate.REFUSED))  # noqa: B023
     except BaseException:
         if await roll_back(connection) and first:

@@ -10,11 +10,11 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from siteswitch import clock
-from siteswitch.guard.errors import Unavailable
+from siteswitch.guard.errors import Unavailable, asking_the_database
 from siteswitch.guard.lease import Lease
 from siteswitch.protocol.journal import Fate
 from siteswitch.site import Site
-from siteswitch.stores.base import StoreError
+from siteswitch.stores.base import Floors
 from siteswitch.waiting import Batcher
 
 _PATIENCE_S = 1.0
@@ -37,14 +37,12 @@ class Viewer:
     async def view(self) -> View:
         if not self._lease.valid:
             await self._lease.regain()
-        try:
+        with asking_the_database():
             return await self._checks.submit(None)
-        except StoreError as error:
-            raise Unavailable("This site's database does not answer.") from error
 
     async def _check(self, askers: list[None]) -> Sequence[View]:
         site, holder, tables = self._site, self._holder, self._site.stores.tables()
-        state, floor, rows_floor = holder.state, holder.floor, holder.required.get("rows", 0)
+        state, floors = holder.state, Floors(holder.floor, holder.required.get("rows", 0))
         assert state and tables
         # A transaction's delete is acknowledged only once every holder knows its fate. A lone one may be sooner.
         deletes = [
@@ -57,16 +55,15 @@ class Viewer:
             standing = await tables.standing(deletes)
             unapplied = [delete for delete in deletes if delete.version in standing.unapplied]
             rows = [delete for delete in unapplied if delete.part]
-            if standing.floors.tombstones < floor or standing.floors.rows < rows_floor:
-                problem = "This site's database is still catching up."
             # At the writer, a report lists the rows that did not fit.
-            elif standing.unfilled or standing.undead or (standing.gaps and state.writer != site.name):
-                problem = f"This site's tables are not whole: {standing.flaw}."
-            elif rows:
+            problem = standing.shortfall(
+                floors, flawed=standing.undead or (standing.gaps and state.writer != site.name)
+            )
+            if not problem:
+                if not rows:
+                    break
                 await site.stores.rows[0].apply(rows)
                 problem = "This site's database has not applied a delete."
-            else:
-                break
             if clock.now() > deadline or standing.unfilled:
                 raise Unavailable(problem)
             await asyncio.sleep(0 if rows else 0.02)

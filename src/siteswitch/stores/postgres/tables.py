@@ -6,6 +6,7 @@ from fnmatch import fnmatchcase
 from typing import Any
 
 import msgspec
+from asyncpg import Record
 from msgspec import Struct
 
 from siteswitch.config import RowsConfig
@@ -42,7 +43,9 @@ _STRAY = rf"""ARRAY(
     END) AS stray"""
 _PRESENCE = f"SELECT f.*, {_INSTALLED} AS installed, {_STRAY.format(known='ARRAY[]::text[]')} FROM floors f"
 _KNOWN = f"ARRAY(SELECT kind FROM {_SCHEMA}.adopted WHERE enforced OR relation IS NULL)"
-_STANDING = f"SELECT *, {_STRAY.format(known=_KNOWN)} FROM floors, {_SCHEMA}.standing($1, $2)"
+_LIFE = f"life() || ' ' || to_regnamespace('{_SCHEMA}')::oid AS life"
+_STANDING = f"SELECT *, {_LIFE}, {_STRAY.format(known=_KNOWN)} FROM floors, {_SCHEMA}.standing($1, $2)"
+_QUICK_STANDING = f"SELECT *, {_LIFE}, ARRAY[]::text[] AS stray FROM floors, {_SCHEMA}.standing($1, $2)"
 _RETRIED_AT_ONCE = 500
 
 
@@ -66,6 +69,12 @@ class Fitness(Struct, frozen=True):
     def flaw(self) -> str:
         return self.unfinished or self.misfit
 
+    def shortfall(self, floors: Floors, *, flawed: bool = False) -> str:
+        """Why the tables can be neither read nor changed, if so. `flawed` says that a misfit rules them out too."""
+        if self.floors.tombstones < floors.tombstones or self.floors.rows < floors.rows:
+            return "This site's database is still catching up."
+        return f"This site's tables are not whole: {self.flaw}." if self.unfilled or flawed else ""
+
 
 class Table(Struct, frozen=True):
     name: str
@@ -86,6 +95,7 @@ class Tables:
     def __init__(self, config: RowsConfig, database: Database) -> None:
         self._config, self.database = config, database
         self._installed = self._upgraded = False
+        self._life_without_strays = ""
 
     async def call(self, function: str, *args: object, timeout_s: float = TIMEOUT_S) -> Any:
         """Its result, which is a record if it has several parts."""
@@ -133,9 +143,7 @@ class Tables:
                 unapplied = frozenset(delete.version for delete in deletes)
                 return Fitness(Floors(row[0], row[1]), unapplied, None, unfinished, unfilled=frozenset(row["stray"]))
         try:
-            [row] = await self.database.fetch(
-                _STANDING, [from_key(delete.key) for delete in deletes], [delete.version for delete in deletes]
-            )
+            row = await self._standing([from_key(d.key) for d in deletes], [d.version for d in deletes])
         except StoreError:
             was, self._installed = self._installed, False
             if was and not await self.installed():
@@ -154,6 +162,16 @@ class Tables:
             row["gaps"],
             row["undead"],
         )
+
+    async def _standing(self, keys: list[bytes], versions: list[Version]) -> Record:
+        """Strays are sought once in each life of the database and the schema. One that arrives later leaves a gap."""
+        if life := self._life_without_strays:
+            [row] = await self.database.fetch(_QUICK_STANDING, keys, versions)
+            if row["life"] == life and not row["gaps"]:
+                return row
+        [row] = await self.database.fetch(_STANDING, keys, versions)
+        self._life_without_strays = "" if row["stray"] else row["life"]
+        return row
 
     async def unplaced(self) -> dict[Key, tuple[Version, str]]:
         """The rows that their tables cannot take, with the version and the reason."""
