@@ -7,7 +7,7 @@ from markdown_it import MarkdownIt
 
 from siteswitch_lab import seed
 from siteswitch_lab.judge import bodies, record
-from siteswitch_lab.judge.pauses import Pauses
+from siteswitch_lab.judge.pauses import Pauses, around_faults
 from siteswitch_lab.judge.record import NO_VERSION, SEED, UNTRACED, Call, RecordError, Step
 from siteswitch_lab.judge.workload import Chooser, Workload
 
@@ -77,6 +77,14 @@ def test_distinct_keys_are_distinct_across_workers():
     workload = Workload(range(4000), range(400), zipf=None)
     choosers = [Chooser(workload, index, 4) for index in range(4)]
     assert len({chooser.next_write()[1] for chooser in choosers for _ in range(900)}) == 3600
+
+
+def test_an_outage_that_never_ends_has_a_gap_that_json_can_hold():
+    calls = [
+        Call("PUT", "page", "Page-0", "east", start=n / 2, end=n / 2, status=200 if n < 4 else 503) for n in range(10)
+    ]
+    steps = [Step("fault", "kill", ["east"], 2.0, 2.1), Step("sample", "status", [], 4.9, 5.0)]
+    assert around_faults(record.Record(calls, steps)) == [{"fault": "kill east", "seconds": {"page": 3.5}}]
 
 
 def test_a_pause_is_the_worst_kinds_whole_gap():

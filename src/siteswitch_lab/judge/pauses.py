@@ -64,8 +64,9 @@ def around_faults(record: Record) -> list[dict[str, object]]:
     found: list[dict[str, object]] = []
     for start, end in spans:
         # The load may have been off for part of the outage, and then the gap says nothing.
-        if max(b - a for a, b in gaps(offered, (start, min(end + 1, record.steps[-1].end)))) < 1:
-            found.append({"fault": faults[start], "seconds": measured.by_kind((start, end + 1))})
+        span = start, min(end + 1, record.steps[-1].end)
+        if max(b - a for a, b in gaps(offered, span)) < 1:
+            found.append({"fault": faults[start], "seconds": measured.by_kind(span)})
     return found
 
 
