@@ -140,64 +140,18 @@ def fetch() -> None:
     click.echo(f"The servers are in {binaries.fetch()}", err=True)
 
 
-@_command(_FOLDER, _TARGETS)
-def kill(folder: Path, targets: tuple[str, ...]) -> None:
-    """SIGKILL nodes or whole places, all at once."""
-    Lab(folder).kill(*targets)
+def _on_targets(method: Callable[..., None]) -> None:
+    def command(folder: Path, targets: tuple[str, ...]) -> None:
+        method(Lab(folder), *targets)
+
+    _command(_FOLDER, _TARGETS)(wraps(method)(command))
 
 
-@_command(_FOLDER, _TARGETS)
-def restart(folder: Path, targets: tuple[str, ...]) -> None:
-    """SIGTERM harness or web nodes, and start them again."""
-    Lab(folder).restart(*targets)
-
-
-@_command(_FOLDER, _TARGETS)
-def pause(folder: Path, targets: tuple[str, ...]) -> None:
-    """Freeze nodes or whole places."""
-    Lab(folder).pause(*targets)
-
-
-@_command(_FOLDER, _TARGETS)
-def resume(folder: Path, targets: tuple[str, ...]) -> None:
-    """Wake what was paused."""
-    Lab(folder).resume(*targets)
-
-
-@_command(_FOLDER, _TARGETS)
-def start(folder: Path, targets: tuple[str, ...]) -> None:
-    """Start what was killed or wiped."""
-    Lab(folder).start(*targets)
-
-
-@_command(_FOLDER, _TARGETS)
-def wipe(folder: Path, targets: tuple[str, ...]) -> None:
-    """Kill nodes or whole places, and empty their disks."""
-    Lab(folder).wipe(*targets)
-
-
-@_command(_FOLDER, _TARGETS)
-def fill(folder: Path, targets: tuple[str, ...]) -> None:
-    """Make every write to the disks of nodes or whole places fail, as if they were full."""
-    Lab(folder).fill(*targets)
-
-
-@_command(_FOLDER, _TARGETS)
-def free(folder: Path, targets: tuple[str, ...]) -> None:
-    """End a `fill`, and start the servers that it made exit."""
-    Lab(folder).free(*targets)
-
-
-@_command(_FOLDER, _TARGETS)
-def snapshot(folder: Path, targets: tuple[str, ...]) -> None:
-    """Copy the disks of nodes or whole places, for `restore`."""
-    Lab(folder).snapshot(*targets)
-
-
-@_command(_FOLDER, _TARGETS)
-def restore(folder: Path, targets: tuple[str, ...]) -> None:
-    """Kill nodes or whole places, and start them on their last snapshot."""
-    Lab(folder).restore(*targets)
+for _method in (
+    *(Lab.kill, Lab.restart, Lab.pause, Lab.resume, Lab.start),
+    *(Lab.wipe, Lab.fill, Lab.free, Lab.snapshot, Lab.restore),
+):
+    _on_targets(_method)
 
 
 @_command(

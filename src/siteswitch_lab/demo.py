@@ -1,6 +1,5 @@
 """`siteswitch demo`: the whole story on a lab of its own, with a verdict on each promise."""
 
-import os
 import time
 from collections import Counter
 from pathlib import Path
@@ -10,14 +9,15 @@ from rich.console import Console
 from rich.padding import Padding
 from rich.text import Text
 
+from siteswitch_lab.drills.base import COPIED_STORES, unstall
 from siteswitch_lab.judge import options, record, runs, words
 from siteswitch_lab.judge.pauses import Pauses
 from siteswitch_lab.judge.record import Call, Finding, Step
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.verdicts import FIVE
 from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.plan import cores
 
-STORES = ("rows", "content", "blobs")
 MEANINGS = {
     "dangling": "the row arrived, but not its content or file",
     "lost": "the write never arrived",
@@ -118,8 +118,7 @@ class Story:
             "Its stranded writes are saved, then replayed where the key has not changed since, and otherwise kept as"
             " conflicts. Its databases take a while to start.",
         )
-        for store in STORES:
-            trial.fault("unstall", store)
+        unstall(trial, *COPIED_STORES)
         trial.fault("start", old)
         trial.rejoin()
         self.say(f"The findings now: {words.counted(Counter(line.state for line in trial.report(failover).findings))}.")
@@ -136,7 +135,7 @@ def _answer(read: Call) -> str:
 
 
 @click.command()
-@options.rate(min(500, 25 * len(os.sched_getaffinity(0)) + 10))
+@options.rate(min(500, 25 * cores() + 10))
 @options.runs_folder
 @options.as_json
 def demo(rate: float, runs_folder: Path, as_json: bool) -> None:

@@ -21,11 +21,13 @@ def get(request: str | urllib.request.Request, tls: ssl.SSLContext | None = None
     return body
 
 
-def call(url: str, body: object = None, *, token: str = "", tls: ssl.SSLContext | None = None) -> Any:
+def call(
+    url: str, body: object = None, *, token: str = "", tls: ssl.SSLContext | None = None, seconds: float = 5
+) -> Any:
     """GET, or POST if there is a body, with JSON both ways."""
     headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {token}"} if token else {})
     data = None if body is None else json.dumps(body).encode()
-    return json.loads(get(urllib.request.Request(url, data, headers), tls))
+    return json.loads(get(urllib.request.Request(url, data, headers), tls, seconds))
 
 
 def put_to_s3(

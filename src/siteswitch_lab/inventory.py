@@ -10,19 +10,7 @@ from msgspec import Meta, Struct
 from siteswitch.config import ConfigError
 from siteswitch.config.loading import read_toml
 from siteswitch_lab.errors import UsageError
-from siteswitch_lab.plan import SITES, TOOL_ROLES, Count, Options, Plan, Role, Shards, name_nodes
-
-_SITE_NEEDS: tuple[Role, ...] = (
-    "keeper",
-    "scribe",
-    "auditor",
-    "controller",
-    "web",
-    "rows",
-    "content",
-    "blobs",
-    "cache",
-)
+from siteswitch_lab.plan import SITE_ROLES, SITES, TOOL_ROLES, Count, Options, Plan, Role, Shards, name_nodes
 
 
 class _Hosts(Struct, forbid_unknown_fields=True):
@@ -76,7 +64,7 @@ def _resolve(name: str) -> str:
 
 def _check(plan: Plan) -> None:
     for site in SITES:
-        if missing := [role for role in _SITE_NEEDS if not plan.select(site, role)]:
+        if missing := [role for role in SITE_ROLES if not plan.select(site, role)]:
             raise ValueError(f"{site} has no host for {', '.join(missing)}")
         if len(plan.select(site, "rows")) % plan.options.shards:
             raise ValueError(f"{site} needs the same number of `rows` nodes for each of {plan.options.shards} shards")

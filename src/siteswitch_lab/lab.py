@@ -96,33 +96,43 @@ class Lab:
             raise LabError(f"`siteswitch {command}` printed no JSON:\n{done.stdout}{done.stderr}") from error
 
     def restart(self, *targets: str) -> None:
+        """SIGTERM harness or web nodes, and start them again."""
         self._targets(targets).restart()
 
     def kill(self, *targets: str) -> None:
+        """SIGKILL nodes or whole places, all at once."""
         self._targets(targets).kill()
 
     def pause(self, *targets: str) -> None:
+        """Freeze nodes or whole places."""
         self._targets(targets).pause()
 
     def resume(self, *targets: str) -> None:
+        """Wake what was paused."""
         self._targets(targets).resume()
 
     def start(self, *targets: str) -> None:
+        """Start what was killed or wiped."""
         self._targets(targets).start()
 
     def wipe(self, *targets: str) -> None:
+        """Kill nodes or whole places, and empty their disks."""
         self._targets(targets).wipe()
 
     def fill(self, *targets: str) -> None:
+        """Make every write to the disks of nodes or whole places fail, as if they were full."""
         self._targets(targets).fill()
 
     def free(self, *targets: str) -> None:
+        """End a `fill`, and start the servers that it made exit."""
         self._targets(targets).free()
 
     def snapshot(self, *targets: str) -> None:
+        """Copy the disks of nodes or whole places, for `restore`."""
         self._targets(targets).snapshot()
 
     def restore(self, *targets: str) -> None:
+        """Kill nodes or whole places, and start them on their last snapshot."""
         self._targets(targets).restore()
 
     def clock(self, target: str, offset_s: float) -> None:

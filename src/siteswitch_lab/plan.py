@@ -20,6 +20,8 @@ Role = Literal[
 ]  # fmt: skip
 HARNESS_ROLES: tuple[Role, ...] = ("keeper", "scribe", "auditor", "controller", "relay")
 STORE_ROLES: tuple[Role, ...] = ("rows", "content", "blobs", "cache")
+SITE_ROLES: tuple[Role, ...] = ("keeper", "scribe", "auditor", "controller", "web", *STORE_ROLES)
+"""What a whole site needs."""
 TOOL_ROLES: tuple[Role, ...] = ("reader", "meter")
 """What `bench scale` needs on other machines: read load, and a measure of each node's processor time and memory."""
 PRODUCT_ROLES: tuple[Role, ...] = (*HARNESS_ROLES, "web")

@@ -60,9 +60,14 @@ def python_environment(*first_on_path: Path) -> dict[str, str]:
     return inherited | own | {"PYTHONPATH": os.pathsep.join(str(entry.absolute()) for entry in path)}
 
 
+def allow_many_files() -> None:
+    """The usual 1,024 is too few for a server, or for a process of clients."""
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+
+
 def launch(folder: Folder, name: str, command: list[str], environment: dict[str, str]) -> None:
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # The usual 1,024 is too few for a server.
+    allow_many_files()
     with locked(folder.run / "launch.lock"), folder.log(name).open("ab") as log:
         if folder.stopped.exists():
             raise LabError("The lab was taken down meanwhile.")

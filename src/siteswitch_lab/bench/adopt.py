@@ -24,6 +24,7 @@ from siteswitch_lab.judge.workload import Workload
 
 _COLUMNS = "id bigserial PRIMARY KEY, email text UNIQUE, about text, visits integer DEFAULT 0, joined timestamptz"
 _ROWS = "(email, about, joined) SELECT md5(n::text), repeat(md5(n::text), 6), now() FROM generate_series(1, {}) n"
+_DIGEST = "SELECT count(*), sum(hashtext(t::text)) FROM bench_large t"
 _CLIENTS = 64
 _LOAD_S = 5
 
@@ -91,7 +92,7 @@ class _Bench:
         found: set[object] = set()
         for site in self._trial.target.urls:
             with self.connect(site) as connection:
-                found.add(connection.execute("SELECT count(*), sum(hashtext(t::text)) FROM bench_large t").fetchone())
+                found.add(connection.execute(_DIGEST).fetchone())
         return found
 
 
@@ -141,7 +142,7 @@ def _measure(trial: Trial, guard: SyncGuard, rows: int) -> Figures:
         [f"UPDATE bench_large SET visits = -1 WHERE id > {n} AND id <= {n + 500}" for n in range(0, 20_000, 500)]
     )
     with bench.connect(trial.writer) as connection:
-        expected = connection.execute("SELECT count(*), sum(hashtext(t::text)) FROM bench_large t").fetchone()
+        expected = connection.execute(_DIGEST).fetchone()
     cut_off(trial, trial.writer)
     failover = trial.require(trial.command("failover", "--to", trial.standby, "--via", trial.standby), "done")
     trial.fault("heal")

@@ -7,10 +7,9 @@ import click
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, pages_to_edit
 from siteswitch_lab.bench.behind import CAUGHT_UP_SECONDS
 from siteswitch_lab.bench.pause import WARM_UP_SECONDS
-from siteswitch_lab.drills.base import COPIED_STORES
+from siteswitch_lab.drills.base import COPIED_STORES, NO_MOVE
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.trial import Trial
-from siteswitch_lab.judge.verdicts import ONE_WRITER, PLANNED, PRECISE, REPORT
 from siteswitch_lab.judge.workload import Workload
 
 PATIENCE_SECONDS = 900
@@ -42,4 +41,4 @@ def away(rate: float, away_s: float, pages: int) -> Benchmark:
         return {"caught_up_seconds": caught_up}
 
     workload = Workload(range(pages), range(pages // 10), rate, max_seconds=away_s + 2 * PATIENCE_SECONDS)
-    return Benchmark(workload, script, untested=(ONE_WRITER, PLANNED, REPORT, PRECISE))
+    return Benchmark(workload, script, untested=NO_MOVE)

@@ -22,6 +22,7 @@ from siteswitch_lab.judge.trial import StuckError, Trial
 from siteswitch_lab.judge.verdicts import SCENARIO, Promise
 from siteswitch_lab.judge.workload import Workload
 from siteswitch_lab.lab import Lab
+from siteswitch_lab.plan import cores
 
 Figures = dict[str, Any]
 
@@ -53,7 +54,7 @@ def benchmark(plan: Callable[..., Benchmark]) -> click.Command:
         ):
             name = f"bench-{plan.__name__}"
             judged, figures = _measure(lab, name, planned, runs_folder)
-        figures |= {"cores": len(os.sched_getaffinity(0)), "load_average_before": round(busy_before, 1)}
+        figures |= {"cores": cores(), "load_average_before": round(busy_before, 1)}
         result = judged.summary() | {"options": arguments} | figures
         runs.save(judged.folder / "result.json", result)
         if not as_json:
@@ -63,10 +64,10 @@ def benchmark(plan: Callable[..., Benchmark]) -> click.Command:
         options.finish(result, as_json=as_json)
 
     own = click.command(plan)
-    rate = [options.rate(2000)] if "rate" in inspect.signature(plan).parameters else []
-    for option in (options.as_json, options.runs_folder, options.size, options.existing_lab, *rate):
-        command = option(command)
-    return click.command(own.name, help=own.help, params=own.params)(command)
+    with_options = options.on_a_lab(command)
+    if "rate" in inspect.signature(plan).parameters:
+        with_options = options.rate(2000)(with_options)
+    return click.command(own.name, help=own.help, params=own.params)(with_options)
 
 
 def _measure(lab: Lab, name: str, planned: Benchmark, folder: Path) -> tuple[runs.Judged, Figures]:

@@ -6,11 +6,12 @@ import click
 
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, pages_to_edit
 from siteswitch_lab.bench.pause import AFTERMATH_SECONDS, WARM_UP_SECONDS, switch_figures
+from siteswitch_lab.drills.base import NO_FAILOVER, stall, unstall
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.record import Record
-from siteswitch_lab.judge.trial import STORES, Trial
-from siteswitch_lab.judge.verdicts import PRECISE, REPORT
+from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.link.conditions import STORES
 
 CAUGHT_UP_SECONDS = 3
 
@@ -24,18 +25,16 @@ def behind(rate: float, behind_s: float, pages: int) -> Benchmark:
     def script(trial: Trial) -> Figures:
         with trial.load():
             time.sleep(WARM_UP_SECONDS)
-            for store in STORES:
-                trial.fault("stall", store)
+            stall(trial, *STORES)
             time.sleep(behind_s)
             stores = trial.status()["sites"][trial.standby]["stores"]
-            for store in STORES:
-                trial.fault("unstall", store)
+            unstall(trial, *STORES)
             trial.switch()
             time.sleep(AFTERMATH_SECONDS + 1)
         return {"behind_seconds": {name: store["behind_seconds"] for name, store in stores.items()}}
 
     workload = Workload(range(pages), range(pages // 10), rate)
-    return Benchmark(workload, script, _figures, untested=(REPORT, PRECISE))
+    return Benchmark(workload, script, _figures, untested=NO_FAILOVER)
 
 
 def _figures(record: Record) -> Figures:

@@ -1,6 +1,5 @@
 """Finding the few files that have not reached the standby: asking the journal against comparing the buckets."""
 
-import json
 import re
 import ssl
 import statistics
@@ -8,7 +7,6 @@ import subprocess
 import time
 from collections.abc import Callable
 from typing import Any
-from urllib.request import Request
 
 import click
 
@@ -37,9 +35,8 @@ def _by_command(trial: Trial) -> list[Key]:
 def _by_api(trial: Trial) -> list[Key]:
     """On a new connection."""
     address = next(n["http"] for n in trial.info["nodes"] if (n["place"], n["role"]) == (trial.standby, "controller"))
-    headers = {"Authorization": f"Bearer {trial.info['tokens']['viewer']}"}
-    tls = ssl.create_default_context(cafile=trial.info["ca_file"])
-    listing = json.loads(http.get(Request(f"https://{address}/api/lagging", None, headers), tls, HUNG_SECONDS))
+    token, tls = trial.info["tokens"]["viewer"], ssl.create_default_context(cafile=trial.info["ca_file"])
+    listing = http.call(f"https://{address}/api/lagging", token=token, tls=tls, seconds=HUNG_SECONDS)
     trial.expect(listing["complete"], "the API's list is complete", listing["reason"])
     return _keys_of(listing)
 

@@ -6,13 +6,13 @@ import click
 
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, is_error, latency_ms, load_writes, pages_to_edit
 from siteswitch_lab.bench.pause import WARM_UP_SECONDS
-from siteswitch_lab.drills.base import ROLES, expect_writes
+from siteswitch_lab.drills.base import NO_MOVE, expect_writes
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.pauses import Pauses, Span
 from siteswitch_lab.judge.record import Record
 from siteswitch_lab.judge.trial import Trial
-from siteswitch_lab.judge.verdicts import ONE_WRITER, PLANNED, PRECISE, REPORT
 from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.plan import SITE_ROLES
 from siteswitch_lab.servers import server_for
 from siteswitch_lab.servers.patroni import Patroni
 
@@ -20,7 +20,9 @@ IN_FLIGHT_SECONDS = 0.5  # A request that began so shortly before the death may 
 
 
 @benchmark
-@click.option("--role", "roles", type=click.Choice(ROLES), multiple=True, default=ROLES, help="By default, each.")
+@click.option(
+    "--role", "roles", type=click.Choice(SITE_ROLES), multiple=True, default=SITE_ROLES, help="By default, each."
+)
 @click.option("--down-s", type=Finite(1, 120), default=5.0, show_default=True, help="Until the node is started again.")
 @pages_to_edit
 def death(rate: float, roles: tuple[str, ...], down_s: float, pages: int) -> Benchmark:
@@ -56,7 +58,7 @@ def death(rate: float, roles: tuple[str, ...], down_s: float, pages: int) -> Ben
         return {"without": {role: _span_figures(record, span) for role, span in spans.items()}}
 
     workload = Workload(range(pages), range(pages // 10), rate)
-    return Benchmark(workload, script, figures, untested=(ONE_WRITER, PLANNED, REPORT, PRECISE))
+    return Benchmark(workload, script, figures, untested=NO_MOVE)
 
 
 def _span_figures(record: Record, span: Span) -> Figures:

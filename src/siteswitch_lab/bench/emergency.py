@@ -6,6 +6,7 @@ from collections import Counter
 import click
 
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, load_writes
+from siteswitch_lab.drills.base import COPIED_STORES, unstall
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.record import Record, Step
 from siteswitch_lab.judge.trial import Trial
@@ -20,7 +21,7 @@ SPARE_SECONDS = 25  # Keys for the load that runs before the stall and during th
 @click.option("--stall-s", type=Finite(1, 300), default=30.0, show_default=True, help="Before the writer is killed.")
 @click.option(
     "--stall",
-    type=click.Choice(["rows", "content", "blobs"]),
+    type=click.Choice(COPIED_STORES),
     multiple=True,
     default=["content", "blobs"],
     show_default=True,
@@ -30,26 +31,28 @@ def emergency(rate: float, stall_s: float, stall: tuple[str, ...]) -> Benchmark:
     """Stall some stores under edits to distinct keys, kill the writer, fail over, and repair."""
 
     def script(trial: Trial) -> None:
-        old = trial.writer
         with trial.load():
             time.sleep(AROUND_SECONDS)
             for store in stall:
                 trial.fault("stall", store)
             time.sleep(stall_s)
-            trial.fault("kill", old)
+            trial.fault("kill", trial.writer)
             failover = trial.failover()
             time.sleep(AROUND_SECONDS)
-        trial.survey(failover)
-        for store in stall:
-            trial.fault("unstall", store)
-        trial.fault("start", old)
-        trial.wait_for_stores(old)
-        trial.rejoin()
+        survey_and_repair(trial, failover, stall)
 
     keys = max(1000, int(rate * (stall_s + SPARE_SECONDS)))
     return Benchmark(
         Workload(range(keys), range(keys // 15), rate, zipf=None), script, emergency_figures, untested=(PLANNED,)
     )
+
+
+def survey_and_repair(trial: Trial, failover: Step, stalled: tuple[str, ...]) -> None:
+    trial.survey(failover)
+    unstall(trial, *stalled)
+    trial.fault("start", trial.standby)
+    trial.wait_for_stores(trial.standby)
+    trial.rejoin()
 
 
 def emergency_figures(record: Record) -> Figures:

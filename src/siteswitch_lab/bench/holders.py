@@ -17,9 +17,9 @@ from siteswitch.site import Site
 from siteswitch.stores.connect import connect
 from siteswitch_lab import configs
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark
+from siteswitch_lab.drills.base import NO_MOVE
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.trial import Trial
-from siteswitch_lab.judge.verdicts import ONE_WRITER, PLANNED, PRECISE, REPORT
 from siteswitch_lab.judge.workload import Workload
 from siteswitch_lab.plan import SITES
 
@@ -51,7 +51,7 @@ def holders(count: int, relays: int, seconds: float, pages: int) -> Benchmark:
         return {"holders_that_lapsed": lapsed}
 
     workload = Workload(range(pages), range(pages // 10), 200, delete_share=0.5)
-    return Benchmark(workload, script, untested=(ONE_WRITER, PLANNED, REPORT, PRECISE), lab_options={"relays": relays})
+    return Benchmark(workload, script, untested=NO_MOVE, lab_options={"relays": relays})
 
 
 def _hold(path: Path, site: str, count: int, begin: float, end: float) -> int:

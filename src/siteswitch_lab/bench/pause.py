@@ -16,11 +16,11 @@ from siteswitch_lab.bench.base import (
     spread,
 )
 from siteswitch_lab.bench.patroni import switchover_pauses
+from siteswitch_lab.drills.base import NO_FAILOVER
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.pauses import Pauses
 from siteswitch_lab.judge.record import Record
 from siteswitch_lab.judge.trial import Trial
-from siteswitch_lab.judge.verdicts import PRECISE, REPORT
 from siteswitch_lab.judge.workload import Workload
 
 AFTERMATH_SECONDS = 2.0  # A gap this soon after the command has returned is still the switch's.
@@ -47,9 +47,7 @@ def pause(rate: float, switches: int, apart_s: float, pages: int, patroni: bool)
         pauses = switchover_pauses(trial, rate, switches)
         return {"patroni_pause_seconds": pauses, "patroni_pause": spread(pauses)}
 
-    return Benchmark(
-        Workload(range(pages), range(pages // 10), rate), script, switch_figures, untested=(REPORT, PRECISE)
-    )
+    return Benchmark(Workload(range(pages), range(pages // 10), rate), script, switch_figures, untested=NO_FAILOVER)
 
 
 def switch_figures(record: Record) -> Figures:

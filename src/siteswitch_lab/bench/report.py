@@ -5,6 +5,7 @@ import time
 import click
 
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark
+from siteswitch_lab.drills.base import stall
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import Workload
 
@@ -18,8 +19,7 @@ def report(rate: float, keys: int) -> Benchmark:
     """Write new keys while content and blobs are stalled, kill the writer, and time the report of them."""
 
     def script(trial: Trial) -> Figures:
-        for store in STALLED:
-            trial.fault("stall", store)
+        stall(trial, *STALLED)
         with trial.load(pages=range(2 * keys), files=range(keys // 5), delete_share=0, reads_per_write=0):
             time.sleep(keys / rate)
         trial.fault("kill", trial.writer)

@@ -10,8 +10,9 @@ from contextlib import contextmanager
 import click
 
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, is_error, latency_by_kind_ms, load_writes
-from siteswitch_lab.bench.emergency import emergency_figures
+from siteswitch_lab.bench.emergency import emergency_figures, survey_and_repair
 from siteswitch_lab.bench.pause import switch_figures
+from siteswitch_lab.drills.base import COPIED_STORES, stall
 from siteswitch_lab.errors import UsageError
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.pauses import Pauses, Span
@@ -32,7 +33,6 @@ _STEADY_S = 20
 _APART_S = 5
 _DOWN_S = 10
 _SPARE_S = 30
-_STALLED = ("rows", "content", "blobs")
 
 
 @benchmark
@@ -143,27 +143,21 @@ class _Run:
 
     def cut_the_power(self, lag_s: float) -> None:
         """Always to the first site, so that an operator can prepare for it."""
-        trial, stalled = self._trial, _STALLED if lag_s else ()
+        trial, stalled = self._trial, COPIED_STORES if lag_s else ()
         trial.settle(drained=True)
         if trial.writer != SITES[0]:
             trial.switch()
             trial.settle(drained=True)
         self._lab.lagging = old = trial.writer
         with trial.load(zipf=None):
-            for store in stalled:
-                trial.fault("stall", store)
+            stall(trial, *stalled)
             time.sleep(lag_s)
             with self.measured("power_cut", meters=False, sites=(trial.standby,)):
                 trial.fault("kill", old)
                 self.crowd.set_rate(self._rate, [trial.standby])
                 failover = trial.failover()
         self.crowd.set_rate(0)
-        trial.survey(failover)
-        for store in stalled:
-            trial.fault("unstall", store)
-        trial.fault("start", old)
-        trial.wait_for_stores(old)
-        trial.rejoin()
+        survey_and_repair(trial, failover, stalled)
 
     def finish(self) -> Figures:
         seconds = self.crowd.by_second(self._began)

@@ -8,9 +8,9 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from siteswitch_lab import http
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, is_error, latency_by_kind_ms, pages_to_edit
+from siteswitch_lab.drills.base import NO_MOVE
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.trial import Trial
-from siteswitch_lab.judge.verdicts import ONE_WRITER, PLANNED, PRECISE, REPORT
 from siteswitch_lab.judge.workload import Workload
 
 WARM_UP_SECONDS = 10
@@ -59,5 +59,4 @@ def steady(rate: float, seconds: float, hot_rate: float, pages: int) -> Benchmar
         hot = part(trial, pages=range(1), writes_per_second=hot_rate, file_share=0, delete_share=0)
         return {"standard": standard, "hot_page": hot}
 
-    untested = (ONE_WRITER, PLANNED, REPORT, PRECISE)
-    return Benchmark(Workload(range(pages), range(pages // 10), rate), script, untested=untested)
+    return Benchmark(Workload(range(pages), range(pages // 10), rate), script, untested=NO_MOVE)

@@ -7,13 +7,13 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from siteswitch_lab.judge.record import Key, Step
-from siteswitch_lab.judge.trial import STORES, Trial
-from siteswitch_lab.judge.verdicts import PRECISE, REPORT, Promise
+from siteswitch_lab.judge.trial import Trial
+from siteswitch_lab.judge.verdicts import ONE_WRITER, PLANNED, PRECISE, REPORT, Promise
 from siteswitch_lab.judge.workload import Workload, key_at
 
 COPIED_STORES = ("rows", "content", "blobs")
-ROLES = ("keeper", "scribe", "auditor", "controller", "web", *STORES)
 NO_FAILOVER = (REPORT, PRECISE)
+NO_MOVE = (ONE_WRITER, PLANNED, *NO_FAILOVER)
 
 
 @dataclass(frozen=True)

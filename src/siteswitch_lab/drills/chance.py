@@ -7,8 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
-from siteswitch_lab.drills.base import COPIED_STORES, ROLES, Drill
-from siteswitch_lab.judge.trial import STORES, Trial
+from siteswitch_lab.drills.base import COPIED_STORES, Drill
+from siteswitch_lab.judge.trial import Trial
+from siteswitch_lab.link.conditions import STORES
+from siteswitch_lab.plan import SITE_ROLES
 
 # So few keys that writes, deletes, conditions and resends race for each of them all the time.
 HOT = {
@@ -116,7 +118,7 @@ class Episodes:
 
     def _break_node(self) -> Undo:
         role, position, how = (
-            self._draw.choice(ROLES),
+            self._draw.choice(SITE_ROLES),
             self._draw.random(),
             self._draw.choice(["kill", "pause", "wipe"]),
         )

@@ -20,18 +20,6 @@ def drill() -> None:
     """Run load and faults on a lab, and judge the promises from what the clients saw."""
 
 
-def _lab_options(command: Any) -> Any:
-    for option in (
-        options.as_json,
-        options.runs_folder,
-        options.size,
-        options.existing_lab,
-        options.rate(DEFAULT_RATE),
-    ):
-        command = option(command)
-    return command
-
-
 def _show(judged: runs.Judged, *, as_json: bool) -> None:
     console = Console(stderr=as_json, markup=False, highlight=False)
     words.show_verdicts(console, judged.verdicts)
@@ -67,7 +55,8 @@ def _run(
 
 def _add(named: Drill) -> None:
     @drill.command(named.name, help=named.script.__doc__, short_help=named.story)
-    @_lab_options
+    @options.rate(DEFAULT_RATE)
+    @options.on_a_lab
     def command(**common: Any) -> None:
         _run({0: named}, **common)
 
@@ -80,7 +69,8 @@ for _named in DRILLS:
 @click.option("--seed", type=click.IntRange(0, 10**9), default=0, show_default=True)
 @click.option("--count", type=click.IntRange(1, 10_000), default=1, help="Run this many seeds in turn, on one lab.")
 @click.option("--hot", is_flag=True, help="Crowd the load onto 38 keys, with many deletes, conditions and resends.")
-@_lab_options
+@options.rate(DEFAULT_RATE)
+@options.on_a_lab
 def random(seed: int, count: int, hot: bool, **common: Any) -> None:
     """Five moves among lags, cuts and node faults, all drawn from a seed."""
     _run({number: random_drill(number, hot=hot) for number in range(seed, seed + count)}, **common)

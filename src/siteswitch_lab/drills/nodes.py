@@ -7,10 +7,11 @@ from functools import partial
 from obstore.exceptions import BaseError
 
 from siteswitch_lab.drills.backdoor import Backdoor
-from siteswitch_lab.drills.base import COPIED_STORES, ROLES, expect_writes, switch_under_load
+from siteswitch_lab.drills.base import COPIED_STORES, expect_writes, switch_under_load
 from siteswitch_lab.judge.record import show_version
 from siteswitch_lab.judge.trial import RECOVERY_SECONDS, Trial
 from siteswitch_lab.judge.workload import key_at
+from siteswitch_lab.plan import SITE_ROLES
 from siteswitch_lab.servers import server_for
 from siteswitch_lab.servers.garage import Garage
 from siteswitch_lab.servers.patroni import Patroni
@@ -20,7 +21,7 @@ DOWN_SECONDS = 3
 _STRUCK = {"scribe": 2, "rows": 2, "blobs": 3}
 
 
-def _each_node(trial: Trial, episode: Callable[[str], None], roles: Sequence[str] = ROLES) -> None:
+def _each_node(trial: Trial, episode: Callable[[str], None], roles: Sequence[str] = SITE_ROLES) -> None:
     names = [f"{trial.writer}-{role}-{n}" for role in roles for n in range(_STRUCK.get(role, 1))]
     names += [*(f"{trial.standby}-{role}-0" for role in roles), "witness-keeper-0"]
     # With fewer uploads and deletes, the spaces between them would be measured as gaps. So would the end of the load.

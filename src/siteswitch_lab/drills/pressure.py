@@ -17,7 +17,7 @@ FLOOD_WRITES_PER_SECOND = 2500
 """About twice what one web process takes. Much more, and it is the clients that are overloaded."""
 LINK_MBIT = 10
 FULL_SECONDS = 6
-RECOVERY_SECONDS = 5
+CALMING_SECONDS = 5
 
 
 def _writes(calls: list[Call], start: float, end: float) -> list[Call]:
@@ -53,7 +53,7 @@ def overload(trial: Trial) -> None:
             began = trial.now()
             time.sleep(15)
             ended = trial.now()
-        time.sleep(RECOVERY_SECONDS + 5)
+        time.sleep(CALMING_SECONDS + 5)
     calls = trial.calls()
     flood = _writes(calls, began, ended)
     trial.premise(len(_failures(flood)) > len(flood) / 10, "a tenth more writes than the site could take")
@@ -63,8 +63,8 @@ def overload(trial: Trial) -> None:
     taken = Counter(int(call.end) for call in flood if call.acknowledged)
     least = min(taken[second] for second in range(int(began) + 3, int(ended)))
     trial.expect(least > 0, f"writes are taken in every second of the overload: at least {least}")
-    failed = _failures(_writes(calls, ended + RECOVERY_SECONDS, trial.now()))
-    trial.expect(not failed, f"no write fails from {RECOVERY_SECONDS} s after the overload", len(failed))
+    failed = _failures(_writes(calls, ended + CALMING_SECONDS, trial.now()))
+    trial.expect(not failed, f"no write fails from {CALMING_SECONDS} s after the overload", len(failed))
     switch_under_load(trial)
 
 

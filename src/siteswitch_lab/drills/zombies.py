@@ -86,9 +86,8 @@ def expired_tombstones(trial: Trial) -> None:
         trial.expect(
             trial.wait_until(lambda: not new.writes_in_content() & writes), "deleted content leaves the writer"
         )
-        time.sleep(
-            20
-        )  # The old node must be given up for dead, or the deletes would still be waiting in its connection.
+        # The old node must be given up for dead, or the deletes would still be waiting in its connection.
+        time.sleep(20)
         trial.premise(writes <= old.writes_in_content(), "the old site still holds the deleted content")
         trial.fault("heal")
         trial.premise(trial.wait_until(new.read_every_replica), "a read of every replica")

@@ -4,8 +4,6 @@ import asyncio
 import gc
 import math
 import multiprocessing
-import os
-import resource
 import signal
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
@@ -20,6 +18,8 @@ from siteswitch_lab.judge.client import Client, Target
 from siteswitch_lab.judge.record import Call, Key, Phase
 from siteswitch_lab.judge.worker import Worker
 from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.plan import cores
+from siteswitch_lab.processes import allow_many_files
 
 WRITES_PER_PROCESS = 500
 KEYS_PER_PROCESS = 10_000
@@ -29,15 +29,14 @@ _SPAWN = multiprocessing.get_context("spawn")
 
 
 def _processes(wanted: float) -> int:
-    return max(1, min(math.ceil(wanted), len(os.sched_getaffinity(0)) // 2, 8))
+    return max(1, min(math.ceil(wanted), cores() // 2, 8))
 
 
 def _work(
     parent: Connection, target: Target, workload: Workload, writer: str, index: int, count: int, path: Path
 ) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent ends the load, so that the record is whole.
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    allow_many_files()
 
     async def main() -> None:
         worker = Worker(target, workload, writer, index, count, path)

@@ -47,6 +47,10 @@ def rate(default: float) -> Callable[[Command], Command]:
     return click.option("--rate", type=Finite(20, 20_000), default=default, show_default=True, help="Writes a second.")
 
 
+def on_a_lab(command: Command) -> Command:
+    return existing_lab(size(runs_folder(as_json(command))))
+
+
 def finish(result: dict[str, Any], *, as_json: bool) -> NoReturn:
     if as_json:
         click.echo(json.dumps(result))

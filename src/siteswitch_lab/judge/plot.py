@@ -7,6 +7,7 @@ from html import escape
 from siteswitch_lab.judge import pauses, words
 from siteswitch_lab.judge.record import Record, Step
 from siteswitch_lab.judge.verdicts import Verdict, overall
+from siteswitch_lab.link.conditions import STORES
 
 Series = dict[str, dict[float, float | None]]
 
@@ -90,7 +91,7 @@ def _client_series(record: Record, seconds: float, bucket: float) -> tuple[Serie
 
 
 def _lag_series(record: Record) -> Series:
-    series: Series = {store: {} for store in ("rows", "content", "blobs", "cache")}
+    series: Series = {store: {} for store in STORES}
     for step in record.steps:
         if step.role == "sample":
             behind = [s for name, s in step.result.get("sites", {}).items() if name != step.result.get("writer")]

@@ -17,12 +17,12 @@ from siteswitch_lab.judge.verdicts import Promise
 from siteswitch_lab.judge.watch import Watch, is_steady
 from siteswitch_lab.judge.workload import Workload
 from siteswitch_lab.lab import Lab
+from siteswitch_lab.link.conditions import STORES
 from siteswitch_lab.processes import is_paused
 
 SAMPLE_SECONDS = 0.5
 RECOVERY_SECONDS = 240
 REREADS = 5
-STORES = ("rows", "content", "blobs", "cache")
 
 
 class StuckError(Exception):

@@ -1,31 +1,23 @@
 """The controllers' own account of the site, over their HTTP API. It paces a run and is plotted, but is never judged."""
 
-import http.client
-import json
 import ssl
+from contextlib import suppress
 from typing import Any
+
+from siteswitch_lab import http
 
 
 class Watch:
     def __init__(self, info: dict[str, Any]) -> None:
         self._addresses = [node["http"] for node in info["nodes"] if node["role"] == "controller"]
         self._tls = ssl.create_default_context(cafile=info["ca_file"])
-        self._headers = {"Authorization": f"Bearer {info['tokens']['viewer']}"}
+        self._token = info["tokens"]["viewer"]
 
     def status(self) -> dict[str, Any]:
         """Empty if no controller answers."""
         for address in list(self._addresses):
-            connection = http.client.HTTPSConnection(address, timeout=4, context=self._tls)
-            try:
-                connection.request("GET", "/api/status", headers=self._headers)
-                response = connection.getresponse()
-                if response.status == 200:
-                    status: dict[str, Any] = json.load(response)
-                    return status
-            except (OSError, http.client.HTTPException):
-                pass
-            finally:
-                connection.close()
+            with suppress(OSError):
+                return dict(http.call(f"https://{address}/api/status", token=self._token, tls=self._tls, seconds=4))
             self._addresses = [other for other in self._addresses if other != address] + [address]
         return {}
 

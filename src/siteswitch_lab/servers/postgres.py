@@ -77,10 +77,8 @@ class Database(Server):
         """A killed server leaves a System V segment, of which a machine has only a few thousand."""
         lock_file = self.disk / "postmaster.pid"
         segment = re.search(r"^ *\d+ +(\d+)$", lock_file.read_text(), re.MULTILINE) if lock_file.exists() else None
-        if segment:
-            subprocess.run(
-                ["ipcrm", "--shmem-id", segment[1]], capture_output=True
-            )  # Another kill may have been first.
+        if segment:  # Another kill may have been first, so a failure is no error.
+            subprocess.run(["ipcrm", "--shmem-id", segment[1]], capture_output=True)
 
     def prepare_disk(self) -> None:
         """The last server's process id may be a zombie's or a stranger's by now, and would stop the next."""
