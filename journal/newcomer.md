@@ -105,7 +105,7 @@ not 4, most of it to connect to Cassandra: at 250 ms their first runs took 6.4 a
 | The inventory had a reader of its own, with bare messages, and took an empty host's name for `0.0.0.0`. | It shares the configuration's. |
 | `lab up --stores-only` printed addresses that nothing served. | It does not. |
 
-Left as they are: the step "save the stranded writes" counts journal records, so it can read "399 of 399" when there are none. The lab reads `/proc` itself and not through psutil,
+Left as they are: the lab reads `/proc` itself and not through psutil,
 since it knows a process by its start in clock ticks, which no change of the wall clock moves.
 
 ### The adapters' changes since 0.2.0

@@ -1,7 +1,10 @@
 """What a report must and must not list when failovers follow each other, or meet resends and stalled caches."""
 
 import asyncio
+from functools import partial
 from unittest.mock import patch
+
+import pytest
 
 from siteswitch.catchup import ensure
 from siteswitch.operations.report import write
@@ -141,3 +144,61 @@ async def report_with_the_blobs_failing(world, clients, faults, operator):
 
 def test_a_write_that_the_report_could_not_check_is_not_closed_as_never_committed():
     assert run_script(report_with_the_blobs_failing, Layout()).offences == []
+
+
+async def repeat_a_failover(witness, world, clients, faults, operator):
+    def told(operation):
+        return operation.outcome, operation.complete, operation.counts
+
+    async def report_of(operation):
+        return (await world.ask(controller, world.services[controller].report(operation.id), 30))[0].id
+
+    controller, order = "west-controller-0", Failover("west", confirm_down=() if witness else ("east",))
+    with faults.lagging("rows", 30):
+        await clients.write(clients.new_put(PAGE), "east")
+        await asyncio.sleep(1)
+        with faults.stopped("east"):
+            first, again = await operator.order(order), await operator.order(order)
+            assert told(first) == told(again) == ("done" if witness else "needs_attention", witness, {"lost": 1})
+            assert ("too few places answered" in again.reason) != witness
+            assert await report_of(again) == first.id
+    assert (await operator.order(Rejoin("east"))).outcome == "done"
+    late = await operator.order(Failover("west"))
+    assert told(late) == ("done", True, {})
+    assert await report_of(late) == late.id
+
+
+@pytest.mark.parametrize("witness", [False, True])
+def test_a_repeated_failover_ends_as_the_first_did_until_the_old_site_has_rejoined(witness):
+    assert run_script(partial(repeat_a_failover, witness), Layout(witness=witness)).offences == []
+
+
+async def repeat_a_failover_whose_record_is_gone(world, clients, faults, operator):
+    with faults.stopped("east"):
+        first = await operator.order(Failover("west"))
+        await asyncio.sleep(2)
+        casebook = world.storage.sites["west"].casebook
+        stored = casebook.operation
+
+        async def forgetful(id_):
+            return None if id_ == first.id else await stored(id_)
+
+        with patch.object(casebook, "operation", forgetful):
+            again = await operator.order(Failover("west"))
+    assert (again.outcome, again.complete) == ("needs_attention", False)
+
+
+def test_a_repeated_failover_does_not_vouch_for_a_report_that_it_cannot_find():
+    assert run_script(repeat_a_failover_whose_record_is_gone, Layout()).offences == []
+
+
+async def rejoin_with_nothing_stranded(world, clients, faults, operator):
+    with faults.stopped("east"):
+        assert (await operator.order(Failover("west"))).counts == {}
+        await asyncio.sleep(5)
+    steps = {step.name: (step.done, step.total) for step in (await operator.order(Rejoin("east"))).steps}
+    assert steps["save the stranded writes"] == (0, None)
+
+
+def test_the_journals_records_are_not_counted_as_stranded_writes():
+    assert run_script(rejoin_with_nothing_stranded, Layout()).offences == []

@@ -9,7 +9,9 @@ from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status import Observer
 from siteswitch.protocol import cases, quorum
 from siteswitch.protocol import messages as m
+from siteswitch.protocol.journal import State
 from siteswitch.protocol.tips import remembering
+from siteswitch.site import Site
 from siteswitch.waiting import persist, repeat
 
 _ALIVE_S = 0.5
@@ -67,14 +69,7 @@ async def _report(run: Run, reader: WindowReader) -> Ended:
         overtaken = "A later failover has overtaken this one, and its report covers both."
         return Ended("needs_attention", overtaken, "Read `report`.")
     if state.operation != operation.id:
-        await site.journal.changed.until(lambda: not site.journal.state.failover, OPEN_S)
-        earlier = await site.stores.casebook.operation(state.operation)
-        operation.complete = not earlier or earlier.complete is not False
-        if earlier and "report" in earlier.resume:
-            operation.resume["same_as"] = earlier.id
-        await run.count([state.operation], by="finding")
-        alone = " It writes alone, and takes no deletes until a second place is back." if state.alone else ""
-        return Ended("done", f"{site.name} was already the writer.{alone}")
+        return await _already_the_writer(run, state)
     operation.resume["report"] = operation.id
     if pending and not pending.promoted:
         return Ended("needs_attention", f"{site.name} has not managed to open writes.", "Run `check`.")
@@ -85,7 +80,7 @@ async def _report(run: Run, reader: WindowReader) -> Ended:
         await run.save()
         await persist(lambda: site.journal.amend(m.Reported(site.name, operation.id)), 60)
     lines = sum((await run.count([operation.id], by="finding")).values())
-    next_step = f"Read `report`, and run `rejoin --site {site.peer_name}` when it is back."
+    next_step = _after_the_report(site)
     earlier_open = [
         f for f in await site.stores.casebook.findings(None, ["open"], limit=1000) if f.operation != operation.id
     ]
@@ -94,6 +89,32 @@ async def _report(run: Run, reader: WindowReader) -> Ended:
     if not operation.complete:
         return Ended("needs_attention", f"The report is incomplete: {operation.resume.get('doubt')}.", next_step)
     return Ended("done", f"Writes have moved. The report is complete, and lists {counted(lines, 'key')}.", next_step)
+
+
+async def _already_the_writer(run: Run, state: State) -> Ended:
+    """Until the old site is back, this repeats the failover that moved the writes here, and has its report."""
+    site, operation = run.site, run.operation
+    happened = f"{site.name} was already the writer."
+    if state.alone:
+        happened += " It writes alone, and takes no deletes until a second place is back."
+    await site.journal.changed.until(lambda: not site.journal.state.failover, OPEN_S)
+    standing = state.sites[site.peer_name].standing
+    earlier = None if standing == "member" else await site.stores.casebook.operation(state.operation)
+    if earlier and isinstance(earlier.order, cases.Failover):
+        operation.resume["same_as"] = earlier.id
+        await run.count([earlier.id], by="finding")
+        doubt = "" if earlier.complete else earlier.resume.get("doubt") or "it is not finished"
+    else:  # Only a failover fences a site.
+        doubt = f"{site.name}'s database has lost its record" if standing == "fenced" else ""
+    operation.complete = not doubt
+    if doubt:
+        incomplete = f"The report of failover {state.operation} is incomplete: {doubt}."
+        return Ended("needs_attention", f"{happened} {incomplete}", _after_the_report(site))
+    return Ended("done", happened)
+
+
+def _after_the_report(site: Site) -> str:
+    return f"Read `report`, and run `rejoin --site {site.peer_name}` when it is back."
 
 
 async def _check_failover(run: Run, order: cases.Failover) -> None:

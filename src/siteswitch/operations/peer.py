@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable
 from siteswitch import clock
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.run import Run, counted
-from siteswitch.protocol.cases import REPAIR
+from siteswitch.protocol.cases import CHECK, REPAIR, SAVE
 from siteswitch.protocol.journal import LANES, Lane, whole_through
 from siteswitch.protocol.messages import Distrust, Troubles
 from siteswitch.protocol.versions import Version, sequence_of
@@ -48,7 +48,8 @@ async def await_peer(run: Run, version: Version, lanes: tuple[Lane, ...] = _DURA
     site, first, heard_at = run.site, None, clock.now()
 
     def show(done: int, total: int) -> None:
-        if run.operation.steps[-1].name != REPAIR:  # A rejoin waits and repairs at once.
+        """These are the journal's records. Under some steps' names they would pass for a count of keys."""
+        if run.operation.steps[-1].name not in (CHECK, SAVE, REPAIR):
             run.advance(done, total)
 
     def meanwhile(behind: dict[Lane, Version]) -> None:

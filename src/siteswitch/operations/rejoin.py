@@ -35,7 +35,7 @@ async def rejoin(run: Run, order: cases.Rejoin) -> Ended:
     if not order.dry_run:
         joined = state.sites[order.site].standing == "member"
         # Its auditors now follow the journal, whose losses make them set each stranded write aside as they undo it.
-        run.step("save the stranded writes")
+        run.step(cases.SAVE)
         version = await run.set_peer_standing("member" if joined else "rejoining", state)
         admitting = asyncio.create_task(_admit(run, state, version))
         try:

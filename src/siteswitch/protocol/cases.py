@@ -94,7 +94,7 @@ AnyOrder = Switch | Failover | Rejoin | Reconcile | Resolve | Audit | Abort
 
 CHECK, DRAIN, FENCE, OPEN = "check", "drain", "fence", "open the new epoch"
 """The steps that another process acts on."""
-REPAIR = "repair"
+SAVE, REPAIR = "save the stranded writes", "repair"
 
 
 class Step(Struct):
