@@ -135,6 +135,9 @@ three such episodes held on it. That says little: one on the code before it held
 
 Two small things broke a rule at `1519515`, and the rules stand. A `failover` to the site that already writes answers `done` with the last failover's report, even if that was
 incomplete. And a conflict was still listed after its old site's database and the other's blobs had been wiped; `show` and `--keep stranded` said that neither site held it.
+Both are fixed. The repeated failover now ends as the first did. The conflict was not gone at all: one site had its row and the other its body, and the lookup wanted
+both from one. That lookup also took the newest stranded write at or below the finding, so with the right one missing it kept an older conflict's bytes and said `done`.
+It now goes by the version in the finding's note. A conflict that really is gone stays listed, since closing it unasked would hide a loss, and the refusal says how to close it.
 
 The checker was wrong to want a last `audit` to find no deleted bytes after a blob store's old disk (5 files) or a wiped Cassandra (8 pages). The manual states both, and none was served.
 It was wrong to expect `--keep stranded` to succeed on a key that had been deleted and then written anew: a delete is never undone.

@@ -6,9 +6,11 @@ from functools import partial
 import pytest
 
 from siteswitch.protocol.cases import Failover, Rejoin, Resolve
+from siteswitch.protocol.journal import LANES
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.stores.rows import Tables
 
 PAGE = PAGES[0]
 
@@ -59,3 +61,44 @@ async def lose_the_current_body(world, clients, faults, operator):
 
 def test_a_key_that_lacks_its_body_is_not_shown_as_deleted():
     assert run_script(lose_the_current_body, Layout()).offences == []
+
+
+async def wipe_the_old_sites_rows_and_the_writers_blobs(world, clients, faults, operator):
+    faults.loses_data, file, controller = True, FILES[0], "west-controller-0"
+    version = await strand_a_write(clients, faults, operator, file)
+    world.storage.sites["east"].shard(file).restore(Tables(marks={lane: [0] for lane in LANES}))
+    await asyncio.sleep(30)
+    world.storage.sites["west"].bodies["blobs"].wipe()
+    await asyncio.sleep(30)
+    [attempt] = [attempt for attempt in clients.record.attempts if attempt.version == version]
+    _, stranded, _ = await world.ask(controller, world.services[controller].conflict(file, None), 5)
+    assert stranded.read() == attempt.change.body
+    assert (await operator.order(Resolve(file, "stranded"))).outcome == "done"
+    assert (await clients.read(file, "west")).found.data == attempt.change.data
+
+
+def test_a_conflict_whose_row_and_body_are_left_at_different_sites_can_be_kept():
+    assert run_script(wipe_the_old_sites_rows_and_the_writers_blobs, Layout()).offences == []
+
+
+async def lose_a_conflict_everywhere(part, world, clients, faults, operator):
+    def conflicts():
+        return sorted(f.version for f in world.storage.sites["east"].findings() if f.state == "conflict")
+
+    faults.loses_data, file = True, FILES[0]
+    older, newer = [await strand_a_write(clients, faults, operator, file) for _ in range(2)]
+    for site in world.storage.sites.values():
+        if part == "row":
+            del site.shard(file).tables.stranded[newer]
+        else:
+            del site.bodies["blobs"].objects[file, newer]
+    refusal = await operator.order(Resolve(file, "stranded", newer))
+    assert (refusal.outcome, conflicts()) == ("refused", [older, newer])
+    assert "--keep current" in refusal.reason
+    assert (await operator.order(Resolve(file, "current", newer))).outcome == "done"
+    assert conflicts() == [older]
+
+
+@pytest.mark.parametrize("part", ["row", "body"])
+def test_a_conflict_that_no_site_holds_is_not_taken_for_an_older_one_and_says_how_to_close_it(part):
+    assert run_script(partial(lose_a_conflict_everywhere, part), Layout()).offences == []

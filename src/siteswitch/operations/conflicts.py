@@ -6,7 +6,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from siteswitch.guard.errors import GuardError, OutcomeUnknown
-from siteswitch.operations.repair.means import repair_writer, request_for
+from siteswitch.operations.repair.means import Means, is_conflict_over, repair_writer, request_for
 from siteswitch.operations.repair.tables import change_for, write_rows
 from siteswitch.operations.run import Ended, Run
 from siteswitch.payload import Payload
@@ -25,19 +25,28 @@ Sides = tuple[Version, Payload, Payload | Literal["missing"] | None]
 
 async def _stranded(site: Site, key: Key, version: Version | None) -> tuple[Version, Revision, Payload | None]:
     """The conflict's version as it is listed, its revision and its body."""
-    listed = sorted({f.version for f in await site.stores.casebook.findings(None, ["conflict"], keys=[key])})
-    chosen = [one for one in listed if version in (None, one)]
+    listed = {f.version: f for f in await site.stores.casebook.findings(None, ["conflict"], keys=[key])}
+    chosen = sorted(one for one in listed if version in (None, one))
     if not chosen:
         raise LookupError("There is no such conflict. See `conflicts list`.")
     if len(chosen) > 1:
         raise LookupError(f"The key has several conflicts: {', '.join(map(show, chosen))}. Choose with --version.")
+    # Nothing copies a conflict back into a store that was lost, so its row and its body may be at different sites.
+    if revision := await _row(site, listed[chosen[0]]):
+        with repair_writer(site) as writer:
+            body = await Means(site, writer, site.peer).body_of(revision)
+        if body or not revision.body:
+            return chosen[0], revision, body
+    gone = f"Both sites have lost the stranded write's {'body' if revision else 'row'}, so it cannot be shown or kept."
+    raise LookupError(f"{gone} Close the conflict with `conflicts resolve --keep current`.")
+
+
+async def _row(site: Site, conflict: cases.Finding) -> Revision | None:
     for stores in (site.stores, site.peer):
-        found = [revision for revision in await stores.stranded([key]) if revision.version <= chosen[0]]
-        if revision := max(found, key=lambda revision: revision.version, default=None):
-            body = await _body(stores, revision)
-            if body or not revision.body:
-                return chosen[0], revision, body
-    raise LookupError("Neither site holds the stranded write any more.")
+        for revision in await stores.stranded([conflict.key]):
+            if is_conflict_over(conflict, revision.version):
+                return revision
+    return None
 
 
 async def _body(stores: Stores, revision: Revision) -> Payload | None:

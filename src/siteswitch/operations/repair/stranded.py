@@ -12,7 +12,15 @@ from msgspec.structs import replace
 
 from siteswitch.catchup.bodies import body_size
 from siteswitch.guard.errors import ConditionFailed
-from siteswitch.operations.repair.means import OPEN, SMALL_BYTES, Ending, Means, request_for, runs_of_rows
+from siteswitch.operations.repair.means import (
+    OPEN,
+    SMALL_BYTES,
+    Ending,
+    Means,
+    conflict_over,
+    request_for,
+    runs_of_rows,
+)
 from siteswitch.protocol.cases import DAMAGE, LOST, Finding
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
@@ -137,5 +145,5 @@ async def replay_write(means: Means, revision: Revision, intent: Intent, later: 
         if revision.body and body:
             await stores.bodies[revision.body.store].put((revision.key, revision.version), body)
         await stores.copy_in([revision])
-        return "conflict", f"the stranded write is {show(revision.version)}"
+        return conflict_over(revision.version)
     return ("restored", f"{show(revision.version)} was replayed") if receipt else None

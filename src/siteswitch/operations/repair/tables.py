@@ -16,7 +16,7 @@ from siteswitch.guard.transactions import Transactions
 from siteswitch.guard.writes import Writer
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.repair.groups import group_rows, unreleased_losses
-from siteswitch.operations.repair.means import OPEN, Ending, Means, request_for
+from siteswitch.operations.repair.means import OPEN, Ending, Means, conflict_over, request_for
 from siteswitch.operations.repair.page import repair_page
 from siteswitch.protocol.cases import LOST, Finding
 from siteswitch.protocol.journal import Fate, Intent
@@ -230,4 +230,4 @@ class RowsRepairer:
 
     async def _conflict(self, group: Group, why: str) -> None:
         await self._stores.copy_in(self._gathered[change.below][0] for change in group)
-        self._ended |= {c.below: ("conflict", f"the stranded write is {show(c.below)}: {why}") for c in group}
+        self._ended |= {c.below: conflict_over(c.below, why) for c in group}
