@@ -112,3 +112,16 @@ async def abort_with_silent_scribes(world, clients, faults, operator):
 
 def test_an_abort_that_no_scribe_heard_does_not_say_that_no_switch_is_draining():
     assert run_script(abort_with_silent_scribes, Layout()).offences == []
+
+
+async def explain_across_a_slow_link(world, clients, faults, operator):
+    name = "east-controller-0"
+    write = await clients.write(clients.new_put(PAGES[0]), "east")
+    await asyncio.sleep(2)
+    with faults.lagging("rows", 4), faults.lagging("content", 8):
+        sites = (await world.ask(name, world.services[name].explain(PAGES[0]), 90))["sites"]
+    assert sites["west"]["served_as"] == show(write.version)
+
+
+def test_stores_that_are_slow_to_reach_are_not_called_silent():
+    assert run_script(explain_across_a_slow_link, Layout()).offences == []

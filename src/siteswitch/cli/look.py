@@ -54,7 +54,7 @@ def lagging(session: Session, site: str) -> None:
 @with_session
 def explain(session: Session, kind: str, key: str) -> None:
     """Show one key's versions in every store, and how it is served."""
-    session.finish(session.at_writer().get("/api/explain", kind=kind, key=key), wording.outline)
+    session.finish(session.at_writer().get("/api/explain", 90, kind=kind, key=key), wording.outline)
 
 
 @click.command(epilog=examples("history", "history --last 1 --json"))

@@ -19,8 +19,9 @@ from siteswitch.stores.wholeness import is_whole, with_broken_links
 from siteswitch.waiting import FAULTS, together
 
 _TIMEOUT_S = 4.0
-_STORE_S = 15.0
-"""A first look at the other site's stores takes about 40 round trips, most of them to connect."""
+_STORE_S = 45.0
+"""A first look at the other site's stores takes about 40 round trips, most of them to connect. A store that is silent
+does not take this long, since each call has a limit of its own."""
 
 
 async def explain(site: Site, key: Key) -> dict[str, Any]:
@@ -115,8 +116,7 @@ async def check(site: Site) -> list[Problem]:
     async def differences(index: int) -> list[Problem]:
         (one, other), found = site.config.sites, []
         with contextlib.suppress(ConfigError, *FAULTS):  # The shard's own check reports these.
-            async with asyncio.timeout(_TIMEOUT_S / 2):
-                shapes = await together(site.stores_of(name).rows[index].shape() for name in (one, other))
+            shapes = await together(site.stores_of(name).rows[index].shape() for name in (one, other))
             for part in sorted(set().union(*shapes)) if all(shapes) else ():
                 here, there = (shape.get(part, "missing") for shape in shapes)
                 if here != there:
@@ -127,7 +127,7 @@ async def check(site: Site) -> list[Problem]:
     async def adopted(stores: Stores) -> list[Problem]:
         flaw = ""
         with contextlib.suppress(ConfigError, *FAULTS):  # The check of its rows says why.
-            flaw = await asyncio.wait_for(stores.flaw(), _TIMEOUT_S / 3)
+            flaw = await stores.flaw()
         fix = "Give the tables the same form at both sites, and run `adopt`."
         return [Problem("", f"{flaw[0].upper()}{flaw[1:]}.", fix)] if flaw else []
 
