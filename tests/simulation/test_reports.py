@@ -202,3 +202,19 @@ async def rejoin_with_nothing_stranded(world, clients, faults, operator):
 
 def test_the_journals_records_are_not_counted_as_stranded_writes():
     assert run_script(rejoin_with_nothing_stranded, Layout()).offences == []
+
+
+async def rehearse_on_the_operators_word(down, world, clients, faults, operator):
+    await asyncio.sleep(2)
+    with faults.stopped(*down):
+        await asyncio.sleep(3)
+        rehearsal = await operator.order(Failover("west", confirm_down=down, dry_run=True))
+        assert (rehearsal.outcome, operator.writer) == ("done", "east")
+        complete = (await operator.order(Failover("west", confirm_down=down))).complete
+    assert complete == (len(down) == 1)
+    assert ("would be incomplete" in rehearsal.reason) == (rehearsal.complete is False) == (not complete)
+
+
+@pytest.mark.parametrize("down", [("east",), ("east", "witness")])
+def test_a_dry_run_says_whether_the_report_would_be_incomplete(down):
+    assert run_script(partial(rehearse_on_the_operators_word, down), Layout()).offences == []

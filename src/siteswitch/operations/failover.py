@@ -1,5 +1,6 @@
 """A failover, as a controller runs it at the site that is to write: check, have a scribe seize the epoch, report."""
 
+import contextlib
 from functools import partial
 
 from siteswitch.operations.moves import OPEN_S, await_scribe, bodies_answer, check_whole, expect_epoch, follow
@@ -9,10 +10,12 @@ from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status import Observer
 from siteswitch.protocol import cases, quorum
 from siteswitch.protocol import messages as m
+from siteswitch.protocol.election import Mandate, Refusal, Undecided
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.tips import remembering
+from siteswitch.scribe.election import look
 from siteswitch.site import Site
-from siteswitch.waiting import persist, repeat
+from siteswitch.waiting import FAULTS, persist, repeat
 
 _ALIVE_S = 0.5
 _NOTICED_S = 1.5
@@ -26,7 +29,7 @@ async def failover(run: Run, order: cases.Failover, observer: Observer) -> Ended
         site.tasks.spawn(site.stores.proven_marks())  # The stores connect while the keepers answer.
         await _check_failover(run, order)
         if order.dry_run:
-            return await _predict_loss(run, observer)
+            return await _rehearse(run, order, observer)
         operation.resume["after"] = site.journal.state.operation
         await run.save()
     reader = WindowReader(site)
@@ -159,12 +162,24 @@ async def _check_missed_deletes(run: Run) -> None:
         raise Ended("refused", why, next_step)
 
 
-async def _predict_loss(run: Run, observer: Observer) -> Ended:
+async def _rehearse(run: Run, order: cases.Failover, observer: Observer) -> Ended:
+    doubt = ""
+    if order.confirm_down:  # Without that, a failover whose election has a doubt is refused.
+        with contextlib.suppress(Refusal, Undecided, *FAULTS):
+            doubt = (await look(run.site, Mandate(run.operation.id, order.confirm_down))).doubt
+    predicted = await _predict_loss(run, observer)
+    if not doubt:
+        return Ended("done", predicted)
+    run.operation.complete = False
+    return Ended("done", f"{predicted} The report would be incomplete: {doubt}.")
+
+
+async def _predict_loss(run: Run, observer: Observer) -> str:
     status = await observer.status()
     if status.writer == run.site.name:
-        return Ended("done", f"{run.site.name} already writes.")
+        return f"{run.site.name} already writes."
     if status.at_risk_keys is None:
-        return Ended("done", "How many keys a failover would lose is not known yet.")
+        return "How many keys a failover would lose is not known yet."
     lost = status.sites[run.site.name].stores["rows"].behind_keys or 0
     run.operation.counts = {"lost": lost, "dangling": max(0, status.at_risk_keys - lost)}
-    return Ended("done", f"A failover now would leave up to {counted(status.at_risk_keys, 'key')} lost or unavailable.")
+    return f"A failover now would leave up to {counted(status.at_risk_keys, 'key')} lost or unavailable."

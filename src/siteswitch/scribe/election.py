@@ -15,11 +15,8 @@ _TIMEOUT_S = 1.5
 
 
 async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
-    config = site.config
     try:
-        ballot = await _look(
-            site, Candidate(site.journal.places, config.sites, config.first_writer, site.name, mandate)
-        )
+        ballot = await look(site, mandate)
         await _check_kept(site, ballot)
         epoch = ballot.epoch(await highest_epoch(site) if ballot.doubt else 0)
         tip, before = ballot.count(await site.journal.ask(m.Promise(epoch, ballot.forced), _TIMEOUT_S, ballot.is_won))
@@ -37,7 +34,9 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
     return term
 
 
-async def _look(site: Site, candidate: Candidate) -> Ballot:
+async def look(site: Site, mandate: Mandate) -> Ballot:
+    """It changes nothing."""
+    candidate = Candidate(site.journal.places, site.config.sites, site.config.first_writer, site.name, mandate)
     known: Version = 0
     tips = await site.journal.ask(m.Peek(), _TIMEOUT_S, lambda tips: candidate.is_certain(tips, known))
     if any(tip.unvouched for tip in tips.values()):
