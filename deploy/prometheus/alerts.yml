@@ -8,7 +8,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: No controller sees a site that accepts writes.
-          action: Run `siteswitch status`. If the writer has no scribe in office, start one. If the writer is gone, follow "Emergency" in the runbook.
+          action: Run `siteswitch status`. If the writer lacks a scribe or a database, start it. If the writer is gone, follow "Emergency" in the runbook.
 
       - alert: SiteswitchNoController
         expr: absent(siteswitch_places_answering)

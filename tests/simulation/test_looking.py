@@ -1,6 +1,7 @@
 """What the commands say when they can see only a part of a site, or of the journal."""
 
 import asyncio
+import copy
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import Abort, Switch
@@ -125,3 +126,30 @@ async def explain_across_a_slow_link(world, clients, faults, operator):
 
 def test_stores_that_are_slow_to_reach_are_not_called_silent():
     assert run_script(explain_across_a_slow_link, Layout()).offences == []
+
+
+async def status_without_a_database(world, clients, faults, operator):
+    async def said_after(seconds):
+        await asyncio.sleep(seconds)
+        names = ("east-controller-0", "west-controller-0")
+        seen = [(await world.ask(name, world.services[name].status(), 30)).sites["east"] for name in names]
+        return {site.takes_writes for site in seen}
+
+    east = world.storage.sites["east"]
+    assert await said_after(10) == {True}
+    with faults.hung(east.servers["rows"][-1:]):
+        assert await said_after(8) == {False}
+    assert await said_after(8) == {True}
+
+    faults.loses_data, backup = True, copy.deepcopy(east.rows[1].tables)
+    await asyncio.sleep(2)
+    world.kill("east-auditor-0")
+    east.rows[1].restore(backup)
+    assert await said_after(8) == {False}
+    assert (await clients.write(clients.new_put(PAGES[0]), "east")).outcome == "refused"
+    world.start("east-auditor-0")
+    assert await said_after(8) == {True}
+
+
+def test_a_writer_with_a_silent_or_restored_database_is_not_said_to_take_writes():
+    assert run_script(status_without_a_database, Layout(shards=2)).offences == []

@@ -60,7 +60,7 @@ class _StatusGauges(Collector):
             {(name, state): site.state == state for name, site in sites for state in _STATES},
         )
         taking: dict[tuple[str, ...], float | None] = {(name,): site.takes_writes for name, site in sites}
-        yield _gauge("site_takes_writes", "1 if the site is the writer and its journal takes writes.", ["site"], taking)
+        yield _gauge("site_takes_writes", "1 if the site is the writer and is able to commit.", ["site"], taking)
         lags = {(name, store): lag for name, site in sites for store, lag in site.stores.items()}
         for figure, help_ in (("behind_keys", "Keys that the store lacks."), ("behind_seconds", "How far it trails.")):
             yield _gauge(f"store_{figure}", help_, ["site", "store"], {at: getattr(lags[at], figure) for at in lags})

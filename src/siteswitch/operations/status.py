@@ -13,6 +13,7 @@ from functools import partial
 from siteswitch import clock
 from siteswitch.operations.colleagues import Colleagues
 from siteswitch.operations.peer import why_stuck
+from siteswitch.operations.pulses import Pulses
 from siteswitch.operations.run import notable
 from siteswitch.protocol import quorum
 from siteswitch.protocol.cases import Operation, SiteStatus, Status, StoreLag
@@ -88,11 +89,13 @@ class Observer:
         self._troubles: dict[str, str] = {}
         """Why a watermark of each site stands still."""
         self._own_marks: tuple[float, dict[Lane, Version]] = (-_SILENT_S, {})
+        self._pulses = Pulses(site.journal)
 
     def start(self) -> None:
         tasks = self._site.tasks
         tasks.spawn(repeat("following the journal", self._follow, 0.2))
         tasks.spawn(repeat("reading the watermarks", self._read_marks, 0.2))
+        tasks.spawn(repeat("watching the writer's pulses", self._pulses.note, 0.5))
         for name in self._site.config.sites:
             tasks.spawn(repeat(f"asking {name}'s auditors", partial(self._read_trouble, name), 1.0))
         for name in self._site.config.sites if self._site.stores.tables() else ():
@@ -191,6 +194,17 @@ class Observer:
                     return [*committed, *ledger.open.values()]
         return None
 
+    def _unfit(self, state: State) -> str:
+        """Why the writer's databases take no commits, if they take none."""
+        marks, required = self._marks(state.writer), state.sites[state.writer].required.get("rows", 0)
+        if not state.promoted:
+            return "it has not finished taking over"
+        if self._pulses.stopped():
+            return "one of its databases does not answer"
+        if min(marks.get("rows", 0), marks.get("tombstones", 0)) < required:
+            return "its rows have gone backwards and are not yet whole again"
+        return ""
+
     def _site_status(self, name: str, state: State, latest: list[Intent] | None) -> SiteStatus:
         journal, published = self._journal, state.sites[name]
         result = SiteStatus("standby", {store: StoreLag() for store in STORES})
@@ -203,8 +217,9 @@ class Observer:
             full = ", ".join(keeper for keeper, tip in journal.tips.items() if tip.full)
             result.state, result.note = "writer", f"it refuses writes, for want of disk space at {full}"
         elif name == state.writer:
-            result.state, result.takes_writes = "writer", silent_s <= _SILENT_S
-            result.note = "" if result.takes_writes else "no scribe is in office, so it takes no writes"
+            why = "no scribe is in office" if silent_s > _SILENT_S else self._unfit(state)
+            result.state, result.takes_writes = "writer", not why
+            result.note = why and f"{why}, so it takes no writes"
         elif published.standing != "member":
             result.state = "rejoining" if published.standing == "rejoining" else "fenced"
         fresh = journal.tip.elapsed_ms - published.reported_ms < 1000 * _SILENT_S and silent_s < _SILENT_S

@@ -166,7 +166,7 @@ class SiteStatus(Struct):
     stores: dict[Store, StoreLag]
     note: str = ""
     takes_writes: bool = False
-    """As far as the journal shows. A writer does not while it has no scribe, or the keepers have no room."""
+    """As far as the journal shows. A writer does not while it lacks a scribe, a database, or room at the keepers."""
 
 
 class Status(Struct):
