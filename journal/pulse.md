@@ -69,7 +69,7 @@ Clients that retry are waiting for just that moment.
 | **The shard reports marks of 0 in a new life, until a pulse succeeds** | Taken. Every caller already checks those, so only SQL changed. |
 
 The price is that a writer's database that restarts, or fails over locally, answers up to 0.2 s later, and not until a scribe is in office. A scribe of 0.2.0 takes no
-pulse, so if one takes over from a newer one during an upgrade, a restart of the database holds the site until that scribe is upgraded.
+pulse, which [needed care](#the-opening-and-older-scribes).
 The view costs about 6 µs more for each call (17 to 22, from 12 to 15; 20,000 reads in a loop, three times, on a busy machine).
 
 ## At a rejoin
@@ -127,6 +127,24 @@ That leaves a backup from between that and the first pulse, a fraction of a seco
 It also left a site that fenced itself for a switch and then took the writes back, since no drain or promotion let its scribe raise the mark. In seed 7000349 at `521ecea`, with the
 auditors killed, a backup from that pause served an older row 0.1 s before the search found it out. The search, which each new scribe makes, now raises the mark as far as it has read.
 It leaves a mark that has fallen, since that may be the only sign of a restore.
+
+## The opening, and older scribes
+
+Two gaps had one cause. A shard asked for no pulse until it had had one, since its scribe might be of 0.2.0. So a backup from before the first pulse was believed.
+And once it had had one it always asked, so a 0.2.0 scribe that followed a newer one left the site stopped after a restart.
+
+The scribe now says whether it takes a pulse, each time that it opens the fence. If it does, opening stamps the life. If not, the stamp is cleared, twice a second,
+so a late pulse from a deposed scribe does no lasting harm.
+
+| How it says so | Verdict |
+| --- | --- |
+| Not at all: a new epoch clears the stamp | A new scribe would then open a restored database before it had searched it. |
+| A third argument, or another function | Only the auditors upgrade the schema, so a scribe that was upgraded first could not open the fence. |
+| **A setting, for that one transaction** | Taken. Either schema accepts it. |
+
+A backup whose fence is still closed has no stamp, and may have the mark that the drain or the promotion raised. So the scribe raises the mark once more after the fence has opened,
+if the auditors have not within a second. Opening the fence before the promotion raises the mark would not do, since the auditors may have raised it too.
+What is left is a restore within that second or two. The loss of puts since the last pulse [stays](#what-cannot-be-done).
 
 ## A presumed write is maybe lost
 

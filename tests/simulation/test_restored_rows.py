@@ -25,7 +25,7 @@ def lose_fates(patch):
     patch.setattr(Admission, "settle", lambda *_: None)
 
 
-async def unreachable(*_):
+async def unreachable(*_, **__):
     raise StoreError("it does not answer this process")
 
 
@@ -425,3 +425,35 @@ async def restore_the_old_site(restored, back, world, clients, faults, operator)
 @pytest.mark.parametrize("restored", [False, True])
 def test_an_old_site_that_was_restored_cannot_say_that_a_write_never_committed(restored, back):
     assert run_script(partial(restore_the_old_site, restored, back), Layout(web_processes=1)).offences == []
+
+
+async def restore_to_the_opening(move, opened, world, clients, faults, operator):
+    faults.loses_data = True
+    [rows] = world.storage.sites["west"].rows
+    await clients.write(clients.new_put(PAGE), "east")
+    await asyncio.sleep(2)
+    world.kill("west-auditor-0")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(rows, "pulse" if opened else "fence", unreachable)
+        assert (await operator.order(move)).outcome == "done"
+        await asyncio.sleep(5)  # The scribe raises the mark as far as it will.
+        backup = copy.deepcopy(rows.tables)
+        assert backup.writable == opened
+        if not opened:
+            patch.undo()
+            await asyncio.sleep(1)
+        assert (await clients.write(clients.new_put(PAGE), "west")).outcome == "acknowledged"
+        await asyncio.sleep(3)
+        patch.setattr(rows, "pulse", unreachable)
+        patch.setattr(rows, "holds", unreachable)
+        rows.restore(backup)
+        await asyncio.sleep(1)
+        assert (await clients.read(PAGE, "west")).outcome == "unavailable"
+        assert (await clients.write(clients.new_put(PAGE), "west")).outcome == "refused"
+    world.start("west-auditor-0")
+
+
+@pytest.mark.parametrize("opened", [False, True], ids=["before the fence opens", "before the first pulse"])
+@pytest.mark.parametrize("move", [Switch("west"), Failover("west")], ids=["switch", "failover"])
+def test_a_backup_from_the_moment_of_the_opening_is_not_believed(move, opened):
+    assert run_script(partial(restore_to_the_opening, move, opened), Layout(caches=0)).offences == []

@@ -679,7 +679,7 @@ async def test_a_writer_that_has_restarted_reaches_no_floor_until_its_pulse_is_t
     for lane in ("tombstones", "rows"):
         await rows.advance(lane, None, 0, 1)
     await restart()
-    assert await believed() == (True, True)  # A scribe of 0.2.0 takes no pulse.
+    assert await believed() == (False, False)  # It has had no pulse yet, but its fence opened in another life.
     searched = await rows.life()
     assert await rows.pulse(0, 1, searched)
     await restart()

@@ -48,6 +48,15 @@ async def main():
 asyncio.run(main())
 """
 
+OLD_SCRIBE = """
+import asyncio, sys
+from siteswitch.config import RowsConfig, Secret
+from siteswitch.stores.postgres import PostgresRows
+
+rows = PostgresRows(RowsConfig(primary=sys.argv[1], password=Secret(sys.argv[2])))
+asyncio.run(rows.fence(int(sys.argv[3]), writable=True))
+"""
+
 SHAPE = """
     SELECT pg_get_functiondef(oid) FROM pg_proc WHERE pronamespace::regnamespace::text LIKE 'siteswitch%'
     UNION SELECT concat_ws(' ', attrelid::regclass, attname, atttypid::regtype, attnotnull, pg_get_viewdef(attrelid),
@@ -126,3 +135,29 @@ async def test_migrations_run_once_and_an_older_process_takes_nothing_back(empty
     assert await install(4, one, two) == (4, [1, 2])
     assert await install(5, one) == (4, [1, 2])
     await database.close()
+
+
+async def test_a_released_scribe_that_follows_a_newer_one_is_not_asked_for_a_pulse(empty, released):
+    rows, database = PostgresRows(empty), Database(empty.primary, empty.password, "siteswitch")
+
+    async def old_scribe_opens(epoch):
+        command = [sys.executable, "-c", OLD_SCRIBE, empty.primary, empty.password.reveal(), str(epoch)]
+        await asyncio.to_thread(subprocess.run, command, env=released, check=True)
+
+    async def serves_in_a_new_life():
+        await database.fetch("CLUSTER marks USING marks_pkey")
+        return (await rows.heads([]))[0] == Floors(1, 1)
+
+    await rows.install(2)
+    for lane in ("tombstones", "rows"):
+        await rows.advance(lane, None, 0, 1)
+    await rows.fence(1, writable=True)
+    await rows.pulse(0, 1)
+    assert not await serves_in_a_new_life()
+    await old_scribe_opens(2)
+    assert await serves_in_a_new_life()
+    await rows.fence(3, writable=True)
+    await rows.pulse(0, 2)
+    await old_scribe_opens(2)  # It has yet to notice that it is out of office.
+    assert not await serves_in_a_new_life()
+    await asyncio.gather(rows.close(), database.close())

@@ -11,14 +11,15 @@ from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
 from siteswitch.protocol.leases import LEASE_S
 from siteswitch.protocol.versions import Version
 from siteswitch.scribe.promotion import Promotion, settle, take_up
-from siteswitch.scribe.pulse import PULSE_S, take_pulse
+from siteswitch.scribe.pulse import PULSE_S, lacks_a_commit, take_pulse
 from siteswitch.scribe.term import Deposed, Term
 from siteswitch.site import Site
-from siteswitch.waiting import Signal, persist, repeat
+from siteswitch.waiting import Signal, persist, repeat, together
 
 _SAFE_WAIT_S = 2.0
 _MAX_OPEN = 50_000
 _ABANDONED_S = 3.0
+_AUDITORS_S = 1.0
 
 
 class Office:
@@ -66,6 +67,18 @@ class Office:
             await term.make_safe(term.state.opened)
             await site.stores.advance("rows", 0, term.state.opened, drained)
         await term.changed.until(lambda: len(term.lives) == len(site.stores.rows), math.inf)  # Each search raises it.
+        await self._publish_floor()
+        # The mark may have got that far before the fence opened, so it must rise once more.
+        await self._open_fence()
+        opened = term.last.version
+        await term.changed.until(lambda: term.state.settled > opened, math.inf)
+        if not await term.changed.until(lambda: term.state.sites[site.name].rows_floor > opened, _AUDITORS_S):
+            # A shard that lacks one is in a new life by now, and its pulse deals with that.
+            await together(lacks_a_commit(site, term, shard, life) for shard, life in term.lives.items())
+            await self._publish_floor()
+
+    async def _publish_floor(self) -> None:
+        site, term = self._site, self.term
         mark, published = (await site.stores.marks())["rows"], term.state.sites[site.name].marks
         if mark > published.get("rows", 0):
             term.amend_site(site.name, marks=published | {"rows": mark})

@@ -24,7 +24,7 @@ async def take_pulse(site: Site, term: Term, shard: int) -> None:
     """If the shard may have lost a commit since the last time, the site's rows are distrusted when this returns."""
     rows = site.stores.rows[shard]
     life = await rows.life()
-    if (unsearched := life != term.lives.get(shard)) and await _lacks_a_commit(site, term, shard, life):
+    if (unsearched := life != term.lives.get(shard)) and await lacks_a_commit(site, term, shard, life):
         log.warning("shard %d lacks a write that it had committed", shard + 1)
         term.distrust(site.name, "rows")
     last = term.state.pulses.get(shard, 0)
@@ -42,7 +42,7 @@ async def take_pulse(site: Site, term: Term, shard: int) -> None:
     term.state = replace(term.state, pulses=term.state.pulses | {shard: beat if intact else 0})
 
 
-async def _lacks_a_commit(site: Site, term: Term, shard: int, life: str) -> bool:
+async def lacks_a_commit(site: Site, term: Term, shard: int, life: str) -> bool:
     """Of those above its watermark that the journal knows of. If it has them all, the watermark moves past them."""
     stores, rows = site.stores, site.stores.rows[shard]
 

@@ -162,7 +162,8 @@ class Rows(Protocol):
         commits did not wait for has taken over since. A `last` of 0 always succeeds. Raises `NotSent` if the shard is
         no longer in the `life` that is given.
 
-        While its fence is open, a shard whose `life` has changed since a pulse has `Floors` of 0 until one succeeds.
+        While its fence is open, a shard whose `life` has changed since a pulse, or since the fence was last closed, has
+        `Floors` of 0 until a pulse succeeds.
         """
 
     async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version, life: str = "") -> bool:

@@ -89,7 +89,9 @@ class PostgresRows:
         await replication.follow(self._primary, peer._primary, from_now=from_now)
 
     async def fence(self, epoch: int, *, writable: bool) -> bool:
-        return bool(await self._primary.value("SELECT move_fence($1, $2)", epoch, writable))
+        # A setting rather than an argument, which a schema that is not upgraded yet would refuse.
+        sql = "SELECT CASE set_config('siteswitch.takes_pulse', 'on', true) WHEN 'on' THEN move_fence($1, $2) END"
+        return bool(await self._primary.value(sql, epoch, writable))
 
     async def extent(self) -> Extent:
         [row] = await self._primary.fetch(

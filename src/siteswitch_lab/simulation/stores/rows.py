@@ -104,7 +104,7 @@ class MemoryRows:
     async def fence(self, epoch: int, *, writable: bool) -> bool:
         tables = self.tables
         if (epoch, not writable) > (tables.epoch, not tables.writable):
-            tables.pulse_life = tables.pulse_life if tables.writable else None
+            tables.pulse_life = tables.pulse_life if tables.writable else self._life
             tables.epoch, tables.writable = epoch, writable
         return (tables.epoch, tables.writable) == (epoch, writable)
 

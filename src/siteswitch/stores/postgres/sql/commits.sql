@@ -137,9 +137,13 @@ BEGIN
     -- The fence moves only behind a closed gate, so one that already stands there has no commits to wait for.
     IF EXISTS (SELECT FROM fence WHERE (epoch, NOT writable) < (new_epoch, NOT new_writable)) THEN
         PERFORM close_gate();
-        PERFORM setval('pulse_life', 0) FROM fence WHERE NOT writable;
+        PERFORM setval('pulse_life', life_number()) FROM fence WHERE NOT writable;
         UPDATE fence SET epoch = new_epoch, writable = new_writable
         WHERE (epoch, NOT writable) < (new_epoch, NOT new_writable);
+    END IF;
+    -- A restart must not leave the shard waiting for a pulse from a scribe that takes none.
+    IF current_setting('siteswitch.takes_pulse', true) IS DISTINCT FROM 'on' THEN
+        PERFORM setval('pulse_life', 0) FROM fence WHERE epoch = new_epoch AND writable AND new_writable;
     END IF;
     PERFORM make_durable();
     RETURN (SELECT epoch = new_epoch AND writable = new_writable FROM fence);

@@ -13,7 +13,7 @@ CREATE TABLE marks (lane text, slice integer, version bigint NOT NULL, PRIMARY K
 -- They are sequences, which leave no dead rows however often they are set.
 CREATE SEQUENCE pulse MINVALUE 0;
 CREATE SEQUENCE pulse_timeline MINVALUE 0;
--- The `life_number` at that pulse, or 0 if there has been none since the fence opened.
+-- The `life_number` at that pulse or when the fence opened, or 0 if the scribe takes no pulse.
 CREATE SEQUENCE pulse_life MINVALUE 0;
 
 -- A restore into a running server makes its tables anew.
