@@ -104,6 +104,13 @@ def test_a_refusal_of_the_second_copy_does_not_deny_what_the_first_has_started(p
     assert (code, [result["operation"]], troubles) == (0, list(pair.east.operations), [])
 
 
+def test_a_controller_whose_name_is_mistyped_is_passed_over(pair):
+    pair.path.write_text(pair.path.read_text().replace(f"127.0.0.1:{pair.ports['west']}", "west..invalid:1"))
+    assert pair.run(*SWITCH, "--yes", "--json")[0] == 0
+    code, result, _ = pair.run(*SWITCH, "--yes", "--json", "--via", "west")
+    assert (code, "west..invalid" in result["reason"]) == (6, True)
+
+
 def test_an_operation_is_followed_through_another_controller(pair):
     process = started(pair)
     pair.stop("west")

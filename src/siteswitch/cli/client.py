@@ -24,7 +24,7 @@ _HEDGE_S = 0.3
 _STATUS_S = 8
 _STATUS_GRACE_S = 0.15
 _OTHER_SITE_GRACE_S = 2
-_LOST = (OSError, HTTPException)
+_LOST = (OSError, HTTPException, UnicodeError)  # The last is how `socket` refuses a name such as `a..b`.
 _THREAD = "asking a controller"
 
 _T = TypeVar("_T")
