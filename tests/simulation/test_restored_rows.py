@@ -29,12 +29,18 @@ async def unreachable(*_, **__):
     raise StoreError("it does not answer this process")
 
 
-async def back_up_as_the_marks_stand_still(world, clients, faults):
+async def stop_the_marks(world, clients, faults, site="east", key=FILE):
+    """Then they will not show that a backup is older."""
     faults.loses_data = True
-    await clients.write(clients.new_put(FILE), "east")
+    await clients.write(clients.new_put(key), "east")
     await asyncio.sleep(2)
-    world.kill("east-auditor-0")  # The marks stand still, so they will not show that the backup is older.
-    [rows] = world.storage.sites["east"].rows
+    world.kill(f"{site}-auditor-0")
+    [rows] = world.storage.sites[site].rows
+    return rows
+
+
+async def back_up_as_the_marks_stand_still(world, clients, faults, **where):
+    rows = await stop_the_marks(world, clients, faults, **where)
     await asyncio.sleep(0.1)
     return rows, copy.deepcopy(rows.tables)
 
@@ -268,11 +274,7 @@ def test_a_database_that_has_just_returned_is_not_believed_before_its_pulse_is_t
 
 
 async def restore_to_the_last_pulse(scribe_dies, world, clients, faults, operator):
-    faults.loses_data = True
-    [rows] = world.storage.sites["east"].rows
-    await clients.write(clients.new_put(FILE), "east")
-    await asyncio.sleep(2)
-    world.kill("east-auditor-0")
+    rows = await stop_the_marks(world, clients, faults)
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(rows, "pulse", unreachable)
         await asyncio.sleep(0.2)
@@ -346,13 +348,7 @@ def test_a_restored_database_takes_no_write_until_it_remembers_the_idempotency_k
 
 
 async def restore_to_before_the_move(move, world, clients, faults, operator):
-    faults.loses_data = True
-    [rows] = world.storage.sites["west"].rows
-    await clients.write(clients.new_put(PAGE), "east")
-    await asyncio.sleep(2)
-    world.kill("west-auditor-0")
-    await asyncio.sleep(0.1)
-    backup = copy.deepcopy(rows.tables)
+    rows, backup = await back_up_as_the_marks_stand_still(world, clients, faults, site="west", key=PAGE)
     assert (await operator.order(move)).outcome == "done"
     assert (await clients.write(clients.new_put(PAGE), "west")).outcome == "acknowledged"
     await asyncio.sleep(2)
