@@ -71,13 +71,13 @@ async def _admit(run: Run, state: State, version: Version) -> None:
 
 async def _report_voided(run: Run, state: State) -> None:
     """List what the old site wrote alone, which the failover's report could not know."""
-    casebook = run.site.stores.casebook
+    stores = run.site.stores
     for rows, (after, below) in product(run.site.peer.rows, state.voids):
         async for voided in pages_of_losses(rows, _PAGE, after=after, below=below, unreleased=True):
-            listed = await casebook.findings(keys=[loss.intent.key for loss in voided], limit=100 * _PAGE)
+            listed = await stores.findings_of([loss.intent.key for loss in voided])
             known = {(finding.key, finding.version) for finding in listed}
             unlisted = [loss for loss in voided if (loss.intent.key, loss.intent.version) not in known]
-            await casebook.record([finding_of(loss, state.operation) for loss in unlisted])
+            await stores.casebook.record([finding_of(loss, state.operation) for loss in unlisted])
 
 
 async def _accept_disputed(run: Run, state: State) -> None:
