@@ -141,7 +141,9 @@ And a commit with no trigger was taken for a change to tables that nobody had ad
 | Note the tables as unfinished when `adopt` installs its schema | It misses a backup from before a table was adopted. |
 | Refuse while the harness holds live rows of a table that is not adopted here | Taken. It needs no new state. |
 
-`expect_read` went from 0.24 to 0.58 ms, in one run each. A commit that wrote something and has no intent now costs one more query. Django's `migrate` is exempt, since it must make the tables.
+That search took `expect_read` from 0.24 to 0.58 ms, in one run each, and to 0.9 to 1.1 ms with 50 tables. But once the schema is there, a row that arrives
+for such a table is listed as unplaced. So a process now searches once in each life of the database and the schema, and again whenever a row has no place.
+With 50 tables it takes 0.24 to 0.45 ms, in three medians of 3,000 calls at a load average near 50, with the stores on a RAM disk. A commit that wrote something and has no intent now costs one more query. Django's `migrate` is exempt, since it must make the tables.
 A failover to a site whose first copy is unfinished used to serve half a table, and now serves none.
 
 ## Refused transactions kept the missing rows out
@@ -156,3 +158,15 @@ twelve connections locked rows, waited 2 s for the database to take its commit, 
 | After one such refusal, a guard checks before it journals | Taken. A refused transaction then holds its locks only for its own statements, and a healthy site pays nothing. |
 
 An application that keeps those rows locked by itself can still hold the site up.
+
+## A migration while rows are on their way
+
+Our tests had migrated only when both sites were level. With rows stalled across the migration, and then a failover, three things went wrong.
+
+| What happened | Now |
+| --- | --- |
+| A column was renamed at both sites before an update to it arrived. The new writer kept the old value and reported the row. `adopt` then took the table as the truth, copied the old value over the new at both sites, and said `done`. | `adopt` copies a row that does not fit only if the table agrees with it in every column. It cannot tell a rename from a drop and an add, so both need the old column back for a moment. |
+| Django adds a column with a default and drops the default at once. A lost insert from before that broke `NOT NULL`, and became a conflict that could not be kept. | It gets `attmissingval`, which is what PostgreSQL gives the older rows. A rewrite of the table forgets that value, and the row then needs a default. |
+| A lost write set a new column. Undoing it placed the older revision, which lacks the column, so the lost value stayed. | Such a row is removed and inserted again. |
+
+We did not reset every column that a revision lacks. While a column is dropped at the writer and not yet at the standby, that would blank values that the standby still serves.

@@ -298,6 +298,57 @@ async def test_lost_rows_wait_for_a_migration_and_more_than_a_transaction_holds_
     assert sum(row.endswith(",red)") for row in await app.agree(*TABLES)) == 10_500
 
 
+async def adopt_another(app, table):
+    await app.everywhere(f"CREATE TABLE {table} (id integer PRIMARY KEY, words text)")
+    await app.sql(app.writer, f"INSERT INTO {table} SELECT n, 'old' FROM generate_series(1, 3) n")
+    app.configure(f'\n[adopt]\ntables = ["accounts", "cards", "{table}"]\n')
+    app.must("adopt")
+    await caught_up(app)
+
+
+async def test_columns_that_are_added_during_a_lag_keep_no_row_out_and_no_lost_value_in(app):
+    await adopt_another(app, "posts")
+    app.lab.stall("rows")
+    await app.write("INSERT INTO posts VALUES (4, 'lost')")
+    await app.everywhere(  # As Django does it.
+        """ALTER TABLE posts ADD stars integer NOT NULL DEFAULT 3, ADD tags text[] DEFAULT '{a,b}', ADD mood text;
+           ALTER TABLE posts ALTER stars DROP DEFAULT, ALTER tags DROP DEFAULT"""
+    )
+    await app.write("UPDATE posts SET stars = 5, mood = 'lost' WHERE id IN (1, 2)")
+    lose_the_writer(app)
+    await app.write("UPDATE posts SET words = 'new' WHERE id = 2")
+    bring_it_back(app)
+    await caught_up(app)
+    words = {1: "old", 2: "new", 3: "old", 4: "lost"}
+    for site in (app.writer, app.standby):
+        rows = await app.rows(site, "SELECT * FROM posts ORDER BY id")
+        assert rows == [(id_, text, 3, ["a", "b"], None) for id_, text in words.items()]
+    assert conflicts(app) == {1, 2}
+
+
+async def test_adopt_does_not_overwrite_a_value_that_arrived_under_its_column_s_old_name(app):
+    await adopt_another(app, "drafts")
+    app.lab.stall("rows")
+    await app.write("UPDATE drafts SET words = 'new' WHERE id = 1")
+    await app.everywhere("ALTER TABLE drafts RENAME words TO text")
+    app.lab.unstall("rows")
+    await app.until(lambda: app.rows(app.standby, "TABLE siteswitch_tables.unplaced"))
+    lose_the_writer(app)
+    bring_it_back(app, outcome="needs_attention")
+    assert "lacks the column words" in app.must("adopt", outcome="needs_attention")["problems"][0]
+
+    async with app.connect() as connection, connection.transaction():
+        await connection.execute("ALTER TABLE drafts RENAME text TO words")
+        # The row fits now, but nothing has placed it yet.
+        differing = "SELECT differing FROM siteswitch_tables.compare_page('table:drafts', NULL, 9)"
+        assert "1" not in await connection.fetchval(differing)
+    await app.until(lambda: app.rows(app.writer, "SELECT FROM drafts WHERE words = 'new'"))
+    await app.sql(app.writer, "ALTER TABLE drafts RENAME words TO text")
+    app.must("reconcile")
+    app.must("adopt")
+    assert await app.agree("drafts") == ["(1,new)", "(2,old)", "(3,old)"]
+
+
 async def test_a_site_that_is_given_up_on_drops_its_lost_transactions_when_it_returns(app):
     await caught_up(app)
     before = await app.agree(*TABLES)

@@ -92,6 +92,7 @@ async def adopt(job: Job, plan: Plan) -> None:
         await patiently(tables.install)
         for name, table in chosen[site].items():
             await _take(job, site, table, enforce=True, source=site == writer and name in plan.from_writer)
+        await patiently(tables.place_again)  # A migration may just have made room.
     for name in chosen[writer]:
         floors = json.dumps({})
         for tables in (job.here, job.there):

@@ -65,7 +65,8 @@ BEGIN
 END $$;
 
 -- One page of the table, in the order of its primary key: its last name, rows and bytes, and the rows that are not as their
--- heads say. Being stable, it reads both in one snapshot.
+-- heads say. Being stable, it reads both in one snapshot. A row that is yet to take its head's values is left out, since
+-- a copy of it would overwrite them. One that lacks nothing but a dropped column is not.
 CREATE FUNCTION compare_page(
     of_kind text, after text, most integer,
     OUT last text, OUT rows integer, OUT bytes bigint, OUT differing text[], OUT headless text[]
@@ -84,7 +85,8 @@ BEGIN
                coalesce(array_agg(name) FILTER (WHERE head IS NOT NULL), '{}'),
                coalesce(array_agg(name) FILTER (WHERE head IS NULL), '{}')
         FROM page p WHERE image IS DISTINCT FROM head
-        AND NOT EXISTS (SELECT FROM unplaced u WHERE (u.kind, u.name) = ($1, p.name) AND state <> 'partial' OFFSET 0)
+        AND NOT EXISTS (SELECT FROM unplaced u WHERE (u.kind, u.name) = ($1, p.name)
+                        AND NOT (state = 'partial' AND head @> image) OFFSET 0)
         $sql$, sql.naming, image_sql(of), of,
         CASE WHEN after IS NULL THEN 'true' ELSE format('(%s) > (%s)', sql.ordering, replace(sql.named, 's.name', '$2')) END,
         sql.ordering)

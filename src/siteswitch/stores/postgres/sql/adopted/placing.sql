@@ -56,7 +56,8 @@ BEGIN
     END LOOP;
 END $$;
 
--- A column that a revision lacks keeps its value, or gets its default.
+-- A column that a revision lacks keeps its value. In a new row it gets what the table's rows got when it was added, or
+-- else its default, which a migration may have dropped at once.
 CREATE FUNCTION put_rows(of regclass, names text[], images jsonb[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     matching text := (key_sql(of)).matching;
@@ -76,11 +77,14 @@ BEGIN
                     'MERGE INTO %s t USING unnest($1, $2) s (name, image) ON %s WHEN MATCHED THEN %s
                      WHEN NOT MATCHED THEN INSERT (%s) OVERRIDING SYSTEM VALUE VALUES (%s)',
                     of, matching,
-                    coalesce('UPDATE SET ' || string_agg(format('%I = %s', name, value), ', ') FILTER (WHERE updatable),
-                             'DO NOTHING'),
+                    coalesce('UPDATE SET ' || string_agg(format('%I = %s', name, value), ', ')
+                             FILTER (WHERE updatable AND given), 'DO NOTHING'),
                     string_agg(quote_ident(name), ', '), string_agg(value, ', '))
-                FROM columns, format('(s.image->>%L)::%s', name, type) value
-                WHERE relation = of AND name = ANY (part.shape))
+                FROM columns JOIN pg_attribute ON (attrelid, attnum) = (relation, number),
+                     LATERAL (SELECT name = ANY (part.shape), array_to_string(attmissingval, '')) g (given, initial),
+                     format('(%s)::%s', CASE WHEN given THEN format('s.image->>%L', name) ELSE quote_literal(initial) END,
+                            type) value
+                WHERE relation = of AND (given OR atthasmissing))
             USING part.names, part.images;
         END IF;
     END LOOP;
@@ -135,17 +139,35 @@ BEGIN
     RETURN NEXT misfit;
 END $$;
 
+-- The rows in which a lost write may have set a column that is newer than their heads. Placing would leave it there.
+CREATE FUNCTION outgrown(of_kind text, names text[], images jsonb[]) RETURNS text[] LANGUAGE plpgsql AS $$
+DECLARE
+    known text[] := ARRAY(SELECT name FROM columns WHERE relation = relation_of(of_kind));
+BEGIN
+    RETURN ARRAY(
+        SELECT name FROM unnest(names, images) r (name, image)
+        WHERE CASE WHEN NOT image ?& known AND image - known = '{}' THEN EXISTS (
+            SELECT FROM stranded, jsonb_object_keys(convert_from(data, 'UTF8')::jsonb->'row') set_column
+            WHERE key = key_of(of_kind, name) AND NOT deleted AND set_column = ANY (known) AND NOT image ? set_column)
+        END);
+END $$;
+
 -- An application's transaction that holds a row here cannot commit unless this site writes, so after a moment it is
 -- ended. A schema change is waited for.
 CREATE FUNCTION place(of_kind text, names text[]) RETURNS void LANGUAGE plpgsql
 SET lock_timeout = '500ms' SET session_replication_role = replica SET siteswitch.fitting = on AS $$
 DECLARE
     images jsonb[];
+    afresh text[];
 BEGIN
     LOOP
         BEGIN
             DELETE FROM unplaced u USING unnest(names) n WHERE (u.kind, u.name) = (of_kind, n);
             images := ARRAY(SELECT (SELECT head_image(of_kind, name)) FROM unnest(names) name);
+            afresh := CASE WHEN EXISTS (SELECT FROM stranded) THEN outgrown(of_kind, names, images) END;
+            IF afresh <> '{}' THEN
+                PERFORM fit(of_kind, afresh, array_fill(NULL::jsonb, ARRAY[cardinality(afresh)]));
+            END IF;
             INSERT INTO unplaced SELECT * FROM fit(of_kind, names, images);
             PERFORM pass_numbers(of_kind, names, images);
             RETURN;
