@@ -132,6 +132,9 @@ class Rows(Protocol):
     async def requests(self, after: bytes, limit: int) -> list[tuple[bytes, Version]]:
         """The remembered requests, in byte order."""
 
+    async def remembered(self, requests: Sequence[bytes]) -> set[bytes]:
+        """Those of these requests that are remembered."""
+
     async def void(self, above: Version, below: Version) -> None:
         """Treat each write strictly between these versions, here now or arriving later, as a certain loss.
 

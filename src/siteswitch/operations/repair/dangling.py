@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from siteswitch.catchup.bodies import body_size, intents_of, missing_bodies
 from siteswitch.guard.errors import ConditionFailed
 from siteswitch.operations.repair.means import OPEN, SMALL_BYTES, Ending, Means, request_for, runs_of_rows
-from siteswitch.protocol.keys import Condition, Head, Key, Result, Revision, Write
+from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.versions import Version, show
-from siteswitch.stores.base import Floors, Garbage
+from siteswitch.stores.base import Garbage, Rows
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import verified, with_broken_links
 from siteswitch.waiting import FAULTS, each, each_by_size
@@ -39,13 +39,14 @@ async def make_whole(means: Means, found_at: dict[Key, Version], at_peer: bool) 
         if alike and alike[0] < found_at[head.key]:
             remedies.setdefault(head.key, ("given_up", f"rolled back to {show(alike[0])}"))
 
-    async def recall_removal(head: Head) -> None:
+    async def recall_removals(rows: Rows, keys: list[Key]) -> None:
         """Or it may have removed the key, which is no user's delete."""
-        verdict = await here.shard(head.key).preview(_removal(head.key, found_at[head.key]), Floors(0, 0))
-        if verdict.result == Result.DUPLICATE:
-            remedies[head.key] = "given_up", "removed"
+        requests = {key: _removal_request(found_at[key]) for key in keys}
+        made = await rows.remembered(list(requests.values()))
+        remedies.update({key: ("given_up", "removed") for key in keys if requests[key] in made})
 
-    await each((h for k, h in heads.items() if h.deleted and h.version > found_at[k]), recall_removal, at_once=16)
+    deleted = (key for key, head in heads.items() if head.deleted and head.version > found_at[key])
+    await here.by_shard(deleted, lambda key: key, recall_removals)
     if means.give_up:
         await each((h for k, h in heads.items() if h.body and h.version > found_at[k]), recall_rollback, at_once=16)
     return remedies
@@ -137,4 +138,8 @@ async def _last_resort(means: Means, revision: Revision, head: Head) -> Ending:
 
 
 def _removal(key: Key, version: Version) -> Write:
-    return Write(Revision(key, 0, deleted=True), Condition(one_of=(version,)), request_for("give up", version))
+    return Write(Revision(key, 0, deleted=True), Condition(one_of=(version,)), _removal_request(version))
+
+
+def _removal_request(version: Version) -> bytes:
+    return request_for("give up", version)

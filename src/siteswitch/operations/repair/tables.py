@@ -82,7 +82,7 @@ async def write_rows(site: Site, writer: Writer, groups: Sequence[Group]) -> Non
         await journal.settle(first, len(parts), Fate.REFUSED if problem else Fate.COMMITTED)
         _raise(problem)
 
-    done = await tables.replayed([change.request for group in groups for change in group])  # By a try with no answer.
+    done = await _replayed(site, groups)  # By a try with no answer.
     groups = [[change for change in group if change.request not in done] for group in groups]
     if not (changes := [change for group in groups for change in group]):
         return
@@ -92,6 +92,10 @@ async def write_rows(site: Site, writer: Writer, groups: Sequence[Group]) -> Non
     else:
         for start in range(0, len(changes), _PAGE):
             await write([changes[start : start + _PAGE]], checked=False)
+
+
+async def _replayed(site: Site, groups: Sequence[Group]) -> set[bytes]:
+    return await site.stores.rows[0].remembered([change.request for group in groups for change in group])
 
 
 def _raise(problem: str | None) -> None:
@@ -154,7 +158,7 @@ class RowsRepairer:
         writes = {revision.key: (revision, origin, later) for revision, origin, later in self._gathered.values()}
         requests = {key: request_for("replay", origin) for key, (_, origin, _) in writes.items()}
         heads = await self._stores.heads(writes)  # First, or another run's replay could pass for a change.
-        replayed = await self._tables.replayed(list(requests.values()))
+        replayed = await self._stores.rows[0].remembered(list(requests.values()))
         waiting: list[Group] = []
         lost, stranded = await unreleased_losses(self._stores, keys), await self._stranded(keys)
         gone = keys - writes.keys()
@@ -218,7 +222,7 @@ class RowsRepairer:
             self._give_up or _UNMIGRATED not in reasons.values()
         ):
             # Another run may have got in between a try's look at the requests and its look at the heads.
-            done = await self._tables.replayed([change.request for group in waiting for change in group])
+            done = await _replayed(self._means.site, waiting)
             for group in waiting:
                 if all(change.request in done for change in group):
                     self._restored(group)

@@ -225,6 +225,11 @@ class PostgresRows:
                  WHERE request > $2 ORDER BY request, version LIMIT $1"""
         return [(request, answer) for request, answer in await self._page(sql, limit, after)]
 
+    async def remembered(self, requests: Sequence[bytes]) -> set[bytes]:
+        return {
+            row[0] for row in await self._batch("SELECT request FROM remembered WHERE request = ANY ($1)", requests)
+        }
+
     async def void(self, above: Version, below: Version) -> None:
         # The range's size is unknown, and it must go in one transaction.
         await self._primary.fetch("SELECT void_range($1, $2)", above, below, timeout_s=24 * TIMEOUT_S)

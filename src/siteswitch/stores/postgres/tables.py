@@ -185,12 +185,6 @@ class Tables:
                                 AND version + 0 > coalesce((SELECT version FROM heads WHERE key = $1), 0))"""
         return bool(await self.database.value(sql, from_key(key)))
 
-    async def replayed(self, requests: Sequence[bytes]) -> set[bytes]:
-        sql = "SELECT request FROM remembered WHERE request = ANY ($1)"
-        return {
-            row[0] for row in await self.database.fetch(sql, requests, timeout_s=TIMEOUT_S + allowance(len(requests)))
-        }
-
     async def replay(self, changes: Sequence[Change], floors: Floors, *, checked: bool = True) -> str | None:
         """None if they went in, or would without versions. Otherwise a verdict's name, or the constraint at fault."""
         function, timeout_s = "replay" if checked else "replay_unchecked", TIMEOUT_S + allowance(len(changes))

@@ -168,6 +168,9 @@ class MemoryRows:
     async def requests(self, after: bytes, limit: int) -> list[tuple[bytes, Version]]:
         return sorted((request, first[0]) for request, first in self.tables.requests.items() if request > after)[:limit]
 
+    async def remembered(self, requests: Sequence[bytes]) -> set[bytes]:
+        return self.tables.requests.keys() & requests
+
     async def void(self, above: Version, below: Version) -> None:
         self.tables.voids.append((above, below))
         for revision in [revision for version, revision in self.tables.revisions.items() if above < version < below]:
