@@ -101,3 +101,17 @@ refused, and are among its examples. The runs do not see inside `msgspec` or `cm
 The log of seed 2016324 at `9625a48`, read for another fault, had `abort` answer "is being aborted, before any fence" and the switch then finish. The heir
 had last looked for a cancellation before it connected to the old scribe. It now looks again as it fences. No rule of the judge saw this: it checks an
 operation's own outcome, not what one says of another.
+
+## A promotion that was begun twice
+
+Seed 9200157 at `be96a6c` kept ten transactions without an earlier one. It was the first of over 2,800 fresh seeds on that code to fail. A promotion records
+missing rows page by page, and only at its end cuts off the transactions above the first. Its scribe was killed in between. A step of the auditors that had begun before
+the failover then moved the rows' watermark past both the losses and their followers, and the next scribe looked only above the watermark.
+
+Asking how else a later try could have a higher watermark gave a second way, which no seed had found: a failover back to the old site, which has every row.
+
+| Option | Verdict |
+| --- | --- |
+| Stop the auditors from moving the mark during a promotion | It needs a fence in each shard, and does nothing for the failover back. |
+| Look from the report's window, which is already in the state | That is the lowest of all stores' marks, so it can take in an earlier failover's losses and undo good transactions. |
+| Keep the first try's watermark in the state, and hand it to any failover that overtakes it | Chosen. No revision above it has been collected, since that waits for both sites' marks, and stops during a failover. |

@@ -1,6 +1,9 @@
 """A promotion undoes an application's transactions whole, whatever was copied of them and however often it starts."""
 
 import asyncio
+from functools import partial
+
+import pytest
 
 from siteswitch.journal import chain
 from siteswitch.protocol.cases import Failover
@@ -23,13 +26,15 @@ async def commit(world, name, *, copied):
     return version
 
 
-async def fail_after_the_first_losses(world, clients, faults, operator):
+async def fail_after_the_first_losses(world, clients, faults, operator, *, mark_moves):
     west = world.storage.sites["west"]
     record, failed = west.casebook.record, []
 
     async def fail_once(findings):
         if not failed and any(rows.tables.losses for rows in west.rows):
             failed.append(True)
+            if mark_moves:  # As an auditor's step does that began before the failover.
+                await west.rows[0].advance("rows", None, 0, child)
             raise StoreError("the connection was lost")
         await record(findings)
 
@@ -44,9 +49,39 @@ async def fail_after_the_first_losses(world, clients, faults, operator):
             assert {version for rows in west.rows for version in rows.tables.losses} == {parent, child}
 
 
-def test_a_second_try_still_undoes_the_transactions_that_followed_a_lost_one(monkeypatch):
+@pytest.mark.parametrize("mark_moves", [False, True])
+def test_a_second_try_still_undoes_the_transactions_that_followed_a_lost_one(monkeypatch, mark_moves):
     monkeypatch.setattr(chain, "_PAGE_ENTRIES", 1)
-    assert run_script(fail_after_the_first_losses, Layout()).offences == []
+    assert run_script(partial(fail_after_the_first_losses, mark_moves=mark_moves), Layout()).offences == []
+
+
+async def fail_back_after_the_first_losses(world, clients, faults, operator):
+    east, west = (world.storage.sites[site] for site in SITES)
+    record = west.casebook.record
+
+    async def fail_once_any_is_lost(findings):
+        if west.rows[0].tables.losses:
+            raise StoreError("the connection was lost")
+        await record(findings)
+
+    west.casebook.record = fail_once_any_is_lost
+    with faults.lagging("rows", 30), faults.cut([("east", "west")]):
+        parent, child = await commit(world, "parent", copied=False), await commit(world, "child", copied=True)
+        await asyncio.sleep(2)
+        world.loop.start(world.loop.outside, operator.order(Failover("west")))
+        while not west.rows[0].tables.losses:
+            await asyncio.sleep(0.1)
+        assert set(west.rows[0].tables.losses) == {parent}
+        with faults.stopped("west"):
+            await asyncio.sleep(5)
+            assert (await operator.order(Failover("east"))).outcome == "done"
+            assert set(east.rows[0].tables.losses) == {parent, child}
+            del west.casebook.record
+
+
+def test_so_does_a_failover_back_to_the_site_that_has_them_all(monkeypatch):
+    monkeypatch.setattr(chain, "_PAGE_ENTRIES", 1)
+    assert run_script(fail_back_after_the_first_losses, Layout()).offences == []
 
 
 async def copy_most_of_a_transaction(world, clients, faults, operator):

@@ -76,9 +76,10 @@ class Promotion:
         self._notes = promotion_notes(self._failover.operation)
         self._failed_caches: set[str] = set()
         self._arrived: Version = 0
+        self._undoable: Version = 0
         self._rows: list[Intent] = []
         self._lost_rows: list[Loss] = []
-        """Of applications' transactions, above the watermark."""
+        """Of applications' transactions, above `_undoable`."""
         self._set_aside: set[Version] = set()
         """Losses that were applied as soon as they were safe, and have yet to come back through the journal."""
         self._rivals: dict[Key, list[Intent]] = defaultdict(list)
@@ -90,16 +91,18 @@ class Promotion:
         """Returns the cache nodes that could not be reached."""
         site, term, stores = self._site, self._term, self._site.stores
         lives, marks = await stores.lives(), await stores.proven_marks()
-        self._arrived = marks["rows"]
+        self._arrived, earlier = marks["rows"], self._failover.undoable
+        self._undoable = self._arrived if earlier is None else min(self._arrived, earlier)
         if self._arrived < term.state.sites[site.name].rows_floor:
             term.amend_site(site.peer_name, overcollected=True)  # It trusted marks that these rows have gone back on.
         if marks["cache"] < site.journal.tip.start:
             self._failed_caches = {cache_name(index) for index in range(len(stores.caches))}
-        since = max(site.journal.tip.start, min(marks["tombstones"], marks["rows"], marks["cache"], term.state.settled))
+        lowest = min(marks["tombstones"], self._undoable, marks["cache"], term.state.settled)
+        since = max(site.journal.tip.start, lowest)
         # After an earlier try, the auditors may have moved the marks past its losses.
         window = min(since, whole_through(marks), self._failover.since)
         # With this the controller can begin to read for its report.
-        term.amend(failover=replace(self._failover, since=max(site.journal.tip.start, window)))
+        term.amend(failover=replace(self._failover, since=max(site.journal.tip.start, window), undoable=self._undoable))
         ledger = Ledger(since)
 
         async def take(batch: Batch) -> None:
@@ -141,8 +144,8 @@ class Promotion:
         self._lose(losses := [Loss(intent, certain=True) for intent in missing if not intent.deleted])
         self._answered.update(loss.intent.request for loss in losses if loss.intent.request)
         recorded = self._term.last.version
-        self._rows += [intent for intent in batch.committed if intent.part and intent.version > self._arrived]
-        self._lost_rows += [loss for loss in batch.losses if loss.intent.part and loss.intent.version > self._arrived]
+        self._rows += [intent for intent in batch.committed if intent.part and intent.version > self._undoable]
+        self._lost_rows += [loss for loss in batch.losses if loss.intent.part and loss.intent.version > self._undoable]
         absent = {intent.version for intent in missing if not intent.deleted}
         batch.committed = [intent for intent in batch.committed if intent.version not in absent]
         await stores.casebook.record(
