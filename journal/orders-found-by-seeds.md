@@ -104,7 +104,7 @@ operation's own outcome, not what one says of another.
 
 ## A promotion that was begun twice
 
-Seed 9200157 at `be96a6c` kept ten transactions without an earlier one. It was the first of over 2,800 fresh seeds on that code to fail. A promotion records
+Seed 9200157 at `be96a6c` kept ten transactions without an earlier one. About 2,800 fresh seeds had passed on that code or just before it. A promotion records
 missing rows page by page, and only at its end cuts off the transactions above the first. Its scribe was killed in between. A step of the auditors that had begun before
 the failover then moved the rows' watermark past both the losses and their followers, and the next scribe looked only above the watermark.
 
