@@ -8,6 +8,7 @@ the operator may have changed their mind long ago.
 import asyncio
 import contextlib
 from collections.abc import Callable
+from functools import partial
 
 from siteswitch import clock
 from siteswitch.network.calls import NotDelivered, Unreachable
@@ -60,7 +61,9 @@ async def _choose_scribe(run: Run) -> str | None:
     """The one that already has this move; else, unless resuming, the one in office or the first that answers."""
     site = run.site
     scribes = list(site.config.places[site.name].scribes)
-    replies = await site.journal.ask(m.Inquire(run.operation.id), 0.5, nodes=scribes)
+    ask = partial(site.journal.ask, m.Inquire(run.operation.id), nodes=scribes)
+    # A frozen one is soon passed over, but only for another that answers.
+    replies = await ask(0.5) or await ask(_SCRIBE_SILENT_S, bool)
     if knows := [scribe for scribe in scribes if replies.get(scribe)]:
         return knows[0]
     if run.resumed:

@@ -151,7 +151,8 @@ class Observer:
         ledger, reading = self._ledger, site.tasks.spawn(self._latest())
         status = Status(None, None, None, None, None, {}, quorum.holding(journal.places, journal.tips))
         with contextlib.suppress(*FAULTS):
-            async with asyncio.timeout(0.25):
+            # A database that is only slow is waited for, until it counts as silent.
+            async with asyncio.timeout(max(0.25, self._own_marks[0] + _SILENT_S - clock.now())):
                 counts = await site.stores.casebook.counts()
                 status.open_findings = sum(lines for (_, state), lines in counts.items() if state == "open")
                 status.conflicts = sum(lines for (_, state), lines in counts.items() if state == "conflict")

@@ -1,0 +1,51 @@
+"""A process or a store that stands still for a second, as on a crowded machine, costs a command only time."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from siteswitch.protocol.cases import Failover, Switch
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
+
+
+def pause(world, process, seconds):
+    world.loop.pause(process)
+    world.loop.call_later(seconds, world.loop.resume, process)
+
+
+async def move_to_a_paused_scribe(order, world, clients, faults, operator):
+    await asyncio.sleep(5)
+    pause(world, world.process("west-scribe-0"), 10)
+    assert (await operator.order(order)).reason.startswith("No scribe at west answers")
+    await asyncio.sleep(10)
+    pause(world, world.process("west-scribe-0"), 1.5)
+    assert (await operator.order(order)).outcome == "done"
+
+
+@pytest.mark.parametrize("order", [Switch("west"), Failover("west")], ids=["switch", "failover"])
+def test_a_move_waits_a_moment_for_the_sites_only_scribe(order):
+    assert run_script(partial(move_to_a_paused_scribe, order), Layout()).offences == []
+
+
+async def status_with_a_paused_database(world, clients, faults, operator):
+    async def findings_and_seconds():
+        start, name = world.loop.now, "east-controller-0"
+        return (await world.ask(name, world.services[name].status(), 30)).open_findings, world.loop.now - start
+
+    servers = world.storage.sites["east"].servers
+    database = [*servers["rows"], *servers["casebook"]]
+    await asyncio.sleep(5)
+    for server in database:
+        pause(world, server.process, 1)
+    assert (await findings_and_seconds())[0] == 0
+    await asyncio.sleep(5)
+    with faults.hung(database):
+        await asyncio.sleep(3)
+        findings, seconds = await findings_and_seconds()
+        assert findings is None and seconds < 0.5
+
+
+def test_status_waits_for_a_slow_database_and_not_for_a_silent_one():
+    assert run_script(status_with_a_paused_database, Layout()).offences == []
