@@ -142,6 +142,15 @@ def app(module_lab):
     return App(module_lab)
 
 
+@pytest.fixture(autouse=True)
+def _leave_no_fault_on_the_link(module_lab):
+    yield
+    module_lab.heal()
+    module_lab.lag("rows", 0)
+    for store in ("rows", "blobs"):
+        module_lab.unstall(store)
+
+
 class DjangoSite:
     """The example, served at each site by gunicorn."""
 

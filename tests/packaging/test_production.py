@@ -7,6 +7,7 @@ from pathlib import Path
 
 from siteswitch.cli.app import siteswitch
 from siteswitch_lab.plan import HARNESS_ROLES
+from siteswitch_lab.waiting import wait_for
 
 ADAPTER = Path(__file__).parents[2] / "examples/folder-adapter"
 
@@ -19,12 +20,15 @@ def test_it_brings_nothing_of_the_labs_and_runs_every_node_and_command(wheel, in
     assert (refusal.returncode, "`lab` extra" in refusal.stderr) == (2, True)
 
     nodes = [node.name for node in lab.nodes() if node.role in HARNESS_ROLES]
+    epoch = lab.run("status")[1]["epoch"]
     monkeypatch.setattr(sys, "executable", str(programs / "python"))
     lab.restart(*nodes)
     assert all(Path(f"/proc/{lab.pid(name)}/cmdline").read_text().startswith(str(programs)) for name in nodes)
     assert "Wrote" in run(programs / "siteswitch", "init", cwd=tmp_path)
     for name in siteswitch.commands:
         assert "Usage" in run(programs / "siteswitch", name, "--help")
+    # The restarted scribe opens a new epoch, and that would abort a switch.
+    wait_for(lab.folder, "a new epoch", lambda: (lab.run("status")[1].get("epoch") or 0) > epoch)
     for words in [
         "status",
         "switch --to west",

@@ -19,7 +19,7 @@ from siteswitch_lab import http
 from siteswitch_lab.binaries import fetch_other
 
 
-def _own_host():
+def own_host():
     """Below the labs' addresses."""
     return ".".join(map(str, (127, *(random.SystemRandom().randrange(2, limit) for limit in (16, 255, 255)))))
 
@@ -46,7 +46,7 @@ def _running(command, folder, ready):
 
 @contextmanager
 def redis(folder, *options, version="8.8", in_place_of=None):
-    host, password = _own_host(), secrets.token_hex(16)
+    host, password = own_host(), secrets.token_hex(16)
     if in_place_of:
         host, password = in_place_of.nodes[0].split(":")[0], in_place_of.password.reveal()
     command = [fetch_other(f"redis-server={version}") / "redis-server", "--bind", host, "--port", "15000", "--save", ""]
@@ -63,7 +63,7 @@ def _sockets(port):
 @contextmanager
 def seaweedfs(folder):
     """Two keys for one bucket: one that may do anything, and one that may only read."""
-    host, secret = _own_host(), secrets.token_hex(16)
+    host, secret = own_host(), secrets.token_hex(16)
     port = random.SystemRandom().choice([port for port in range(2000, 9000, 10) if not _sockets(port)])
     identities = [
         {"name": key, "credentials": [{"accessKey": key, "secretKey": secret}], "actions": actions}

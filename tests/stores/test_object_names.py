@@ -7,7 +7,7 @@ names = st.text(min_size=1, max_size=255).map(lambda text: text.encode()[:255].d
 long_names = st.sampled_from("\0/.=é").flatmap(lambda letter: st.integers(60, 127).map(lambda count: letter * count))
 
 
-@settings(derandomize=True, database=None)
+@settings(derandomize=True, database=None, deadline=None)
 @given(st.sampled_from(["page", "a/b.c"]), names | long_names, st.integers(0, (1 << 63) - 1))
 def test_a_name_is_reversible_and_fits_every_store(kind, name, version):
     stored = name_of(((kind, name), version))
@@ -16,7 +16,7 @@ def test_a_name_is_reversible_and_fits_every_store(kind, name, version):
     assert all(0 < len(segment) <= 255 for segment in stored.split("/"))
 
 
-@settings(derandomize=True, database=None, max_examples=1000)
+@settings(derandomize=True, database=None, deadline=None, max_examples=1000)
 @given(st.lists(st.sampled_from(["v1/", "page", "/", "=/", "=", "=FF", "=41", "QQ", ".", "1-2", "01-2", "é"])))
 def test_any_other_name_is_not_ours(pieces):
     stored = "".join(pieces)

@@ -11,6 +11,7 @@ import subprocess
 from functools import partial
 
 import asyncpg
+import other_servers
 import psycopg
 import pytest
 
@@ -27,6 +28,8 @@ from siteswitch_lab.servers.postgres import unprivileged
 
 pytestmark = pytest.mark.timeout(120)
 
+HOST = other_servers.own_host()
+"""So that no other worker takes a server's port before it starts, or while it is stopped."""
 PASSWORD = "p'w\\ &%=$$"
 NO_FLOORS = Floors(0, 0)
 _sequence = itertools.count(1)
@@ -50,13 +53,13 @@ async def until(probe):
 
 
 def url(*ports):
-    return f"postgresql://postgres@{','.join(f'127.0.0.1:{port}' for port in ports)}/postgres"
+    return f"postgresql://postgres@{','.join(f'{HOST}:{port}' for port in ports)}/postgres"
 
 
 class Server:
     def __init__(self, disk):
         self.disk, self.process = disk, None
-        with socket.create_server(("127.0.0.1", 0)) as probe:
+        with socket.create_server((HOST, 0)) as probe:
             self.port = probe.getsockname()[1]
 
     def create(self):
@@ -70,7 +73,7 @@ class Server:
     async def start(self):
         settings = {
             "port": self.port,
-            "listen_addresses": "127.0.0.1",
+            "listen_addresses": HOST,
             "unix_socket_directories": "",
             "wal_level": "logical",
             "wal_retrieve_retry_interval": "100ms",
@@ -420,7 +423,7 @@ async def test_an_early_tombstone_is_held_once_its_row_replicates(east, west):
 
 async def test_a_link_cut_in_the_middle_of_a_transaction_blocks_no_key(make, east):
     async def relay(reader, writer):
-        from_server, to_server = await asyncio.open_connection("127.0.0.1", east.port)
+        from_server, to_server = await asyncio.open_connection(HOST, east.port)
 
         async def pump(source, sink, budget):
             with contextlib.closing(sink), contextlib.suppress(OSError):
@@ -430,7 +433,7 @@ async def test_a_link_cut_in_the_middle_of_a_transaction_blocks_no_key(make, eas
         await asyncio.gather(pump(reader, to_server, 1 << 30), pump(from_server, writer, 200_000))
 
     west = await make.shard("west")
-    link = await asyncio.start_server(relay, "127.0.0.1", 0)
+    link = await asyncio.start_server(relay, HOST, 0)
     await west.rows.follow(make.adapter(link.sockets[0].getsockname()[1]))
     batch = [revision(f"{n}", data=random.randbytes(2000)) for n in range(500)]
     await commit(east.rows, *batch)
@@ -716,7 +719,7 @@ async def test_the_pulse_trusts_only_a_synchronous_replica_that_takes_over(make,
     east.copy_to(replica.disk)
     await east.start()
     password = PASSWORD.replace("\\", "\\\\").replace("'", "\\'")
-    source = f"host=127.0.0.1 port={east.port} user=postgres password='{password}'"
+    source = f"host={HOST} port={east.port} user=postgres password='{password}'"
     (replica.disk / "standby.signal").touch()
     await replica.start()
     await replica.sql(f"ALTER SYSTEM SET primary_conninfo = $x${source}$x$", "SELECT pg_reload_conf()")
