@@ -169,4 +169,7 @@ Our tests had migrated only when both sites were level. With rows stalled across
 | Django adds a column with a default and drops the default at once. A lost insert from before that broke `NOT NULL`, and became a conflict that could not be kept. | It gets `attmissingval`, which is what PostgreSQL gives the older rows. A rewrite of the table forgets that value, and the row then needs a default. |
 | A lost write set a new column. Undoing it placed the older revision, which lacks the column, so the lost value stayed. | Such a row is removed and inserted again. |
 
+The independent check added a fourth. Lost rows with a column that both sites had since dropped stayed open for good, and `rejoin` advised giving them up. Such a column is now
+left out, unless it may be a rename, and the advice names the column.
+
 We did not reset every column that a revision lacks. While a column is dropped at the writer and not yet at the standby, that would blank values that the standby still serves.

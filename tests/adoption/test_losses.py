@@ -44,7 +44,7 @@ def lose_the_writer(app, **options):
 def bring_it_back(app, **options):
     app.lab.heal()
     app.lab.unstall("rows")
-    app.rejoin(**options)
+    return app.rejoin(**options)
 
 
 async def test_adopting(app):
@@ -290,7 +290,7 @@ async def test_lost_rows_wait_for_a_migration_and_more_than_a_transaction_holds_
     cards = "INSERT INTO cards (account, colour) SELECT 50, 'red' FROM generate_series(1, 3500)"
     await app.write(*[f"{transfer(50, 51)}; {cards}"] * 3)
     lose_the_writer(app)
-    bring_it_back(app, outcome="needs_attention")
+    assert "cards lacks the column colour" in bring_it_back(app, outcome="needs_attention")["reason"]
     assert await balances(app, 50, 51) == [100, 100]
     await app.sql(app.writer, "ALTER TABLE cards ADD colour text")
     assert app.must("reconcile")["counts"]["restored"] == 10_502
@@ -334,7 +334,8 @@ async def test_adopt_does_not_overwrite_a_value_that_arrived_under_its_column_s_
     app.lab.unstall("rows")
     await app.until(lambda: app.rows(app.standby, "TABLE siteswitch_tables.unplaced"))
     lose_the_writer(app)
-    bring_it_back(app, outcome="needs_attention")
+    reason = bring_it_back(app, outcome="needs_attention")["reason"]
+    assert "lacks the column words" in reason and "give-up" not in reason
     assert "lacks the column words" in app.must("adopt", outcome="needs_attention")["problems"][0]
 
     async with app.connect() as connection, connection.transaction():
@@ -347,6 +348,22 @@ async def test_adopt_does_not_overwrite_a_value_that_arrived_under_its_column_s_
     app.must("reconcile")
     app.must("adopt")
     assert await app.agree("drafts") == ["(1,new)", "(2,old)", "(3,old)"]
+
+
+async def test_a_dropped_column_is_left_out_of_a_replay_and_a_renamed_one_is_not(app):
+    await adopt_another(app, "memos")
+    app.lab.stall("rows")
+    await app.write("INSERT INTO memos VALUES (4, 'lost')", "UPDATE drafts SET text = 'lost' WHERE id = 2")
+    lose_the_writer(app)
+    await app.everywhere("ALTER TABLE memos DROP words; ALTER TABLE drafts RENAME text TO body")
+    assert "drafts lacks the column text" in bring_it_back(app, outcome="needs_attention")["reason"]
+    assert await app.agree("memos") == ["(1)", "(2)", "(3)", "(4)"]
+
+    await app.sql(app.writer, "ALTER TABLE drafts RENAME body TO text")
+    app.must("reconcile")
+    await app.sql(app.writer, "ALTER TABLE drafts RENAME text TO body")
+    app.must("adopt")
+    assert await app.agree("drafts") == ["(1,new)", "(2,lost)", "(3,old)"]
 
 
 async def test_a_site_that_is_given_up_on_drops_its_lost_transactions_when_it_returns(app):

@@ -34,7 +34,7 @@ async def reconcile(run: Run, order: cases.Reconcile, begun_on: Iterable[str] = 
         if not peer:
             ending += f" Lost writes, and files that never arrived, are only at {site.peer_name}."
         return Ended("done", f"It would try to repair {counted(left, 'open finding')} from {source}.{ending}")
-    await repair_all(run, peer, operations, give_up=bool(order.give_up_on))
+    obstacle = await repair_all(run, peer, operations, give_up=bool(order.give_up_on))
     if peer:
         run.step(f"wait for {site.peer_name} to hold the repairs")
         with contextlib.suppress(*FAULTS):
@@ -45,6 +45,8 @@ async def reconcile(run: Run, order: cases.Reconcile, begun_on: Iterable[str] = 
     if left:
         hint = f"Run `rejoin --site {site.peer_name}` when it is back, or" if not peer else "If their data is gone, run"
         next_step = f"{hint} `reconcile --give-up-on {site.peer_name}`."
+        if obstacle and peer:
+            next_step = f"Change the table, if only until the repair is done, and run `reconcile`: {obstacle}."
         if order.give_up_on and site.journal.state.alone:
             next_step = "A site that writes alone can remove no key. Run it again once a second place is back."
         return Ended("needs_attention", f"It leaves {counted(left, 'finding')} open.{conflicts}", next_step)

@@ -29,12 +29,13 @@ async def open_count(site: Site) -> int:
     return sum(lines for (_, state), lines in (await site.stores.casebook.counts()).items() if state == "open")
 
 
-async def repair_all(run: Run, peer: Stores | None, operations: set[str], *, give_up: bool = False) -> None:
+async def repair_all(run: Run, peer: Stores | None, operations: set[str], *, give_up: bool = False) -> str:
     """Go on until a pass ends no finding, since one key may wait for another that it lists.
 
-    The operations that the findings belong to are added to `operations`.
+    The operations that the findings belong to are added to `operations`. Returns what keeps a row out of an adopted
+    table, if anything.
     """
-    site, before = run.site, None
+    site, before, obstacle = run.site, None, ""
     crew = Crew(site)
 
     def repair(findings: list[Finding]) -> Awaitable[list[Finding]]:
@@ -47,11 +48,12 @@ async def repair_all(run: Run, peer: Stores | None, operations: set[str], *, giv
                 run.step(REPAIR, before := count)
                 await crew.muster()
                 await _pass(run, repair, crew.at_once, operations)
-                await _repair_rows(means, operations)
+                obstacle = await _repair_rows(means, operations)
             if count:
                 await _pass(run, partial(unlink, means), _FILES_PAGES_AT_ONCE, operations)
     except WrongSite as error:
         raise Ended("needs_attention", "Writes moved during the repair.", "Run `reconcile` again.") from error
+    return obstacle
 
 
 async def _pass(run: Run, repair: _Repair, at_once: int, operations: set[str]) -> None:
@@ -73,11 +75,13 @@ async def _pass(run: Run, repair: _Repair, at_once: int, operations: set[str]) -
     )
 
 
-async def _repair_rows(means: Means, operations: set[str]) -> None:
+async def _repair_rows(means: Means, operations: set[str]) -> str:
     """In one step, or a part of a transaction could be replayed later."""
     tables = [kind for kind in await _open_kinds(means.site) if is_row((kind, ""))]
+    repairer = RowsRepairer(means)
     if findings := [finding async for page in _open_pages(means.site, tables, _PAGE) for finding in page]:
-        await _work(means.site, RowsRepairer(means).repair, findings, operations)
+        await _work(means.site, repairer.repair, findings, operations)
+    return repairer.obstacle
 
 
 async def _work(site: Site, repair: _Repair, findings: list[Finding], operations: set[str]) -> None:

@@ -15,13 +15,14 @@ from siteswitch.guard.errors import ConditionFailed, Unavailable
 from siteswitch.guard.transactions import Transactions
 from siteswitch.guard.writes import Writer
 from siteswitch.network.calls import Unreachable
+from siteswitch.operations.repair.columns import Unmigrated, what_is_lacking, without_dropped_columns
 from siteswitch.operations.repair.groups import group_rows, unreleased_losses
 from siteswitch.operations.repair.means import OPEN, Ending, Means, conflict_over, request_for
 from siteswitch.operations.repair.page import repair_page
 from siteswitch.protocol.cases import LOST, Finding
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.keys import Key, Result, Revision
-from siteswitch.protocol.transactions import MAX_ROWS, Change, in_transaction
+from siteswitch.protocol.transactions import MAX_ROWS, Change, in_transaction, table_of
 from siteswitch.protocol.versions import Version, show
 from siteswitch.site import Site
 from siteswitch.stores.base import Floors, NotSent
@@ -34,7 +35,6 @@ Group = list[Change]
 
 _PAGE = 1_000
 _AT_ONCE = 4
-_UNMIGRATED = "its table, or one of its columns, is missing at the writer"
 _CHANGED = "a row of its transaction has changed since"
 
 
@@ -80,13 +80,13 @@ async def write_rows(site: Site, writer: Writer, groups: Sequence[Group]) -> Non
         except NotSent:
             problem = Result.FENCED.name
         await journal.settle(first, len(parts), Fate.REFUSED if problem else Fate.COMMITTED)
-        _raise(problem)
+        await _raise(site, problem, numbered)
 
     done = await _replayed(site, groups)  # By a try with no answer.
     groups = [[change for change in group if change.request not in done] for group in groups]
     if not (changes := [change for group in groups for change in group]):
         return
-    _raise(await tables.replay(changes, Floors(0, 0)))
+    await _raise(site, await tables.replay(changes, Floors(0, 0)), changes)
     if len(changes) <= MAX_ROWS:
         await write(groups, checked=True)
     else:
@@ -98,11 +98,11 @@ async def _replayed(site: Site, groups: Sequence[Group]) -> set[bytes]:
     return await site.stores.rows[0].remembered([change.request for group in groups for change in group])
 
 
-def _raise(problem: str | None) -> None:
+async def _raise(site: Site, problem: str | None, changes: Sequence[Change]) -> None:
     if problem in (Result.FENCED.name, Result.DUPLICATE.name):
         raise Unreachable("the database did not take the rows")
     if problem == "SCHEMA":
-        raise ConditionFailed(_UNMIGRATED)
+        raise Unmigrated(f"at {site.name}, {await what_is_lacking(site.stores, changes)}")
     if problem:
         raise ConditionFailed(_CHANGED if problem in Result.__members__ else problem)
 
@@ -124,6 +124,8 @@ class RowsRepairer:
         self._gathered: dict[Version, tuple[Revision, Version, bool]] = {}
         """Each stranded write, the version that its client was told, and whether a later one waits."""
         self._ended: dict[Version, Ending] = {}
+        self.obstacle = ""
+        """What keeps a row out of its table until that is changed, if anything."""
 
     @property
     def _tables(self) -> "Tables":
@@ -151,7 +153,10 @@ class RowsRepairer:
         return self._ended.get(revision.version, OPEN)
 
     async def _unplaced(self, found_at: dict[Key, Version], _at_peer: bool) -> dict[Key, Ending]:
-        unplaced = (await self._tables.unplaced()).keys() & found_at.keys()
+        unplaced = {key: why for key, (_, why) in (await self._tables.unplaced()).items() if key in found_at}
+        if unplaced and not self._give_up:
+            (kind, name), why = min(unplaced.items())
+            self.obstacle = f"at {self._means.site.name}, row {name} of {table_of(kind)} does not fit: {why}"
         return dict.fromkeys(unplaced, ("given_up", "its table cannot take it") if self._give_up else OPEN)
 
     async def _replay_gathered(self, keys: set[Key]) -> None:
@@ -159,16 +164,17 @@ class RowsRepairer:
         requests = {key: request_for("replay", origin) for key, (_, origin, _) in writes.items()}
         heads = await self._stores.heads(writes)  # First, or another run's replay could pass for a change.
         replayed = await self._stores.rows[0].remembered(list(requests.values()))
+        changes = [change_for(r, r.version, requests[key], origin) for key, (r, origin, _) in writes.items()]
+        if self._means.peer:
+            changes = await without_dropped_columns(self._stores, self._means.peer, changes)
+        change_of = {(change.kind, change.name): change for change in changes}
         waiting: list[Group] = []
         lost, stranded = await unreleased_losses(self._stores, keys), await self._stranded(keys)
         gone = keys - writes.keys()
         if self._give_up:
             gone |= {intent.key for intent in lost if intent.version not in stranded}
         for members in await group_rows(self._means, keys, lost, stranded.values()):
-            group = [
-                change_for(writes[key][0], writes[key][0].version, requests[key], writes[key][1])
-                for key in sorted(members & writes.keys())
-            ]
+            group = [change_of[key] for key in sorted(members & writes.keys())]
             self._restored([change for change in group if change.request in replayed])
             group = [change for change in group if change.request not in replayed]
             if members & gone:
@@ -197,7 +203,7 @@ class RowsRepairer:
 
     async def _write_all(self, waiting: list[Group]) -> None:
         """One may need another's row, or the unique value that another frees, so go round while any gets in."""
-        reasons: dict[Version, str] = {}
+        reasons: dict[Version, ConditionFailed] = {}
 
         async def write(groups: list[Group]) -> None:
             try:
@@ -206,7 +212,7 @@ class RowsRepairer:
                     self._restored([change for group in groups for change in group])
             except ConditionFailed as error:
                 if len(groups) == 1:
-                    reasons[groups[0][0].below] = str(error)
+                    reasons[groups[0][0].below] = error
                 else:
                     await write(groups[: len(groups) // 2])
                     await write(groups[len(groups) // 2 :])
@@ -218,16 +224,17 @@ class RowsRepairer:
             await each(_packs(waiting), write, _AT_ONCE)
             waiting = [group for group in waiting if group[0].below not in self._ended]
         # One that a fault or a missing migration has kept out may be what the others need.
-        if all(group[0].below in reasons for group in waiting) and (
-            self._give_up or _UNMIGRATED not in reasons.values()
-        ):
+        unmigrated = [error for error in reasons.values() if isinstance(error, Unmigrated)]
+        if unmigrated and not self._give_up:
+            self.obstacle = str(unmigrated[0])
+        elif all(group[0].below in reasons for group in waiting):
             # Another run may have got in between a try's look at the requests and its look at the heads.
             done = await _replayed(self._means.site, waiting)
             for group in waiting:
                 if all(change.request in done for change in group):
                     self._restored(group)
                 else:
-                    await self._conflict(group, reasons[group[0].below])
+                    await self._conflict(group, str(reasons[group[0].below]))
 
     def _restored(self, changes: list[Change]) -> None:
         self._ended |= {change.below: ("restored", f"{show(change.below)} was replayed") for change in changes}

@@ -185,6 +185,11 @@ class Tables:
                                 AND version + 0 > coalesce((SELECT version FROM heads WHERE key = $1), 0))"""
         return bool(await self.database.value(sql, from_key(key)))
 
+    async def columns(self, kind: str) -> set[str]:
+        """There are none unless its table is adopted here."""
+        sql = f"SELECT name FROM {_SCHEMA}.adopted JOIN {_SCHEMA}.columns USING (relation) WHERE kind = $1 AND enforced"
+        return {row[0] for row in (await self.database.fetch(sql, kind) if await self.installed() else ())}
+
     async def replay(self, changes: Sequence[Change], floors: Floors, *, checked: bool = True) -> str | None:
         """None if they went in, or would without versions. Otherwise a verdict's name, or the constraint at fault."""
         function, timeout_s = "replay" if checked else "replay_unchecked", TIMEOUT_S + allowance(len(changes))
