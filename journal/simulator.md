@@ -108,6 +108,7 @@ Another 500 passed at `5d47d3b`. Then came these. All but the first also had `wr
 | `94aaee2`, `a088b8f`, `521ecea`, `71a78a5` | 700 | 7,000,000 | Either, in every second hundred | 7000349, under the stricter rules only |
 
 With 7000349 mended, 2,600 seeds from 8,000,000 passed under the ordinary rules: 1,000 at `2fc9425`, 1,200 at `1519515` and 400 at `2b9787a`.
+After [the change to the opening](pulse.md#the-opening-and-older-scribes), 800 from 9,100,000 passed: 400 on the way to `89f8cc4`, and 400 at `8ad8404`.
 
 In 4000011 and 4000249 a line was `maybe_lost` for an older write, but named a newer one whose row had arrived. The repair closed it as never committed. It did the same to any line
 that a report had left unchecked. Those now end as `restored`. The other two are in [pulse](pulse.md).
