@@ -59,6 +59,7 @@ To see why the system has its shape, read the first four.
 | --- | --- |
 | [first-working](first-working.md) | The version that later ones are measured against |
 | [figures](figures.md) | The runs behind the published figures, the failed ones, and earlier comparisons |
+| [first-switch](first-switch.md) | Why the first switches pause longest, and why warming the guards was dropped |
 | [catching-up](catching-up.md) | How catching up, failing over and repairing were made quicker |
 | [repairing](repairing.md) | The auditors share reports and repairs, and a repair does not wait for the old site to catch up. |
 | [finding-lag](finding-lag.md) | `lagging` asks the store about each file, and a million files are loaded through LMDB. |

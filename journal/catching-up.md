@@ -112,6 +112,30 @@ were looked for fell from 111,000 to 66,000. An auditor used 0.7 of a core, and 
 Files are no longer last. The two rows lanes spent 33 to 38 s between them in `fetch_rows`, at 0.75 s for 800 rows: it crosses the link three or four times, one
 after another, and then stores. Two parts at a time should help there too, and is not built. The lanes would all have to end by 17 s, so that alone is not enough.
 
+### Whole steps: dropped
+
+A step of rows crosses the link up to five times whatever its size, and ends with its page of the journal, at about 800 rows. So we [let a late lane read on](catching-up/whole-steps.patch) until its step
+is full, at up to 2,000. These runs of `bench behind` alternated, six at `be96a6c` and six at `4b9fddc`. They are sorted by how starved the machine was. Every verdict was `pass`.
+
+| Steps | CPU-seconds waiting for the host | Command, s | Caught up after, s: rows | content | Client errors |
+| --- | --- | --- | --- | --- | --- |
+| As they are | 6 | 22.9 | 21.0 | 17.5 | 0 |
+| Whole | 85 | 24.6 | 21.4 | 22.2 | 0 |
+| As they are | 108 | 28.6 | 23.8 | 25.9 | 0 |
+| As they are | 174 | 28.4 | 24.8 | 24.8 | 0 |
+| Whole | 244 * | 23.2 | 18.7 | 20.5 | 0 |
+| As they are | 326 * | 26.2 | 21.8 | 24.3 | 21 |
+| As they are | 409 * | 39.8 | 26.4 | 29.0 | 0 |
+| As they are | 431 * | 37.2 | 28.5 | 31.0 | 0 |
+| Whole | 436 | 39.6 | 25.8 | 33.9 | 220 |
+| Whole | 452 * | 39.4 | 26.6 | 31.1 | 0 |
+| Whole | 472 * | 38.5 | 25.1 | 33.4 | 438 |
+| Whole | 1,082 | 79.4 | 70.2 | 61.3 | 18,621 |
+
+\* At `be96a6c`. The wait includes a run of `bench pause`.
+
+Rows may arrive a second or two sooner, but content is then last, and the command is no quicker. The times follow the host far more than the change.
+
 ### Copying only the newest body: dropped
 
 It saves copies, but lets a watermark pass a body that the site does not hold. Say that a page lists version 1 of a file, and version

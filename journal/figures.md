@@ -24,6 +24,13 @@ Cold processes or a slow spell of the host would both fit. At `83c132c` the same
 
 `steady` gave a page p99 of about 139 ms, against 183 and 190 before. Those runs waited ten times as long for the host, so we do not claim that as a gain.
 
+## Why deletes look slower in an emergency
+
+Delete p99 in `emergency` was 1.4 to 1.5 s, against 1.1 to 1.3 s at `first-working`. We suspected the journal's new record that a delete committed. The record of one run shows otherwise.
+All 87 deletes that took over 0.7 s were answered within 20 ms of each other, 3.1 s after the old site's kill began. That is when its readers' leases ran out.
+Each had waited from when it was sent, and only deletes sent after writes open, or just before, succeed. Writes now open 0.25 s sooner, so the slowest successes wait 0.25 s longer: the whole difference.
+The older version refused those deletes, and a refusal has no latency.
+
 ## The figures that these replaced
 
 They are of `c633691`, or of `089bfef`, which differs only in how the lab starts Cassandra. The comparison is of `ee67586`, a few fixes earlier. Those of `reads` are of `50b0788`,
