@@ -143,7 +143,7 @@ And a commit with no trigger was taken for a change to tables that nobody had ad
 
 That search took `expect_read` from 0.24 to 0.58 ms, in one run each, and to 0.9 to 1.1 ms with 50 tables. But once the schema is there, a row that arrives
 for such a table is listed as unplaced. So a process now searches once in each life of the database and the schema, and again whenever a row has no place.
-With 50 tables it takes 0.24 to 0.45 ms, in three medians of 3,000 calls at a load average near 50, with the stores on a RAM disk. A commit that wrote something and has no intent now costs one more query. Django's `migrate` is exempt, since it must make the tables.
+With 50 tables it takes 0.24 to 0.45 ms, in three medians of 3,000 calls at a load average near 50, with the stores on a RAM disk. The benchmark, with its two tables, gave 0.29 ms at a load of 80. A commit that wrote something and has no intent now costs one more query. Django's `migrate` is exempt, since it must make the tables.
 A failover to a site whose first copy is unfinished used to serve half a table, and now serves none.
 
 ## Refused transactions kept the missing rows out
