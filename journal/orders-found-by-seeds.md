@@ -115,3 +115,11 @@ Asking how else a later try could have a higher watermark gave a second way, whi
 | Stop the auditors from moving the mark during a promotion | It needs a fence in each shard, and does nothing for the failover back. |
 | Look from the report's window, which is already in the state | That is the lowest of all stores' marks, so it can take in an earlier failover's losses and undo good transactions. |
 | Keep the first try's watermark in the state, and hand it to any failover that overtakes it | Chosen. No revision above it has been collected, since that waits for both sites' marks, and stops during a failover. |
+
+## Small pages
+
+Seeds have too few keys to fill a page, so the code that turns one is hardly run. At `8ad8404` we set each of up to 18 page and batch sizes, in half of the seeds, to a handful.
+We also struck a process in three of five failovers and repairs, and chose mostly seeds with transactions. Of 728, none gave a wrong answer.
+
+Six missed a deadline, and all six had journal pages of three entries. We read four. In three a keeper was catching up at three entries a round trip. In the fourth, stranded writes
+were being released two at a time, with a wait for both sites' watermarks before each pair. Neither says anything of the real sizes, so the seeds keep those.
