@@ -82,6 +82,7 @@ To see why the system has its shape, read the first four.
 | [model](model.md) | What the Spin models cover, and the holes that they found |
 | [customary-runbook](customary-runbook.md) | What makes the usual runbook a fair opponent |
 | [real-machines](real-machines.md) | What only separate machines and real power cuts showed |
+| [races](races.md) | The kinds of race that make a test fail now and then, and how to make them show |
 
 ## The lab
 
