@@ -1,10 +1,12 @@
 """Adopted tables at a site that does not have all their rows."""
 
 import asyncio
+from functools import partial
 
 import pytest
 
 from siteswitch import guard
+from siteswitch.adoption.job import patiently
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.messages import Distrust
 from siteswitch.site.wiring import open_site
@@ -57,13 +59,13 @@ async def test_a_guard_that_has_served_notices_rows_of_a_table_that_is_not_adopt
             await rows.copy_in([Revision(key, unused, data=b'{"row": {"id": "1"}}')])
             with pytest.raises(guard.Unavailable, match="first copy of later"):
                 await warm.expect_read()
-            await rows.tables.uninstall()
-            await rows.tables.install()
+            await patiently(rows.tables.uninstall)  # It gives way to any other session's lock.
+            await patiently(rows.tables.install)
             with pytest.raises(guard.Unavailable, match="first copy of later, notes"):
                 await asleep.expect_read()
         finally:
-            await rows.tables.call("forget_page", key[0], "", 10)
-            await rows.tables.call("forget_page", key[0], "", 10)
+            while await patiently(partial(rows.tables.call, "forget_page", key[0], "", 10)):
+                pass
             await rows.close()
         app.must("adopt", "--overwrite-standby")
         await app.until(warm.expect_read)
