@@ -50,7 +50,7 @@ To see why the system has its shape, read the first four.
 | [defaults](defaults.md) | Which warnings became safe defaults, and which stayed |
 | [refused-reads](refused-reads.md) | Why a busy or frozen web process answered 503, and which reads it refuses now |
 | [web-server](web-server.md), [markdown](markdown.md) | Lorewiki's server, cache client and renderer |
-| [newcomer](newcomer.md) | What three tries from a fresh clone tripped on |
+| [newcomer](newcomer.md) | What four tries from a fresh clone tripped on |
 | [rereading](rereading.md) | A limit on findings passed for all of them, and what else a last reading found |
 
 ## Speed

@@ -1,4 +1,4 @@
-# Three tries as a new user
+# Four tries as a new user
 
 The first two were made by a model that had written none of the code and had read only the README and `docs/`, at `9cf6428`. It used a
 new account that was not root, Debian 12's Python 3.11.2, a fresh clone and empty caches. The machine had 32 threads and was shared
@@ -112,3 +112,41 @@ since it knows a process by its start in clock ticks, which no change of the wal
 
 We read the new cache client against redis-py 8.2.1's source, and `Busy` against the C++ driver's `on_error_response`: with the `fallthrough` policy, timeouts and
 "overloaded" reach us as they are. The pulse's SQL was read without a source at hand. Nothing else was found.
+
+## A fourth try: every command in the manual
+
+At `be96a6c`, by a model that had written none of the code. It ran as `nobody`, from a fresh clone with empty caches, with its labs in memory, at load averages of up to 100.
+
+| Page | What was run |
+| --- | --- |
+| README, Makefile | The lab, `make` with `help`, `install`, `demo` (1 min 43 s), `lint`, `format` and `lock`, and `make test` on `tests/model` |
+| Runbook | Every section, at a terminal. That includes `abort`, a drain that times out, all three cases of a refused failover, a power cut everywhere and a database that went backwards. |
+| Deployment | The install as root, in a private mount namespace with overlays on `/etc`, `/opt`, `/usr/local` and `/var`; a wheel and a `git+` URL. `init`'s file was filled in for a lab's stores, over TLS. |
+| Its units | `systemctl enable` and `systemd-analyze verify`. Each `ExecStart` ran under the unit's user, environment and umask, on a read-only file system, through a restart of all nine nodes and a switch. |
+| Monitoring | `promtool`; Prometheus against those nodes, with every target up and no alert; HAProxy through a switch |
+| The guard, Lorewiki, commands, adapters, adoption, Django | Every example. The blocks for hooks and relays went through `check --offline`. Completion was tried in bash, and only printed for zsh and fish. |
+| Storage | The four Garage commands and the `ALTER TABLE` |
+| The lab | Every command, the Python example, and the inventory on nine loopback addresses with 3,000 pages |
+| Drills | `long-partition`, `rolling-restart`, `starved-content`, `check`, and `random` with 2 seeds for 20. All passed. |
+| Benchmarks | All 16, turned down, most to 100 writes a second and 1,000 pages. `scale` had ten loopback addresses. |
+| The journal's scripts that the manual names | `compare.py` both ways, `deletes.py`, `audit_speed.py` and `buckets.py`; `levelling.py` for a minute; `keys.py` at 100,000 keys only |
+| Simulation, model | 40 seeds for 1,000, `-v`, `-vv`, the fuzzer and the counterexample |
+
+Not run: systemd itself, since the machine has none running, so `systemctl --now` and `restart` and the units' other protections are untried. Nor were `apt-get install`, the whole of `make test`,
+`make drills`, `pg_basebackup`, `migrate --fake`, the Grafana import, or a hook for `bench scale` that drops traffic.
+
+| Stumble | Fix |
+| --- | --- |
+| **The runbook said to replace the next keeper once all places answer.** With three keepers in a place, `status` listed it while one was wiped and stopped. It also counts one that is still copying. Following the page could leave most of a place's keepers empty. | It waits for `check`, which names each keeper that cannot vote. |
+| The template's `sslrootcert` was in `/etc/siteswitch`, which only the harness's group may enter. PostgreSQL on the same machine could not subscribe. Opening the folder would have exposed the tokens and `secrets.env`, which were readable by all. | The stores' authority goes in `/etc/ssl`, and the install closes the other files. Run again, it passed `check` and a switch. |
+| S3 under a private authority gave only "error sending request", and the advice to start the store. The template had no `ca_file` for it. | The template and `check`'s fix name it. The library has the cause only in its debugging text, which we do not parse. |
+| The template's `render` is Lorewiki's, which the install leaves out. `check` did name it. | The template says to replace the kinds. |
+| The install described three steps without their commands, and never gave the form of `secrets.env`. | It gives them. |
+| The runbook said that a switch waits for the standby. With a store stalled, one that asks first is refused by its dry run. | The runbook says so, and that `--yes` waits. |
+| It also said that a report is incomplete "until you `rejoin`". It keeps that mark. | It says so. |
+| For a second or two after two places died, the dry run of a failover with `--confirm-down` said "up to 0 keys". | The dry run says that the report would be incomplete. |
+| The guard's blocking example lacked three imports. | Added. |
+| `bench scale`, with a hook whose `lag` did nothing, failed `complete_report` on 130 keys. They had arrived, but the checker takes a stall on trust. With `--lag-s 0` it passed. | The page says when to give that. |
+
+The [limits of size](defaults.md#limits-of-size) all held again, under the same caps. No refusal took over 2.2 s, but for a transaction of a million rows, at 4.9 s with its `INSERT`. That
+try was capped too, this time. After ten bodies of 32 MiB at once the switch took 15 s, and the largest process 359 MiB.
