@@ -1,6 +1,7 @@
 """Buckets with more in them than plain names and bytes."""
 
 import runpy
+from functools import partial
 from pathlib import Path
 from urllib.parse import quote
 
@@ -41,6 +42,28 @@ async def test_a_deleted_file_cannot_be_read_under_a_name_with_a_slash(app, buck
         for name in ("secret.txt", "secret.txt/", "/secret.txt"):
             with pytest.raises(guard.NotFound):
                 await opened.get("media", name)
+
+
+async def test_a_file_that_both_sites_fetched_is_no_conflict_unless_one_changed_it(app, bucket):
+    names = "read.txt", "changed.txt"
+    for name in names:
+        await obstore.put_async(bucket, name, b"original")
+    app.lab.stall("rows")
+    try:
+        async with app.guard() as opened:
+            for name in names:
+                await opened.get("media", name)
+            await opened.put("media", "changed.txt", body=guard.Payload(b"changed!"))
+        app.fail_over()
+        async with app.guard() as opened:
+            for name in names:
+                await app.until(partial(opened.get, "media", name))
+    finally:
+        app.lab.unstall("rows")
+    app.rejoin()
+    assert [app.report()["media", name]["state"] for name in names] == ["restored", "conflict"]
+    app.must("conflicts", "resolve", "media", "changed.txt", "--keep", "stranded")
+    app.switch()
 
 
 async def test_removal_keeps_headers_and_writes_no_file_over_another(app, bucket):

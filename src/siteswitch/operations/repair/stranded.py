@@ -142,8 +142,18 @@ async def replay_write(means: Means, revision: Revision, intent: Intent, later: 
             Write(revision, condition, intent.request or request_for("replay", origin), origin), body
         )
     except ConditionFailed:
+        if await _is_there_again(means, revision, intent):
+            return "restored", "the key has the same bytes again"
         if revision.body and body:
             await stores.bodies[revision.body.store].put((revision.key, revision.version), body)
         await stores.copy_in([revision])
         return conflict_over(revision.version)
     return ("restored", f"{show(revision.version)} was replayed") if receipt else None
+
+
+async def _is_there_again(means: Means, revision: Revision, intent: Intent) -> bool:
+    """A bare file is, if each site fetched it from an adopted bucket. There is nothing to choose between the two."""
+    if not revision.body or revision.data or revision.links or intent.request:
+        return False
+    newest = (await means.site.stores.shard(revision.key).history(revision.key))[:1]
+    return [(r.body, r.data, r.links) for r in newest] == [(revision.body, b"", ())]
