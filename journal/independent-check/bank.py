@@ -1,7 +1,8 @@
 """One site's application over adopted tables: python bank.py CONFIG SITE DATABASE_URL SOCKET
 
 Every transaction adds a receipt, which nothing ever changes. It may also move money, and add, edit or delete notes.
-Each row carries the number of the transaction that wrote it last. PGPASSWORD is the database user's password.
+Each row carries the number of the transaction that wrote it last. At times a table has a column `draft` or `memo`,
+whose default is random. PGPASSWORD is the database user's password.
 """
 
 import asyncio
@@ -23,9 +24,11 @@ CREATE INDEX ON bank_receipts (book);
 """
 MOVE = """INSERT INTO bank_accounts VALUES ($1, $2, $3, $4)
 ON CONFLICT (id) DO UPDATE SET stamp = $3, value = bank_accounts.value + $4"""
-RECEIPT = "INSERT INTO bank_receipts (id, book, stamp, account) VALUES ($1, $2, $3, $4) RETURNING value"
+MEMO = "coalesce(to_jsonb(r) ->> 'memo', to_jsonb(r) ->> 'draft')::bigint"
+RECEIPT = f"""INSERT INTO bank_receipts AS r (id, book, stamp, account) VALUES ($1, $2, $3, $4)
+RETURNING value, {MEMO}"""
 LOOK = " UNION ALL ".join(  # One statement, so one snapshot.
-    f"SELECT id, stamp, value FROM bank_{table} WHERE book = $1 AND ($2::text IS NULL OR id = $2)"
+    f"SELECT id, stamp, value, {MEMO} FROM bank_{table} r WHERE book = $1 AND ($2::text IS NULL OR id = $2)"
     for table in ("accounts", "notes", "receipts")
 )
 
@@ -41,7 +44,7 @@ async def change(connection, plan):
     for note in plan["deletes"]:
         if await connection.execute("DELETE FROM bank_notes WHERE id = $1", note) != "DELETE 1":
             raise LookupError(note)
-    return await connection.fetchval(RECEIPT, plan["receipt"], book, number, min(plan["moves"], default=None))
+    return await connection.fetchrow(RECEIPT, plan["receipt"], book, number, min(plan["moves"], default=None))
 
 
 async def serve(config, site, url, socket):
@@ -50,7 +53,8 @@ async def serve(config, site, url, socket):
         try:
             async with pool.acquire(timeout=3) as connection:
                 async with connection.transaction() if plan["bypass"] else guard.transaction(connection) as made:
-                    answer = {"serial": await change(connection, plan), "outcome": "unknown"}
+                    serial, memo = await change(connection, plan)
+                    answer = {"serial": serial, "memo": memo, "outcome": "unknown"}
                 answer["outcome"] = "acknowledged"
                 answer["version"] = None if plan["bypass"] else show_version(made.version)
         except Exception as error:
@@ -67,7 +71,8 @@ async def serve(config, site, url, socket):
                 rows = await connection.fetch(LOOK, asked["book"], asked["only"])
         except Exception as error:
             return web.json_response({"error": f"{type(error).__name__}: {error}"[:120]})
-        return web.json_response({"rows": {name: [stamp, value] for name, stamp, value in rows}})
+        memos = {name: memo for name, _, _, memo in rows if memo is not None}
+        return web.json_response({"rows": {name: [stamp, value] for name, stamp, value, _ in rows}, "memos": memos})
 
     limits = {"min_size": 0, "max_size": 12, "timeout": 3, "server_settings": {"lock_timeout": "3s"}}
     async with (

@@ -11,6 +11,7 @@ import math
 import sys
 from pathlib import Path
 
+import extras
 from ledger import LOSSES, Ledger, version_of
 
 PROMISES = (
@@ -34,6 +35,13 @@ PROMISES = (
     "findings_are_true",
     "conflicts_have_rivals",
     "conflicts_settle",
+    "buckets_adopt",
+    "django_files",
+    "django_cache",
+    "columns_kept",
+    "gauges",
+    "no_false_alarms",
+    "abort",
     "repair",
     "recovers",
     "interface",
@@ -80,7 +88,7 @@ class Check:
         self.of = collections.defaultdict(list)
         self.calls = collections.defaultdict(list)
         self.tries = collections.defaultdict(list)
-        for event in events:
+        for event in extras.plant(events):
             self.of[event["event"]].append(event)
             if "key" in event:
                 self.calls[event["key"]].append(event)
@@ -99,6 +107,8 @@ class Check:
         self.ledger = Ledger(self)
         self.false_findings()
         self.resolutions()
+        for rule in extras.RULES:
+            rule(self)
 
     def expect(self, promise, holds, what, *evidence):
         self.tested[promise] += 1
@@ -154,6 +164,7 @@ class Check:
                 self.expect("interface", counted or not operation["complete"], "counts are not of the lines", operation)
                 self.expect("report_in_time", operation["seconds"] <= 300, "over five minutes", operation)
                 whole = operation["complete"] or operation["order"]["confirm_down"] or operation["complete"] is None
+                whole = whole or any(e["t0"] < report["t1"] < e["t1"] for e in self.of["adopted"])
                 self.expect("report_in_time", whole, "incomplete, though enough places answered", operation)
         gave_up = [command["t0"] for command in self.of["command"] if "--give-up-on" in command["words"]]
         self.report_lines = sum(len(report["lines"]) for report in final.values())
@@ -167,7 +178,11 @@ class Check:
                 self.expect("repair", kept, "a conflict that is not listed", line)
                 calls = self.calls[f"{line['kind']}/{line['key']}"]
                 rivals = {call["write"] for call in calls if "write" in call and not refused(call)}
-                if line["state"] == "conflict" and not line["kind"].startswith("table:"):
+                if (
+                    line["state"] == "conflict"
+                    and not line["kind"].startswith("table:")
+                    and not extras.is_djangos(line)
+                ):
                     self.expect("conflicts_have_rivals", len(rivals) > 1, "a conflict with nothing", line)
                 ordered = line["state"] != "given_up" or any(when < report["t1"] for when in gave_up)
                 self.expect("repair", ordered, "given up on nobody's word", line)
@@ -190,7 +205,7 @@ class Check:
         reported = {}
         for report in self.of["report"]:
             for line in report["lines"]:
-                if line["finding"] in LOSSES:
+                if line["finding"] in LOSSES and not extras.is_djangos(line):
                     reported[line["kind"], line["key"], line["version"]] = report["operation"]["operation"]
                     self.was_lost(line, report["operation"])
         disks = [f for f in self.of["fault"] if f["words"][0] in ("wipe", "restore", "remove")]
@@ -345,7 +360,8 @@ class Key:
                 self.trace(call)
         self.deletes = [call for call in self.writes if call["method"] == "DELETE" and not refused(call)]
         self.known = Highest([(when, version) for version, when in self.known_since.items()], NOTHING)
-        self.settled = Highest([(r["t1"], r["version"] or NOTHING) for r in check.settled[key]], NOTHING)
+        had = check.settled[key] + [call for call in self.writes if call.get("old")]
+        self.settled = Highest([(call["t1"], call["version"] or NOTHING) for call in had], NOTHING)
         self.deletes_last()
         for call in calls:
             if call["status"] == 404 or (call["status"] == 200 and call["event"] == "read"):
@@ -447,7 +463,9 @@ class Key:
         moves = [op for op in check.failovers.values() if known[0] < op["epoch"] <= now]
         moved = any(site != call["site"] for epoch, site in check.site_of.items() if known[0] <= epoch <= now)
         promise = "report_omits_nothing" if moves else "switch_loses_nothing" if moved else "writer_reads_its_writes"
-        if check.taken_back(check.tries[self.write_at[known]]):
+        if known == extras.OLD:
+            promise = "buckets_adopt"
+        elif check.taken_back(check.tries[self.write_at[known]]):
             promise = "old_disk_hides_nothing"
         if shows(known):
             self.expect(promise, True, "")
@@ -508,7 +526,7 @@ class Key:
         """The rival of a stranded write is another write, which can lie above it."""
         states = self.check.states[self.key]
         for version in {version for version, state in states if state == "conflict"}:
-            own = self.write_at.get(version)
+            own = self.write_at.get(version, self.write_at.get(extras.OLD))
             placed = any(v > version and number != own for v, number in self.write_at.items())
             unplaced = {call["write"] for call in self.writes if not refused(call)} - self.versions_of.keys()
             holds = placed or len(unplaced) > (own is None) or any(v > version for v, _ in states)

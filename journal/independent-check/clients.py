@@ -200,9 +200,9 @@ class Clients:
 
         await asyncio.gather(*(some() for _ in range(FLOODERS)))
 
-    async def write(self, fresh=False):
+    async def write(self, fresh=False, old=None):
         pick, number = self.random, next(self.numbers)
-        method, key, family = self.choose(number, fresh)
+        method, key, family = (pick.choice(("PUT", "DELETE")), old, "old") if old else self.choose(number, fresh)
         headers, facts, body = {}, {"write": number}, None
         if method == "PUT" and key.startswith("page/"):
             files = []

@@ -346,6 +346,87 @@ def last_audit_finds_a_stale_row(events, check):
     next(iter(check.of["audit"]))["lines"].append({"kind": "page", "key": "x", "version": "1-1", "finding": "stale"})
 
 
+def old_files(check, *methods):
+    """The old bucket's keys that got exactly those writes, all acknowledged."""
+    for key in check.keys.values():
+        sent = [call for call in key.writes if not refused(call)]
+        if sent and sent[0].get("old") and sent == key.acks and [call["method"] for call in sent[1:]] == list(methods):
+            yield key
+
+
+def old_file_is_not_adopted(events, check):
+    vanish(check.settled[next(old_files(check)).key][-1])
+
+
+def adoption_brings_back_a_deleted_file(events, check):
+    events.append(body_read(next(old_files(check, "DELETE")).acks[0] | {"version": (999, 1)}, events[-1]["t1"]))
+
+
+def deleted_file_stays_in_the_old_bucket(events, check):
+    files = next(iter(check.of["handed_back"]))["files"]
+    files[next(key for key, stored in files.items() if stored is None)] = "0" * 24
+
+
+def django_calls(check, method):
+    return (call for call in check.of["file"] if call["method"] == method and call["status"] == 200 and "site" in call)
+
+
+def django_overwrites_a_file(events, check):
+    next(django_calls(check, "POST"))["saved_as"] = list(django_calls(check, "GET"))[-1]["name"]
+
+
+def django_denies_a_file(events, check):
+    deleted = {call["name"] for call in check.of["file"] if call["method"] == "DELETE"}
+    next(c for c in django_calls(check, "GET") if c["name"] not in deleted and check.is_at_writer(c))["status"] = 404
+
+
+def django_opens_a_deleted_file(events, check):
+    asked = {
+        call["name"] for call in check.of["file"] if call["method"] == "POST" and call.get("saved_as") != call["name"]
+    }
+    delete = next(call for call in django_calls(check, "DELETE") if call["name"] not in asked)
+    events.append(delete | {"method": "GET", "text": "", "t0": delete["t1"] + 0.001, "t1": delete["t1"] + 0.002})
+
+
+def cache_outlives_a_move(events, check):
+    [look for look in check.of["look"] if look.get("cached") and look["rows"] is not None][-1]["made"] = 0
+
+
+def new_column_loses_its_value(events, check):
+    next(t for t in committed(check, reported=False) if t.get("memo") and t["receipt"] in memos(check))["memo"] += 1
+
+
+def memos(check):
+    return {row for look in check.of["balanced"] for row in look["memos"]}
+
+
+def resolving_keeps_the_wrong_row(events, check):
+    event = next(e for e in check.of["row_resolved"] if e["keep"] == "stranded" and e["outcome"] == "done")
+    event["after"] = event["lasting"] = event["before"]
+
+
+def status_says_nothing_is_at_risk(events, check):
+    for event in check.of["status"]:
+        event["answer"]["at_risk_keys"] = 0
+
+
+def lagging_omits_a_write(events, check):
+    for event in check.of["lagging"]:
+        event["answer"]["writes"] = event["answer"]["writes"][1:]
+
+
+def whole_file_is_called_dangling(events, check):
+    read = next(r for r in undeleted_reads(check) if r["key"].startswith("media/") and check.settled[r["key"]])
+    for report in check.of["report"]:
+        (kind, key), version = read["key"].split("/", 1), "{}-{}".format(*read["version"])
+        line = {"kind": kind, "key": key, "version": version, "finding": "dangling", "state": "restored"}
+        report["lines"].append(line | {"stores": ["blobs"]})
+
+
+def abort_is_ignored(events, check):
+    next(event for event in check.of["aborted"] if event["draining"])["switch"]["outcome"] = "done"
+
+
 FORGERIES = {
     second_site_acknowledges: "one_writer",
     old_site_acknowledges_after_the_fence: "one_writer",
@@ -388,6 +469,19 @@ FORGERIES = {
     resolving_keeps_the_wrong_write: "conflicts_settle",
     dry_run_moves_the_writer: "interface",
     last_audit_finds_a_stale_row: "recovers",
+    old_file_is_not_adopted: "buckets_adopt",
+    adoption_brings_back_a_deleted_file: "deletes_last",
+    deleted_file_stays_in_the_old_bucket: "buckets_adopt",
+    django_overwrites_a_file: "django_files",
+    django_denies_a_file: "django_files",
+    django_opens_a_deleted_file: "deletes_last",
+    cache_outlives_a_move: "django_cache",
+    new_column_loses_its_value: "columns_kept",
+    resolving_keeps_the_wrong_row: "conflicts_settle",
+    status_says_nothing_is_at_risk: "gauges",
+    lagging_omits_a_write: "gauges",
+    whole_file_is_called_dangling: "no_false_alarms",
+    abort_is_ignored: "abort",
 }
 
 

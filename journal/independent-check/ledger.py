@@ -3,6 +3,8 @@
 import collections
 import math
 
+from clients import other
+
 LOSSES = ("lost", "maybe_lost")
 
 
@@ -92,9 +94,13 @@ class Ledger:
                 passed = transaction["outcome"] == "acknowledged"
                 self.expect("one_writer", not passed, "a commit went round the guard", transaction)
             elif self.is_certain(transaction):
-                epoch, site = transaction["version"][0], transaction["site"]
-                holds = self.check.site_of.get(epoch, site) == site
-                holds = holds and epoch >= self.check.epoch_seen.before(transaction["t0"])
+                site = transaction["site"]
+                if transaction["version"]:
+                    epoch = transaction["version"][0]
+                    holds = self.check.site_of.get(epoch, site) == site
+                    holds = holds and epoch >= self.check.epoch_seen.before(transaction["t0"])
+                else:  # Django gives no version.
+                    holds = not self.check.is_at_writer(transaction | {"site": other(site)})
                 self.expect("one_writer", holds, "committed at the wrong site, or in an ended epoch", transaction)
                 first = serials.setdefault(transaction["serial"], transaction)
                 holds = first is transaction or self.taken_back(first)
@@ -109,7 +115,7 @@ class Ledger:
             return
         book = self.books[look["book"]]
         self.nothing_made_up(look, book)
-        if look.get("only"):
+        if look.get("only") or look.get("cached"):
             return
         present = {t["receipt"] for t in book if t["receipt"] in rows}
         torn = self.torn(look, book, present)
@@ -138,7 +144,7 @@ class Ledger:
         for transaction in book:
             if transaction["deletes"] and self.is_certain(transaction) and transaction["t1"] < look["t0"]:
                 for row in transaction["deletes"]:
-                    if look.get("only") in (None, row):
+                    if look.get("only") in (None, row) and look.get("cached") != "receipts":
                         self.expect("deletes_last", row not in look["rows"], f"{row} is back", look, transaction)
 
     def torn(self, look, book, present):
@@ -195,7 +201,7 @@ class Ledger:
             if self.is_certain(transaction):
                 ended = line["state"] in ("restored", "conflict", "given_up")
                 self.expect("repair", ended, "acknowledged, and dropped", line, transaction)
-            if line["state"] == "restored":
+            if line["state"] == "restored" and line["finding"] in LOSSES:
                 sharing = {
                     t["receipt"] for row in rows_of(transaction) for t in self.touching[row]
                 } & report.lines.keys()

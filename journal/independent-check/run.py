@@ -10,19 +10,24 @@ import contextlib
 import json
 import os
 import random
+import re
 import signal
 import sys
+from functools import partial
 from pathlib import Path
 
 import aiohttp
 from clients import SITES, Clients, Record, digest, other
-from obstore.store import S3Store
-from tellers import Tellers
+from gauges import Gauges
+from tellers import ADOPT, DATABASE_ERRORS, Tellers
+from uploads import ADOPT as BUCKET
+from uploads import Uploads, bucket
 
 COMMAND = str(Path(sys.executable).with_name("siteswitch"))
 STORES = ("rows", "content", "blobs", "cache")
 STALLS = (["rows"], ["rows", "blobs"], ["content", "blobs"], STORES[:3])
 FLOOD = 3000
+ON_LAB = Path(__file__).parents[2] / "examples" / "django_site" / "on_lab.py"
 
 
 class StuckError(Exception):
@@ -46,17 +51,6 @@ async def describe(folder):
     return json.loads((await execute(["lab", "info", "--json", "--dir", folder], 60))[1])
 
 
-def bucket(blobs):
-    return S3Store(
-        blobs["bucket"],
-        endpoint=blobs["endpoints"][0],
-        region=blobs["region"],
-        access_key_id=blobs["access_key"],
-        secret_access_key=blobs["secret_key"],
-        client_options={"allow_http": True},
-    )
-
-
 class Operator:
     """What the runbook says to do, through the `siteswitch` command alone."""
 
@@ -64,7 +58,7 @@ class Operator:
         self.record, self.clients, self.config = record, clients, config
         self.reported, self.unsettled = set(), set()
         self.burnt, self.went_back = None, False
-        self.tellers, self.unadopted = None, False
+        self.tellers, self.uploads, self.unadopted = None, None, False
 
     def say(self, *words):
         print(f"{self.record.now():7.1f}", *words, flush=True)
@@ -76,8 +70,15 @@ class Operator:
         kept = {name: value for name, value in answer.items() if name not in ("operations", "steps")}
         killed = code is None and kill_after_s is not None
         self.record.add("command", t0=began, words=words, code=code, killed=killed, answer=kept, **marks)
-        if words[0] in ("switch", "failover", "rejoin", "reconcile", "audit", "adopt"):
-            self.say(*words, "->", code, answer.get("epoch"), answer.get("counts"), answer.get("reason", "")[:170])
+        if words[0] in ("switch", "failover", "rejoin", "reconcile", "audit", "adopt", "abort"):
+            self.say(
+                *words,
+                "->",
+                code,
+                answer.get("epoch"),
+                answer.get("counts"),
+                str(answer.get("problems") or answer.get("reason"))[:170],
+            )
         return answer
 
     async def lines(self, name):
@@ -112,6 +113,7 @@ class Operator:
         await self.fetch_reports()
         if self.tellers:
             await self.tellers.look(site, self.tellers.books[-1])
+            await self.uploads.read_back(site, 40)
         keys = [key for key in self.clients.touched if "/once-" in key or "/held-" in key]
         await self.clients.sweep([site], keys, 3, "read_back")
         return True
@@ -121,7 +123,12 @@ class Operator:
         for bank in self.tellers.banks.values() if self.tellers else ():
             self.unadopted |= await bank.create_tables()
         if needed := self.unadopted:
-            self.unadopted = (await self.command("adopt")).get("outcome") != "done"
+            answer = await self.command("adopt")
+            self.unadopted, advice = answer.get("outcome") != "done", str(answer.get("problems"))
+            if "`reconcile`" in advice:
+                return False
+            if "switch" in advice:
+                await self.command("switch", "--to", other(self.clients.writer))
         return needed
 
     async def recover(self):
@@ -179,6 +186,8 @@ class Operator:
         await self.compare(self.clients.every_key, books=slice(None))
         await self.clients.close_load()
         if self.tellers:
+            await self.uploads.read_back(self.clients.writer, 2000)
+            await self.resolve_rows()
             await self.command("adopt", healthy=True)
         if name := (audit := await self.command("audit")).get("operation"):
             self.record.add("audit", operation=audit, lines=await self.lines(name))
@@ -200,6 +209,28 @@ class Operator:
         answer = await self.command("conflicts", "resolve", *names, "--keep", keep)
         facts = {"before": before, "after": await shown(), "stranded": show.get("stranded", {}).get("sha256")}
         self.record.add("resolved", conflict=found, keep=keep, outcome=answer.get("outcome"), **facts)
+
+    async def resolve_rows(self):
+        async def shown(site, row):
+            rows = (await self.tellers.look(site, row.partition("/")[0], only=row))["rows"]
+            return "unavailable" if rows is None else rows.get(row)
+
+        conflicts, writer = (await self.command("conflicts", "list")).get("conflicts", []), self.clients.writer
+        for table in ("accounts", "notes", "receipts"):  # Parents first.
+            rows = list({found["key"]: found for found in conflicts if found["kind"] == f"table:bank_{table}"}.values())
+            for index, found in enumerate(random.Random(0).sample(rows, min(len(rows), 6))):
+                names, row = (found["kind"], found["key"], "--version", found["version"]), found["key"]
+                keep, before = ("stranded", "stranded", "current")[index % 3], await shown(writer, row)
+                text = (await self.command("conflicts", "show", *names)).get("stranded", {}).get("text") or ""
+                stranded = [int(n) for name in ("stamp", "value") for n in re.findall(rf'"{name}": ?"?(-?\d+)', text)]
+                answer = await self.command("conflicts", "resolve", *names, "--keep", keep)
+                facts = {"before": before, "after": await shown(writer, row), "stranded": stranded}
+                for _ in range(50):
+                    if (lasting := await shown(other(writer), row)) == facts["after"]:
+                        break
+                    await asyncio.sleep(0.2)
+                facts |= {"lasting": lasting, "outcome": answer.get("outcome"), "reason": answer.get("reason")}
+                self.record.add("row_resolved", conflict=found, keep=keep, **facts)
 
     async def answers(self, site):
         try:
@@ -241,6 +272,8 @@ class Breaker(Operator):
         self.undo = []
         self.tellers = Tellers(clients, info, seed) if tables else None
         self.config = self.tellers.config if tables else self.config
+        self.uploads = Uploads(clients, self.tellers.banks, info, seed) if tables else None
+        self.gauges = Gauges(clients, info, seed)
         self.buckets = {site: bucket(info["sites"][site]["stores"]["blobs"]) for site in SITES}
 
     async def lab(self, *words, undo=None):
@@ -751,6 +784,145 @@ class Breaker(Operator):
 
         await asyncio.gather(faults(), orders(), orders())
 
+    async def deploy(self):
+        """Fills an old bucket, and names it and the tables to every node. Only the operator's file lacks the bucket."""
+        await (
+            await asyncio.create_subprocess_exec(sys.executable, ON_LAB, self.folder, stdout=asyncio.subprocess.DEVNULL)
+        ).wait()
+        await self.uploads.plant()
+        for path in Path(self.folder, "conf").glob("*.toml"):
+            if "[kinds." in (text := path.read_text()):
+                path.write_text(text + ADOPT + BUCKET)
+        await self.lab(
+            "restart", *(name for site in SITES for name in self.named(site, "web", "auditor", "controller"))
+        )
+
+    async def move(self, read_back=True):
+        """A switch, or a failover that strands some writes."""
+        if self.random.random() < 0.2:
+            return await self.switch()
+        await self.trail()
+        await self.wait(1, 4)
+        self.clients.holding = True
+        new, options = other(self.clients.writer), await self.lose(self.clients.writer)
+        await (self.failover(new, *options) if read_back or options else self.fail_over_quickly(new))
+        return await self.wait(1, 4)
+
+    async def adopt(self):
+        for _ in range(5):
+            if (await self.command("adopt")).get("outcome") == "done":
+                return
+            await self.wait(2, 4)
+        self.record.add("stuck", status="adopt")
+        raise StuckError("adopt")
+
+    async def adopt_the_bucket(self):
+        """Its files are in use, and the command is killed, amid faults and moves. It may be let go and taken again."""
+        self.say("== adopt_the_bucket")
+        self.record.add("episode", name="adopt_the_bucket")
+        self.config.write_text(self.config.read_text() + BUCKET)
+        self.uploads.rate, began = 40, self.record.now()
+        await self.command("adopt", "--observe")
+        move = partial(self.move, read_back=False)  # A read of a file that only a frozen site has takes 10 s.
+        for trouble in self.random.choices((self.small_fault, move, move), k=2):
+            await asyncio.gather(self.command("adopt", kill_after_s=self.random.uniform(1, 4)), trouble())
+            await self.mend()
+            self.unadopted = True
+            await self.recover()
+        self.record.add("adopted", t0=began)
+        self.uploads.rate = 4
+        if ending := self.random.choice(("emptied and removed", "emptied and removed", "removed", "")):
+            self.say("the bucket is", ending)
+            if "emptied" in ending:
+                await self.uploads.empty()
+            async with self.clients.quiet():
+                await self.clients.sweep(SITES, self.uploads.old, 120, "checkpoint")
+                if (await self.command("adopt", "--remove", "media")).get("outcome") == "done":
+                    self.record.add("handed_back", files=await self.uploads.contents(self.uploads.old))
+            await self.adopt()
+        await self.uploads.empty()
+        self.config.write_text(self.config.read_text().removesuffix(BUCKET))  # A wipe may take the old bucket away.
+        self.clients.every_key.update(self.uploads.old)
+        self.clients.touched.update(self.uploads.old)
+        await self.move()
+        await self.mend()
+        await self.recover()
+
+    async def episode_schema_change(self):
+        """A column is added, renamed and dropped, each at one site and then the other, with a move in between."""
+        if not self.tellers:
+            return
+        tables = self.random.sample(("accounts", "notes"), self.random.randint(0, 2))
+        tables += ["receipts"] * (not tables or self.random.random() < 0.7)
+        added = "ADD draft bigint DEFAULT 0", "ALTER draft SET DEFAULT (1 + random() * 1e15)::bigint"
+        for changes in (added, ["RENAME draft TO memo"], ["DROP memo"]):
+            writer = self.clients.writer
+            first = writer if self.random.random() < 0.5 else other(writer)
+            if self.random.random() < 0.6:  # Rows of the old shape are still on their way.
+                await self.lab("stall", "rows", undo=("unstall", "rows"))
+                await self.wait(1, 2)
+            self.say(changes[0], tables, "at", first, "while", writer, "writes")
+            await self.tellers.banks[first].alter(tables, *changes)
+            await self.wait(2, 4)
+            if changes is added and first == writer and "receipts" in tables:
+                await self.switch(unfit=True)
+            await self.move()
+            await self.mend()
+            if self.random.random() < 0.5:
+                await self.command("rejoin", "--site", other(self.clients.writer), kill_after_s=15)
+            await self.retry(self.tellers.banks[other(first)].alter, tables, *changes)
+            if "RENAME" in changes[0]:
+                await self.rejoin_renamed(tables)
+            self.unadopted = True
+            await self.recover()
+
+    async def rejoin_renamed(self, tables):
+        """The manual says to undo a rename until the lost rows are back."""
+        if (await self.command("rejoin", "--site", other(self.clients.writer))).get("outcome") == "needs_attention":
+            for old, new in (("memo", "draft"), ("draft", "memo")):
+                for site in (self.clients.writer, other(self.clients.writer)):
+                    await self.retry(self.tellers.banks[site].alter, tables, f"RENAME {old} TO {new}")
+                await self.wait(3, 4)
+                await self.command("reconcile")
+
+    async def retry(self, work, *arguments):
+        for _ in range(60):
+            with contextlib.suppress(*DATABASE_ERRORS):
+                return await work(*arguments)
+            await asyncio.sleep(1)
+        return await work(*arguments)
+
+    async def episode_gauges(self):
+        """With no other writes, one key decides what `status` and `lagging` must say."""
+        async with self.clients.quiet():
+            for trouble in self.random.sample((self.trail, self.trail, self.small_fault, self.small_fault), 4):
+                await self.wait(1, 3)
+                await trouble()
+                for _ in range(5):
+                    await self.gauges.probe()
+                    await self.wait(0, 0.6)
+                await self.mend()
+
+    async def episode_abort(self):
+        """A switch waits for a stalled store, and is aborted: in good time, or just as the store catches up."""
+        for draining in (True, False, False):
+            await self.lab("stall", store := self.random.choice(("rows", "blobs")), undo=("unstall", store))
+            await self.wait(1, 2)
+            words = "switch", "--to", other(self.clients.writer), "--drain-timeout-s", "60", "--max-pause-s", "10"
+            switch = asyncio.create_task(self.command(*words, links_and_nodes_whole=True))
+            while not (await self.command("status")).get("operation") and not switch.done():
+                pass
+            await self.wait(0, 2)
+            if not draining:
+                await self.mend()
+                await self.wait(0, 1)
+            began = self.record.now()
+            abort = await self.command("abort", "--via", self.random.choice(SITES))
+            facts = {"abort": abort, "switch": await switch, "waited": self.record.now() - began}
+            self.record.add("aborted", draining=draining, **facts)
+            await self.mend()
+            await self.wait(1.5, 2)
+
     async def play(self, names):
         for name in names:
             self.say("==", name)
@@ -777,10 +949,15 @@ async def main(options):
     episodes = options.only.split(",") if options.only else [*episodes, "failover", "storm", "disk"]
     operator.reported = {op["operation"] for op in (await operator.command("history"))["operations"]}
     try:
-        await operator.adopt_if_lost()
-        clients.start(*[operator.tellers.run()] if operator.tellers else [])
+        if operator.tellers:
+            await operator.deploy()
+            await operator.adopt_if_lost()
+        parts = operator.tellers, operator.uploads, options.lab and operator.gauges
+        clients.start(*(part.run() for part in parts if part))
         await asyncio.sleep(3)
         await operator.recover()
+        if operator.tellers:
+            await operator.adopt_the_bucket()
         while record.now() < options.minutes * 60:
             if not options.lab:
                 await operator.watch()
@@ -805,7 +982,7 @@ if __name__ == "__main__":
     parser.add_argument("record", type=Path)
     for option in ("--lab", "--only", "--config", "--east", "--west"):
         parser.add_argument(option)
-    parser.add_argument("--no-tables", action="store_true", help="adopt no tables")
+    parser.add_argument("--no-tables", action="store_true", help="adopt no tables and no bucket")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--minutes", type=float, default=10)
     parser.add_argument("--rate", type=float, default=100, help="writes a second; there are about four reads to each")

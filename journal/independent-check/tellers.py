@@ -13,6 +13,7 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from urllib.parse import quote
 
 import aiohttp
 import asyncpg
@@ -20,35 +21,55 @@ from bank import TABLES
 from clients import SITES, TIMEOUT_S, other, version_in
 
 RATE = 10
+DJANGO_OUTCOMES = {200: "acknowledged", 307: "refused", 409: "refused", 503: "refused", "unsent": "refused"}
 ADOPT = '\n[adopt]\ntables = ["bank_*"]\n'
 DATABASE_ERRORS = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.TargetServerAttributeNotMatched)
 
 
 class Bank:
-    """One site's process of bank.py. It dies, freezes and starts with that site's first web process."""
+    """One site's processes of bank.py and branch.py. They die, freeze and start with that site's first web process."""
 
-    def __init__(self, folder, site, rows):
+    def __init__(self, folder, site, stores):
+        rows, cache = stores["rows"], stores["cache"]
         self.folder, self.site, self.url, self.password = folder, site, rows["primary"], rows["password"]
-        self.config, self.socket = folder / f"bank-{site}.toml", folder / f"bank-{site}.socket"
-        self.config.write_text((folder / "conf" / f"{site}.toml").read_text() + ADOPT)
-        self.session = aiohttp.ClientSession(
-            connector=aiohttp.UnixConnector(str(self.socket), limit=0, force_close=True),
-            timeout=aiohttp.ClientTimeout(total=TIMEOUT_S),
-        )
-        self.process = None
+        self.environment = {"PGPASSWORD": self.password, "DATABASE_URL": self.url, "SITESWITCH_SITE": site}
+        self.environment["SITESWITCH_CONFIG"] = config = str(folder / "conf" / f"{site}.toml")
+        self.environment["REDIS_URL"] = f"redis://:{quote(cache['password'], safe='')}@{cache['nodes'][0]}/1"
+        sockets = {name: str(folder / f"{name}-{site}.socket") for name in ("bank", "branch")}
+        self.commands = {
+            "bank": ["bank.py", config, site, self.url, sockets["bank"]],
+            "branch": ["-m", "gunicorn", "branch:application", "--threads=12", f"--bind=unix:{sockets['branch']}"],
+        }
+        self.sessions = {
+            name: aiohttp.ClientSession(
+                connector=aiohttp.UnixConnector(socket, limit=0, force_close=True),
+                timeout=aiohttp.ClientTimeout(total=TIMEOUT_S),
+            )
+            for name, socket in sockets.items()
+        }
+        self.sessions["branch"]._retry_connection = False  # Or aiohttp would resend a DELETE, off the record.
+        self.processes = {}
 
     def follow(self, verb):
-        if verb == "start" and not self.process:
-            words = [sys.executable, Path(__file__).with_name("bank.py"), self.config, self.site, self.url, self.socket]
-            with (self.folder / "logs" / f"{self.site}-bank.log").open("a") as log:
-                environment = os.environ | {"PGPASSWORD": self.password}
-                self.process = subprocess.Popen(words, env=environment, stderr=log, start_new_session=True)
-        elif verb in ("kill", "wipe") and self.process:
-            self.process.kill()
-            self.process.wait()
-            self.process = None
-        elif verb in ("pause", "resume") and self.process:
-            self.process.send_signal(signal.SIGSTOP if verb == "pause" else signal.SIGCONT)
+        for name, words in self.commands.items():
+            process = self.processes.get(name)
+            if verb == "start" and not process:
+                with (self.folder / "logs" / f"{self.site}-{name}.log").open("a") as log:
+                    options = {"env": os.environ | self.environment, "cwd": Path(__file__).parent, "stderr": log}
+                    self.processes[name] = subprocess.Popen([sys.executable, *words], start_new_session=True, **options)
+            elif verb in ("kill", "wipe") and process:
+                os.killpg(process.pid, signal.SIGKILL)
+                self.processes.pop(name).wait()
+            elif verb in ("pause", "resume") and process:
+                os.killpg(process.pid, signal.SIGSTOP if verb == "pause" else signal.SIGCONT)
+
+    async def alter(self, tables, *changes):
+        admin = await asyncpg.connect(self.url, password=self.password, target_session_attrs="primary", timeout=3)
+        try:
+            for table in tables:
+                await admin.execute(";".join(f"ALTER TABLE public.bank_{table} {change}" for change in changes))
+        finally:
+            admin.terminate()
 
     async def create_tables(self):
         """Returns whether they were missing."""
@@ -65,12 +86,24 @@ class Bank:
 
     async def ask(self, what, question):
         try:
-            async with self.session.post(f"http://bank/{what}", json=question) as reply:
+            async with self.sessions["bank"].post(f"http://bank/{what}", json=question) as reply:
                 return await reply.json()
         except aiohttp.ClientConnectorError:
             return {"outcome": "refused", "error": "unsent"}
         except (aiohttp.ClientError, TimeoutError, asyncio.CancelledError):
             return {"outcome": "unknown", "error": "silence"}
+
+    async def ask_django(self, method, what, question):
+        try:
+            request = self.sessions["branch"].request(
+                method, f"http://bank/{what}", json=question, allow_redirects=False
+            )
+            async with request as reply:
+                return {"status": reply.status} | (await reply.json() if reply.status == 200 else {})
+        except aiohttp.ClientConnectorError:
+            return {"status": "unsent"}
+        except (aiohttp.ClientError, TimeoutError, asyncio.CancelledError):
+            return {"status": "silence"}
 
 
 class Tellers:
@@ -84,7 +117,7 @@ class Tellers:
         folder = Path(info["config"]).parent
         self.config = folder / "bank.toml"
         self.config.write_text(Path(info["config"]).read_text() + ADOPT)
-        self.banks = {site: Bank(folder, site, info["sites"][site]["stores"]["rows"]) for site in SITES}
+        self.banks = {site: Bank(folder, site, info["sites"][site]["stores"]) for site in SITES}
         self.numbers, self.books = itertools.count(1), []
         self.open_book()
 
@@ -100,21 +133,22 @@ class Tellers:
     async def close(self):
         self.follow("kill", *SITES)
         for bank in self.banks.values():
-            await bank.session.close()
+            for session in bank.sessions.values():
+                await session.close()
 
     async def run(self):
         self.follow("start", *SITES)
         while True:
             await asyncio.sleep(self.random.expovariate(RATE))
             for site, bank in self.banks.items():
-                if bank.process and (code := bank.process.poll()) is not None:
-                    self.record.add("crashed", site=site, code=code)
-                    bank.process = None
+                for name in [name for name, process in bank.processes.items() if process.poll() is not None]:
+                    self.record.add("crashed", site=site, name=name, code=bank.processes.pop(name).returncode)
                     bank.follow("start")
             if self.clients.writing:
                 self.clients.spawn(self.transact())
-            if self.random.random() < 1 / RATE:
-                self.clients.spawn(self.look(self.random.choice(SITES), self.books[-1]))
+            if self.random.random() < 3 / RATE:
+                how = self.random.choice(({}, {"django": True}, {"django": True, "cached": "receipts"}))
+                self.clients.spawn(self.look(self.random.choice(SITES), self.books[-1], **how))
 
     async def transact(self, adds=0, edits=()):
         pick, number, book, notes = self.random, next(self.numbers), self.books[-1], self.notes
@@ -134,14 +168,21 @@ class Tellers:
         site = self.clients.writer if not plain or pick.random() < 0.9 else other(self.clients.writer)
         self.clients.writes_in_flight += 1
         began = self.record.now()
-        answer = await self.banks[site].ask("transact", plan)
+        for note, each in itertools.product(plan["deletes"], SITES):  # These race the delete into the cache.
+            self.clients.spawn(self.look(each, book, only=note, django=True, cached="notes"))
+        if not plan["bypass"] and pick.random() < 0.4:
+            answer = await self.banks[site].ask_django("POST", "transact", plan)
+            answer["outcome"] = DJANGO_OUTCOMES.get(answer["status"], "unknown")
+        else:
+            answer = await self.banks[site].ask("transact", plan)
         answer["version"] = version_in(answer.get("version"))
         self.record.add("transaction", t0=began, site=site, **plan, **answer)
         self.clients.writes_in_flight -= 1
         if answer["outcome"] == "acknowledged" and plain:
             notes[family] += [(note, note in plan["edits"]) for note in plan["adds"] + plan["edits"]]
             for note in plan["deletes"]:
-                await asyncio.gather(*(self.look(site, book, only=note) for site in SITES))
+                ways = {}, {"django": True, "cached": "notes"}
+                await asyncio.gather(*(self.look(site, book, only=note, **how) for site in SITES for how in ways))
         return plan
 
     async def batch(self):
@@ -150,12 +191,14 @@ class Tellers:
         if self.random.random() < 0.5:
             await self.transact(edits=[self.random.choice(plan["adds"])])
 
-    async def look(self, site, book, only=None):
-        began = self.record.now()
-        answer = await self.banks[site].ask("look", {"book": book, "only": only})
-        seen = {"t0": began, "site": site, "book": book, "only": only}
-        self.record.add("look", **seen, rows=answer.get("rows"), error=answer.get("error"))
-        return answer.get("rows")
+    async def look(self, site, book, only=None, django=False, cached=None):
+        began, bank, asked = self.record.now(), self.banks[site], {"book": book, "only": only, "cached": cached}
+        answer = await (bank.ask_django("GET", "look", asked) if django else bank.ask("look", asked))
+        seen = {"rows": answer.get("rows"), "error": answer.get("error"), "status": answer.get("status")}
+        if "made" in answer:
+            seen["made"] = answer["made"] - self.record.began
+        self.record.add("look", t0=began, site=site, **asked, **seen)
+        return {"rows": answer.get("rows"), "memos": answer.get("memos", {})}
 
     async def compare(self, books, patience_s=120):
         """With writes stopped: looks until both sites show the same, or patience runs out."""
@@ -163,11 +206,11 @@ class Tellers:
         for book in books:
             while True:
                 asked = self.record.now()
-                rows = [await self.look(site, book) for site in SITES]
-                if (agree := rows[0] is not None and rows[0] == rows[1]) or asked - began > patience_s:
+                seen = [await self.look(site, book) for site in SITES]
+                if (agree := seen[0]["rows"] is not None and seen[0] == seen[1]) or asked - began > patience_s:
                     break
                 await asyncio.sleep(1)
-            self.record.add("balanced", t0=asked, book=book, agree=agree, rows=rows[SITES.index(self.clients.writer)])
+            self.record.add("balanced", t0=asked, book=book, agree=agree, **seen[SITES.index(self.clients.writer)])
             differing += [book] * (not agree)
         self.open_book()
         return differing
