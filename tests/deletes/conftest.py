@@ -71,7 +71,7 @@ class Site:
         """Run `work(stores)` on this site's adapters, with no guard."""
 
         async def run():
-            stores = connect(self.place)
+            stores = connect(self.place, far=True)  # A reader would give a cache node under half a second.
             try:
                 return await work(Stores(stores))
             finally:

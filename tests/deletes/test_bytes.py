@@ -18,9 +18,9 @@ pytestmark = pytest.mark.timeout(400)
 def test_a_delete_takes_every_revision_out_of_every_store(east, west, wait_for):
     paths = ["pages/Gone", "media/gone"]
     older, writes = ([east.put(path) for path in paths] for _ in range(2))
-    for site in (east, west):
-        wait_for(lambda site=site: [site.get(path) for path in paths] == writes)
-        wait_for(lambda site=site: site.where(*writes) == {"rows", "content", "blobs", "cache"})
+    everywhere = {"rows", "content", "blobs", "cache"}
+    for site in (east, west):  # A read need not fill the cache, so each look reads again.
+        wait_for(lambda site=site: [site.get(path) for path in paths] == writes and site.where(*writes) == everywhere)
     for path in paths:
         east.delete(path)
     assert {site.get(path) for site in (east, west) for path in paths} == {404}
