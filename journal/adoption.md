@@ -173,3 +173,15 @@ The independent check added a fourth. Lost rows with a column that both sites ha
 left out, unless it may be a rename, and the advice names the column.
 
 We did not reset every column that a revision lacks. While a column is dropped at the writer and not yet at the standby, that would blank values that the standby still serves.
+
+## A conflict that left one row behind
+
+The independent check then saw one row of a transfer replayed alone. We first suspected the grouping, which had changed that day. The grouping was right, and the whole group had become a conflict.
+But a finding ends only once its key is fit to serve, and that row's older revision did not fit its table. So the others were recorded as conflicts and it stayed open. A group is drawn from the
+open findings, so the next pass found a group of one, with nothing changed since, and replayed it. A store's fault while one member was being settled would have done the same.
+
+| Option | Verdict |
+| --- | --- |
+| Record the conflict though the row does not fit | Its finding is the only line that says so. It also leaves the case of a fault. |
+| Look for conflicts among the members that are no longer open | The operator may have resolved them by then. |
+| Record a group's conflicts in one statement, and only if every member ends | Chosen. The others stay open until the row fits. |

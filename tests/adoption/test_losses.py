@@ -283,6 +283,25 @@ async def test_a_row_that_its_table_cannot_take_is_reported_and_placed_later(app
     app.must("reconcile")
 
 
+async def test_a_row_whose_finding_must_stay_open_is_not_replayed_apart_from_its_transaction(app):
+    await app.sql(app.standby, "ALTER TABLE cards ADD CONSTRAINT short CHECK (length(note) < 9) NOT VALID")
+    await app.write("INSERT INTO cards VALUES (9001, NULL, 'far too long')")
+    await app.until(lambda: app.rows(app.standby, "TABLE siteswitch_tables.unplaced"))
+    app.lab.stall("rows")
+    await app.write(f"UPDATE cards SET note = 'paid' WHERE id = 9001; {transfer(42, 43)}")
+    lose_the_writer(app)
+    await app.write("UPDATE accounts SET owner = 'changed since' WHERE id = 42")
+    bring_it_back(app, outcome="needs_attention")
+    await app.sql(app.writer, "ALTER TABLE cards DROP CONSTRAINT short")
+    await app.agree(*TABLES)
+    app.must("reconcile")
+    assert await app.rows(app.writer, "SELECT note FROM cards WHERE id = 9001") == [("far too long",)]
+    lines = app.report()
+    assert {lines[key]["state"] for key in [("cards", "9001"), ("accounts", "42"), ("accounts", "43")]} == {"conflict"}
+    for table, key in [("cards", "9001"), ("accounts", "42"), ("accounts", "43")]:
+        app.must("conflicts", "resolve", f"table:{table}", key, "--keep", "current")
+
+
 async def test_lost_rows_wait_for_a_migration_and_more_than_a_transaction_holds_are_replayed(app):
     await caught_up(app)
     app.lab.stall("rows")

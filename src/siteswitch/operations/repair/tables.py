@@ -118,6 +118,13 @@ def _packs(groups: list[Group]) -> list[list[Group]]:
     return packs
 
 
+def _all_or_none(ended: list[Finding], groups: list[set[tuple[str, Key]]]) -> list[Finding]:
+    """A group falls only once all its findings can end. The next pass would take those left open for the whole."""
+    names = {(finding.operation, finding.key) for finding in ended}
+    waiting = set().union(*(group for group in groups if not group <= names))
+    return [f for f in ended if f.state in ("restored", "removed") or (f.operation, f.key) not in waiting]
+
+
 class RowsRepairer:
     def __init__(self, means: Means) -> None:
         self._means, self._stores, self._give_up = means, means.site.stores, means.give_up
@@ -136,12 +143,14 @@ class RowsRepairer:
     async def repair(self, findings: Sequence[Finding]) -> list[Finding]:
         """It needs all the open findings of adopted tables at once."""
         self._ended.clear()
+        groups: list[set[tuple[str, Key]]] = []
         for operation in {finding.operation for finding in findings} if self._means.peer or self._give_up else ():
             self._gathered.clear()
             lost = [finding for finding in findings if finding.operation == operation and finding.finding in LOST]
             settled = {f.key for f in await self._in_pages(lost) if f.state == "removed"}
-            await self._replay_gathered({finding.key for finding in lost} - settled)
-        return await self._in_pages(findings)
+            found = await self._replay_gathered({finding.key for finding in lost} - settled)
+            groups += [{(operation, key) for key in members} for members in found]
+        return _all_or_none(await self._in_pages(findings), groups)
 
     async def _in_pages(self, findings: Sequence[Finding]) -> list[Finding]:
         repair = partial(repair_page, self._means, self._gather, self._unplaced)
@@ -159,7 +168,8 @@ class RowsRepairer:
             self.obstacle = f"at {self._means.site.name}, row {name} of {table_of(kind)} does not fit: {why}"
         return dict.fromkeys(unplaced, ("given_up", "its table cannot take it") if self._give_up else OPEN)
 
-    async def _replay_gathered(self, keys: set[Key]) -> None:
+    async def _replay_gathered(self, keys: set[Key]) -> list[set[Key]]:
+        """Returns the keys, grouped as they stand or fall."""
         writes = {revision.key: (revision, origin, later) for revision, origin, later in self._gathered.values()}
         requests = {key: request_for("replay", origin) for key, (_, origin, _) in writes.items()}
         heads = await self._stores.heads(writes)  # First, or another run's replay could pass for a change.
@@ -173,7 +183,8 @@ class RowsRepairer:
         gone = keys - writes.keys()
         if self._give_up:
             gone |= {intent.key for intent in lost if intent.version not in stranded}
-        for members in await group_rows(self._means, keys, lost, stranded.values()):
+        groups = await group_rows(self._means, keys, lost, stranded.values())
+        for members in groups:
             group = [change_of[key] for key in sorted(members & writes.keys())]
             self._restored([change for change in group if change.request in replayed])
             group = [change for change in group if change.request not in replayed]
@@ -189,6 +200,7 @@ class RowsRepairer:
             elif group:
                 waiting.append(group)
         await self._write_all(sorted(waiting, key=lambda group: min(change.below for change in group)))
+        return groups
 
     async def _stranded(self, keys: set[Key]) -> dict[Version, Intent]:
         """These keys' stranded writes, each with its place in its transaction."""
