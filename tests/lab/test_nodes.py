@@ -34,6 +34,7 @@ async def sql(lab, site, query, which="primary"):
 
 
 def processes_of(folder):
+    psutil.process_iter.cache_clear()  # A process that it remembers may have given its id to another.
     return [p for p in psutil.process_iter(["cmdline"]) if any(str(folder) in word for word in p.info["cmdline"] or [])]
 
 
