@@ -116,6 +116,12 @@ Asking how else a later try could have a higher watermark gave a second way, whi
 | Look from the report's window, which is already in the state | That is the lowest of all stores' marks, so it can take in an earlier failover's losses and undo good transactions. |
 | Keep the first try's watermark in the state, and hand it to any failover that overtakes it | Chosen. No revision above it has been collected, since that waits for both sites' marks, and stops during a failover. |
 
+## A loss that nobody had listed yet
+
+In seed 9500771 at `7dc1f4b` a failover was blind, and the operator gave the old site up. That site's database then came back, and replication brought rows that the failover had never heard of.
+They were rightly set aside. But stranded writes are released once no open finding needs them, and these had no finding: only a rejoin writes those. The old site was then copied in full, took the release to
+mean that they had not mattered, and dropped its own. They are now kept until they have been listed. Listing them as they arrive would also do, but would reopen a repair that the operator had been told was over.
+
 ## Small pages
 
 Seeds have too few keys to fill a page, so the code that turns one is hardly run. At `8ad8404` we set each of up to 18 page and batch sizes, in half of the seeds, to a handful.

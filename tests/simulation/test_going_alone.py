@@ -7,7 +7,7 @@ from dataclasses import replace
 
 import pytest
 
-from siteswitch.protocol.cases import Failover, Switch
+from siteswitch.protocol.cases import Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.messages import Gossip
 from siteswitch.stores.base import StoreError
@@ -303,3 +303,26 @@ async def restart_the_writer_while_a_fenced_site_goes_on(world, clients, faults,
 
 def test_two_places_that_restart_wait_for_a_fenced_site_too():
     assert run_script(restart_the_writer_while_a_fenced_site_goes_on, Layout()).offences == []
+
+
+async def get_an_unknown_row_from_a_site_that_was_given_up_on(world, clients, faults, operator):
+    [east], [west] = (world.storage.sites[site].rows for site in ("east", "west"))
+    with faults.stopped("west"):
+        await operator.order(Failover("east", confirm_down=("west",)))
+        unknown = await write(clients)
+        east_is_down = contextlib.ExitStack()
+        east_is_down.enter_context(faults.stopped("east"))
+    with east_is_down:
+        order = Failover("west", confirm_down=("east",), accept_missed_deletes=True)
+        assert (await operator.order(order)).outcome == "needs_attention"
+        assert (await operator.order(Reconcile(give_up_on="east"))).outcome == "done"
+        await west.copy_in([east.tables.revisions[unknown]])  # As replication would, once east's database is up.
+        await asyncio.sleep(120)  # The journal moves on, so east will be copied in full.
+    await asyncio.sleep(5)
+    await operator.order(Rejoin("east"))
+    assert [finding.version for finding in world.storage.sites["west"].findings()] == [unknown]
+
+
+def test_what_a_site_wrote_unseen_is_listed_when_it_rejoins_though_it_was_given_up_on():
+    layout = Layout(witness=False, journal_records=400)
+    assert run_script(get_an_unknown_row_from_a_site_that_was_given_up_on, layout).offences == []

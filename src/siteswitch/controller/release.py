@@ -2,7 +2,10 @@
 
 from collections.abc import Awaitable, Callable
 
-from siteswitch.protocol.cases import newest_by_key
+from siteswitch.protocol.cases import LOST, newest_by_key
+from siteswitch.protocol.journal import Intent, State
+from siteswitch.protocol.keys import Key
+from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.stores.losses import pages_of_losses
 
@@ -18,12 +21,24 @@ async def release_settled(site: Site, exchange: Callable[[], Awaitable[None]]) -
         async for losses in pages_of_losses(rows, _PAGE, unreleased=True):
             if standing == "member":
                 await exchange()
-            keys = list(dict.fromkeys(loss.intent.key for loss in losses))
-            kept = newest_by_key(await site.stores.findings_of(keys, "open", "conflict"))
-            if settled := [i.version for i in (loss.intent for loss in losses) if i.version > kept.get(i.key, 0)]:
+            intents = [loss.intent for loss in losses]
+            kept = newest_by_key(await site.stores.findings_of(_keys(intents), "open", "conflict"))
+            unlisted = await _unlisted(site, state, intents) if standing == "abandoned" else set()
+            if settled := [i.version for i in intents if i.version > kept.get(i.key, 0) and i.version not in unlisted]:
                 if not await _all_verified(site) or journal.state.operation != state.operation:
                     return
                 await rows.release(settled)
+
+
+def _keys(intents: list[Intent]) -> list[Key]:
+    return list(dict.fromkeys(intent.key for intent in intents))
+
+
+async def _unlisted(site: Site, state: State, intents: list[Intent]) -> set[Version]:
+    """Rows that a failover could not know of, and that have trickled in since. Only a rejoin gives them findings."""
+    voided = [i for i in intents if any(above < i.version < below for above, below in state.voids)]
+    listed = newest_by_key(f for f in await site.stores.findings_of(_keys(voided)) if f.finding in LOST)
+    return {intent.version for intent in voided if intent.version > listed.get(intent.key, 0)}
 
 
 async def _all_verified(site: Site) -> bool:
