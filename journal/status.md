@@ -26,7 +26,8 @@ so they were never read.
 
 An acknowledged write is held by two places, so any two know of it. `lagging` already worked so, and the two now share the reading.
 The tail is read into a copy of the ledger, since a later epoch may void it. A write with no fate yet counts as behind, because its answer goes to the client before its fate goes to the journal.
-If two places do not answer within 2 s, the figures are unknown.
+If two places do not answer within 2 s, the figures are unknown. We first forgot that a site can be told to go on alone while the other two are stopped, and the independent
+check caught those two vouching for it. `status` and `lagging` now ask what an election asks: whether these keepers can show that nothing was written without them.
 
 Looking for more of the kind, we found that `switch --dry-run` took an unknown lag for none, and that an `abort` which no scribe heard said that no switch was draining.
 

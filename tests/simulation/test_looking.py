@@ -4,7 +4,7 @@ import asyncio
 import copy
 
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol.cases import Abort, Switch
+from siteswitch.protocol.cases import Abort, Failover, Switch
 from siteswitch.protocol.messages import Inherit, Inquire, Read
 from siteswitch.protocol.versions import show
 from siteswitch_lab.simulation.clients import PAGES
@@ -153,3 +153,21 @@ async def status_without_a_database(world, clients, faults, operator):
 
 def test_a_writer_with_a_silent_or_restored_database_is_not_said_to_take_writes():
     assert run_script(status_without_a_database, Layout(shards=2)).offences == []
+
+
+async def look_from_two_places_that_were_stopped(world, clients, faults, operator):
+    name = "west-controller-0"
+    await asyncio.sleep(10)
+    with faults.isolated("east"):
+        with faults.stopped("west", "witness"):
+            order = Failover("east", confirm_down=("west", "witness"), accept_missed_deletes=True)
+            await operator.order(order)
+        await asyncio.sleep(10)
+        assert (await clients.write(clients.new_put(PAGES[0]), "east")).outcome == "acknowledged"
+        status = await world.ask(name, world.services[name].status(), 30)
+        assert (status.places_answering, status.at_risk_keys) == (["west", "witness"], None)
+        assert (await world.ask(name, world.services[name].lagging(), 30)).doubt
+
+
+def test_nothing_is_vouched_for_while_the_writer_may_be_going_on_alone():
+    assert run_script(look_from_two_places_that_were_stopped, Layout()).offences == []

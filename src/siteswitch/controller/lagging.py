@@ -38,8 +38,9 @@ async def lagging(site: Site) -> Lagging:
     await check_through({keeper: tip for keeper, tip in voting(journal.tips).items() if keeper in near})
     await check_through(tips := await survey)
     writes += await _lacking(stores, marks, list(ledger.open.values()), committed=False)
+    unsure = "a site may have gone on alone" if journal.decisive(tips) else "fewer than two places answer"
     doubts = [
-        not journal.decisive(tips) and "fewer than two places answer, so there may be newer writes",
+        not site.knows_every_write(tips) and f"{unsure}, so there may be newer writes",
         any(marks[store] < start for store in DURABLE) and f"{site.name} is being copied in full",
         len(writes) >= _MOST and f"the list ends at {_MOST:,} writes",
     ]

@@ -182,14 +182,16 @@ class Observer:
         return operation.outcome is None and self._colleagues.reachable(self._site.config.find(operation.controller)[0])
 
     async def _latest(self) -> list[Intent] | None:
-        """The writes that may have been acknowledged, and that the backlogs lack. Any quorum knows of them all."""
+        """The writes that may have been acknowledged, and that the backlogs lack. None if they cannot be known."""
         journal, ledger, committed = self._journal, self._ledger.fork(), []
         if not (self._backlogs and journal.decisive(journal.tips)):
             return None
         with contextlib.suppress(*FAULTS):
             async with asyncio.timeout(_SILENT_S):
                 tips = await journal.survey()
-                if journal.decisive(tips) and sequence_of(newest(tips).last) - sequence_of(ledger.read) < _MOST_UNREAD:
+                if not self._site.knows_every_write(tips):
+                    return None
+                if sequence_of(newest(tips).last) - sequence_of(ledger.read) < _MOST_UNREAD:
                     while ledger.read < newest(tips).last:
                         committed += (await journal.read_toward(ledger, tips)).committed
                     return [*committed, *ledger.open.values()]

@@ -3,7 +3,7 @@
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import messages as m
 from siteswitch.protocol import quorum
-from siteswitch.protocol.election import Ballot, Candidate, Mandate, Refusal, Undecided
+from siteswitch.protocol.election import Ballot, Mandate, Refusal, Undecided
 from siteswitch.protocol.journal import Entry, whole_through
 from siteswitch.protocol.tips import newest
 from siteswitch.protocol.versions import Version
@@ -36,7 +36,7 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
 
 async def look(site: Site, mandate: Mandate) -> Ballot:
     """It changes nothing."""
-    candidate = Candidate(site.journal.places, site.config.sites, site.config.first_writer, site.name, mandate)
+    candidate = site.candidate(mandate)
     known: Version = 0
     tips = await site.journal.ask(m.Peek(), _TIMEOUT_S, lambda tips: candidate.is_certain(tips, known))
     if any(tip.unvouched for tip in tips.values()):

@@ -6,8 +6,10 @@ from functools import cached_property
 from siteswitch.config import BodyStore, Config
 from siteswitch.journal.client import Journal
 from siteswitch.network.calls import Network
+from siteswitch.protocol.election import Candidate, Mandate
 from siteswitch.protocol.journal import Lane
 from siteswitch.protocol.messages import Distrust
+from siteswitch.protocol.tips import Tips
 from siteswitch.protocol.versions import Version
 from siteswitch.site.pacing import Pacer
 from siteswitch.stores.connect import SiteStores
@@ -38,6 +40,13 @@ class Site:
     @property
     def peer_name(self) -> str:
         return self.config.peer_of(self.name)
+
+    def candidate(self, mandate: Mandate) -> Candidate:
+        return Candidate(self.journal.places, self.config.sites, self.config.first_writer, self.name, mandate)
+
+    def knows_every_write(self, tips: Tips) -> bool:
+        """A quorum's tips do, unless a site may have been told to go on without them."""
+        return self.candidate(Mandate()).is_certain(tips, known=0)
 
     def stores_of(self, site: str) -> Stores:
         return self.stores if site == self.name else self.peer
