@@ -265,7 +265,7 @@ def part_of_a_batch_is_replayed(events, check):
 
 
 def failover_keeps_a_later_transaction(events, check):
-    drop_lines(check, rows_of(list(lone(check, reported=True))[-1]))
+    drop_lines(check, rows_of([t for t in lone(check, reported=True) if t["version"]][-1]))
 
 
 def transaction_vanishes_unreported(events, check):
@@ -292,7 +292,7 @@ def refused_transaction_is_seen(events, check):
 
 
 def deleted_row_is_seen(events, check):
-    look = next(look for look in check.of["look"] if look["only"] and look["rows"] is not None)
+    look = next(look for look in check.of["look"] if look["only"] and not look["cached"] and look["rows"] == {})
     look["rows"][look["only"]] = [check.ledger.touching[look["only"]][0]["number"], 0]
 
 
@@ -355,7 +355,8 @@ def old_files(check, *methods):
 
 
 def old_file_is_not_adopted(events, check):
-    vanish(check.settled[next(old_files(check)).key][-1])
+    for read in next(old_files(check)).reads:
+        vanish(read)
 
 
 def adoption_brings_back_a_deleted_file(events, check):
@@ -372,7 +373,7 @@ def django_calls(check, method):
 
 
 def django_overwrites_a_file(events, check):
-    next(django_calls(check, "POST"))["saved_as"] = list(django_calls(check, "GET"))[-1]["name"]
+    events.append(next(django_calls(check, "POST")) | {"text": "another"})
 
 
 def django_denies_a_file(events, check):
@@ -416,11 +417,11 @@ def lagging_omits_a_write(events, check):
 
 
 def whole_file_is_called_dangling(events, check):
-    read = next(r for r in undeleted_reads(check) if r["key"].startswith("media/") and check.settled[r["key"]])
-    for report in check.of["report"]:
-        (kind, key), version = read["key"].split("/", 1), "{}-{}".format(*read["version"])
-        line = {"kind": kind, "key": key, "version": version, "finding": "dangling", "state": "restored"}
-        report["lines"].append(line | {"stores": ["blobs"]})
+    report = check.of["report"][0]
+    for read in check.of["read"]:
+        if read["status"] == 200 and read["key"].startswith("media/once") and read["t1"] < report["t1"]:
+            line = {"kind": "media", "key": read["key"][6:], "version": "{}-{}".format(*read["version"])}
+            report["lines"].append(line | {"finding": "dangling", "state": "restored", "stores": ["blobs"]})
 
 
 def abort_is_ignored(events, check):

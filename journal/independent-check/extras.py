@@ -15,8 +15,10 @@ def plant(events):
         if event["event"] == "planted":
             facts = {"key": event["file"], "method": "PUT", "status": 200, "site": "east", "answered_by": "east"}
             yield event | facts | {"event": "write", "t0": 0, "version": OLD, "resend": True, "old": True}
-        else:
-            yield event | {"version": OLD} if event["event"] == "read" and event.get("digest") in digests else event
+            continue
+        if event["event"] == "read" and event["status"] == 200 and event["digest"] in digests:
+            event["version"] = OLD
+        yield event
 
 
 def is_djangos(line):

@@ -27,7 +27,6 @@ COMMAND = str(Path(sys.executable).with_name("siteswitch"))
 STORES = ("rows", "content", "blobs", "cache")
 STALLS = (["rows"], ["rows", "blobs"], ["content", "blobs"], STORES[:3])
 FLOOD = 3000
-ON_LAB = Path(__file__).parents[2] / "examples" / "django_site" / "on_lab.py"
 
 
 class StuckError(Exception):
@@ -121,8 +120,11 @@ class Operator:
     async def adopt_if_lost(self):
         """If a site's database is lost, the manual says to rejoin it, create the tables there, and adopt."""
         for bank in self.tellers.banks.values() if self.tellers else ():
+            self.tellers.adopted = False
             self.unadopted |= await bank.create_tables()
+            self.tellers.adopted = not self.unadopted
         if needed := self.unadopted:
+            await self.uploads.make_bucket()
             answer = await self.command("adopt")
             self.unadopted, advice = answer.get("outcome") != "done", str(answer.get("problems"))
             if "`reconcile`" in advice:
@@ -786,9 +788,6 @@ class Breaker(Operator):
 
     async def deploy(self):
         """Fills an old bucket, and names it and the tables to every node. Only the operator's file lacks the bucket."""
-        await (
-            await asyncio.create_subprocess_exec(sys.executable, ON_LAB, self.folder, stdout=asyncio.subprocess.DEVNULL)
-        ).wait()
         await self.uploads.plant()
         for path in Path(self.folder, "conf").glob("*.toml"):
             if "[kinds." in (text := path.read_text()):
@@ -841,7 +840,6 @@ class Breaker(Operator):
                     self.record.add("handed_back", files=await self.uploads.contents(self.uploads.old))
             await self.adopt()
         await self.uploads.empty()
-        self.config.write_text(self.config.read_text().removesuffix(BUCKET))  # A wipe may take the old bucket away.
         self.clients.every_key.update(self.uploads.old)
         self.clients.touched.update(self.uploads.old)
         await self.move()

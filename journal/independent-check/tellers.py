@@ -119,6 +119,7 @@ class Tellers:
         self.config.write_text(Path(info["config"]).read_text() + ADOPT)
         self.banks = {site: Bank(folder, site, info["sites"][site]["stores"]) for site in SITES}
         self.numbers, self.books = itertools.count(1), []
+        self.adopted = False  # Tables that were created again refuse no bypass until `adopt` has run.
         self.open_book()
 
     def open_book(self):
@@ -160,7 +161,7 @@ class Tellers:
             names = names if family == "once" else pick.sample(range(6 if family == "hot" else 80), 2)
             amount = pick.randint(1, 10**9)
             plan["moves"] = {f"{book}/{family}-{names[0]}": amount, f"{book}/{family}-{names[1]}": -amount}
-            adds, plan["bypass"] = pick.choice((0, 0, 1, 3)), pick.random() < 0.02
+            adds, plan["bypass"] = pick.choice((0, 0, 1, 3)), self.adopted and pick.random() < 0.02
             if notes[family] and pick.random() < 0.3:
                 note, edited = notes[family].pop(pick.randrange(len(notes[family])))
                 plan["deletes" if edited or pick.random() < 0.6 else "edits"] = [note]

@@ -7,12 +7,15 @@ import asyncio
 import contextlib
 import itertools
 import random
+import sys
+from pathlib import Path
 
 from clients import SITES, digest, other
 from obstore.store import S3Store
 
 ADOPT = 'buckets.media = { site = "east", bucket = "uploads", prefix = "public" }\n'
 OLD_FILES = 1500
+ON_LAB = Path(__file__).parents[2] / "examples" / "django_site" / "on_lab.py"
 
 
 def bucket(blobs, name=None, prefix=None):
@@ -32,9 +35,15 @@ class Uploads:
         self.clients, self.record, self.banks, self.random = clients, clients.record, banks, random.Random(seed)
         self.bucket = bucket(info["sites"]["east"]["stores"]["blobs"], "uploads", "public")
         self.old, self.names, self.numbers = [], [], itertools.count()
-        self.rate = 4
+        self.rate, self.folder = 4, Path(info["config"]).parent
+
+    async def make_bucket(self):
+        """Also after a wipe, since `adopt` needs the old bucket for as long as the configuration names it."""
+        quiet = {"stdout": asyncio.subprocess.DEVNULL}
+        await (await asyncio.create_subprocess_exec(sys.executable, ON_LAB, self.folder, **quiet)).wait()
 
     async def plant(self):
+        await self.make_bucket()
         for index in range(OLD_FILES):
             if index % 5:
                 self.old.append(key := f"media/old-{self.clients.prefix}-{index}{('', ' é/ü', '+%41')[index % 3]}")
