@@ -2,7 +2,7 @@
 
 The lab's judge and the simulator were written beside the harness, so they may share its blind spots. This check was written from the
 brief, the interface and the manual, before any source was read. It uses only Lorewiki's HTTP, the `siteswitch` command, the guard's
-documented calls, and the stores and process ids that `lab info` gives. Give it a fresh lab.
+documented calls and Django settings, the controllers' API, and the stores and process ids that `lab info` gives. Give it a fresh lab.
 
 ```sh
 siteswitch lab up --dir lab --web 2
@@ -20,7 +20,7 @@ python journal/independent-check/doctor.py record.jsonl    # shows that the chec
 | `switch_loses_nothing` | After a switch, the writer shows less than anyone had been told or shown, or lacks a body. |
 | `switch_pause` | With only stores trailing, writes pause for longer than `--max-pause-s`, or the outcome names the wrong site. |
 | `report_omits_nothing` | After a failover, the writer shows less or says "missing", and the report as first read has no line at that version or above. No line excuses losing what both sites had shown. |
-| `report_in_time` | A report takes over 5 minutes, or is incomplete without `--confirm-down`. |
+| `report_in_time` | A report takes over 5 minutes, or is incomplete without `--confirm-down` or an unfinished `adopt`. |
 | `deletes_last` | A read at either site that began after a delete was acknowledged returns an older body, under any version. |
 | `no_wrong_data` | A body is not, byte for byte, one that was sent to that key. A version names two writes. A site denies a key that both sites had, even one that is reported lost. |
 | `page_needs_its_file` | A page is served between two reads that find its file missing. |
@@ -34,12 +34,19 @@ python journal/independent-check/doctor.py record.jsonl    # shows that the chec
 | `numbers_once` | A sequence gives one number to two acknowledged transactions. |
 | `findings_are_true` | One loss is in a failover's report and in `damage`. `damage` has a line though no such disk was lost. A `lost` write was refused, or the new writer serves it. |
 | `conflicts_have_rivals` | Nothing can have been written above a conflict, or for a transaction, above any row of its group. |
-| `conflicts_settle` | After `conflicts resolve` the key is not what was chosen, as `conflicts show` gave it. `--keep stranded` brings back a deleted key, or is refused with no delete. |
+| `conflicts_settle` | After `conflicts resolve` the key is not what was chosen, as `conflicts show` gave it. `--keep stranded` brings back a deleted key, or is refused with no delete or constraint. The standby does not follow a settled row. |
+| `buckets_adopt` | The writer denies a file of the old bucket that nobody deleted. After `adopt --remove`, that bucket is not what the sites served. |
+| `django_files` | A save takes a name that is taken, even by a lost file. `open` gives other bytes, or the writer denies a file that was neither deleted nor given up. |
+| `django_cache` | An entry from before a move is served after it. |
+| `columns_kept` | A receipt's added column loses the value that its commit returned. A switch goes to a site that cannot take the rows. |
+| `gauges` | `status` counts fewer files than the standby's own stores lack afterwards. A complete `lagging` omits one, or lists one that they had before. |
+| `no_false_alarms` | A version is `stale` or `dangling`, though the new writer served it at its last read before the failover, and lost no disk. |
+| `abort` | A switch that waits for a stalled store is not aborted within 10 s, or one goes ahead that `abort` says it ended. |
 | `repair` | A lost write ends neither restored, as a listed conflict nor given up. A replay passes over a write that lasted. A key is given up on nobody's word. A transaction's line says otherwise than the tables. |
 | `recovers` | With the faults over, the runbook does not bring both sites to the same answer for every key and row within 5 minutes. A last `audit` finds more than the strays that the manual allows, or a last `adopt` mends a row. |
 | `interface` | A status, header or exit code is not the documented one, or `counts` does not count the lines. `--dry-run` or a wrong `--expect-epoch` moves the writer. |
 
-The rules on one writer, refusals, omissions, deletes and wrong data also hold for adopted rows. A commit that goes round the guard breaks `one_writer`.
+The rules on one writer, refusals, omissions, deletes and wrong data also hold for adopted rows and for the old bucket's files. A commit that goes round the guard breaks `one_writer`.
 
 ## Method
 
@@ -49,6 +56,10 @@ keys that are written once, or that rest during a failover until they are read b
 A small bank runs at each site on three adopted tables, with 10 transactions a second and now and then one of up to 1,500 rows. Each adds a receipt that
 nothing changes, and may move money and add, edit or delete notes. So one `SELECT` says which transactions are present, and what every other row must be.
 That is stricter than a constant sum, which a transfer that is lost or applied twice would keep.
+Four in ten transactions go through a Django site, each with a savepoint that it rolls back. That site also caches its reads, and saves, opens and deletes files.
+
+Every run begins by adopting a bucket of 1,500 files while they are read, replaced and deleted. `adopt` is killed twice, amid faults and moves.
+The bucket is then emptied, and in most runs let go and adopted again. About once a second, a file is written and a controller is at once asked for `status` or `lagging`.
 
 Episodes come in a seeded order, or in that of `--only`. They kill, freeze, wipe, restore and fill nodes, cut links one way or both, skew clocks, and stall
 stores, around switches, failovers, going alone and rejoins. Three switches or failovers in ten have their command killed. After each
@@ -66,13 +77,16 @@ episode the runbook is followed, writes stop, and every key that was touched is 
 | `late_copy` | The new site's auditors ask for rows across a stall and a cut, and are frozen for a few seconds as the link returns. |
 | `frozen_repair` | A repair's controller freezes, and wakes after a failover back. |
 | `standby_catches_up` | Rows reach the standby while its evictions are held, and pages are read there between reads of their files. |
+| `schema_change` | A column is added, renamed and dropped, each at one site and then the other, with a move in between and often a stall. |
+| `gauges`, `abort` | With no other writes, one key decides what `status` must say. A switch is aborted in good time, and just as its store catches up. |
 | `writers_rows_wiped` | The writer's database is emptied under the running bank. The tables are created again, and adopted. |
 
-`doctor.py` falsifies a passing record in 41 ways, at least one for each rule. All 41 are caught, over three records, since no one record had something for each.
+`doctor.py` falsifies a passing record in 54 ways, at least one for each rule. Over six records, since no one record had something for each, 53 are caught.
+None of the six had a switch with a backlog, which the other needs.
 
-It cannot see a lost write that was overwritten before anyone read it, or bytes that stay in a store unserved. It cannot tell a false `stale` or
-`dangling`. A delete that got no answer excuses "not found" for writes sent up to 60 s after it. It leaves out adopted buckets, Django, schema changes,
-settling a table's conflicts, `lagging`, `abort`, hooks and tokens.
+It cannot see a lost write that was overwritten before anyone read it, or bytes that stay in a store unserved. It tells a false `stale` or
+`dangling` only of a key that was read, and never for the content store. A delete that got no answer excuses "not found" for writes sent up to 60 s after it. It holds `status` and `lagging` only to files' rows and bodies.
+It leaves out Django's `migrate`, changes of a column's type, a failover while `adopt` copies tables, hooks and tokens.
 
 ## What it found
 
@@ -139,6 +153,29 @@ Both are fixed. The repeated failover now ends as the first did. The conflict wa
 both from one. That lookup also took the newest stranded write at or below the finding, so with the right one missing it kept an older conflict's bytes and said `done`.
 It now goes by the version in the finding's note. A conflict that really is gone stays listed, since closing it unasked would hide a loss, and the refusal says how to close it.
 
+Buckets, Django, schema changes, `status`, `lagging` and `abort` were added last. That found these.
+
+- **Half of a transaction was replayed, for good.** A column had been dropped at the standby before a failover to it. The transaction was rightly made a conflict, but
+  one row's ending was held back, since an older revision of it did not fit the table. The next pass saw that row alone, and replayed it: money was made, and both
+  sites agreed. It came once in about 15 failovers during a schema change. `1182c1f` fixed it, and the same seed then held, though its timing differs in each run.
+- **Lost rows with a column that both sites had since dropped stayed open,** and `rejoin` advised giving them up. `e87e2e1` fixed it, but for one case. If a key also has an older
+  revision that does not fit, `adopt` asks for `reconcile`, which asks for the column back. No data is at risk, and the manual now says so.
+- **`status` counted too few keys just after a write,** 37 times in one run at `be96a6c`. That fault was already known, and `20d9a0f` fixed it.
+- **While a site wrote alone, the other two vouched for figures without its writes.** `lagging` called its list complete. `8fe30f5` fixed it.
+- **An old file that both sites had fetched became a conflict with itself.** It now ends as restored.
+- **`adopt` needs the old bucket for as long as the configuration names it,** even to refill a rebuilt site's tables. The manual now says to keep it.
+
+Two more showed at `8fe30f5`, and are not fixed. Neither loses data, and the rules stand.
+
+- **A read can turn a lost write into a conflict, during a bucket's first copy.** A file's replacement was lost in a failover, and the new writer fetched the old file for a reader.
+  `rejoin` took that for a later write, so the old bytes are served until someone settles the conflict.
+- **`--keep stranded` is refused for a row whose column has since been renamed and dropped at both sites.** It names the column, but advises running the command again.
+
+Eight rules were changed after they fired. Three follow the manual. A report is incomplete during a first copy. Only lost transactions that share a row fall together, not
+`dangling` ones. And a conflict cannot be kept once both sites have lost its row, which happened to 7 after both were wiped in turn.
+Five were the checker's mistakes. It heeded only the last delete of a Django file whose name was used twice. It tried to go round the guard on tables that were not yet adopted again. It took a replay in `lagging` for the version that it had probed. It took a fetched old file for its own conflict's
+only rival. And it called a `stale` false because the standby had once served that version, though later reads there got the older one from the cache.
+
 The checker was wrong to want a last `audit` to find no deleted bytes after a blob store's old disk (5 files) or a wiped Cassandra (8 pages). The manual states both, and none was served.
 It was wrong to expect `--keep stranded` to succeed on a key that had been deleted and then written anew: a delete is never undone.
 It was wrong to want the body of a conflict back after it vanished: the manual promises that only of current bodies.
@@ -176,13 +213,20 @@ which were overloaded (load averages of 15 to 190), and the power cuts on seven 
 | `1519515` | `small` | 414,586 | 18 | 8 | **The two small things.** The rest held; two rules were not tested. |
 | `1519515` | `--no-witness` | 98,177 | 5 | 3 | Held; two rules were not tested |
 | `2b9787a` | `small`, in memory | 634,169 | 30 | 19 | Held, and all 23 rules were tested. `alone_while_fenced` and `harassed_repair` were not reached. |
+| `000aadd` | `small`, in memory, only the bucket and `schema_change` | 173,891 | 3 | 8 | Held |
+| `8fe30f5` | `small`, in memory, every kind of episode | 879,194 | 34 | 28 | Held, with the 7 conflicts above. All 30 rules were tested. |
+| `8fe30f5` | `ha`, until the checker's own request to empty the bucket timed out | 66,850 | 1 | 1 | **`conflicts_have_rivals` broke once.** The rest held. |
+| `8fe30f5` | `ha`, only the bucket and `schema_change` | 135,648 | 2 | 4 | **`conflicts_settle` broke 4 times.** The rest held. |
+| `8fe30f5` | `ha`, in memory, `--no-tables`, ten kinds of episode | 148,441 | 11 | 7 | Held; nine rules were not tested |
 
 The six from `4c7e013` to `166f128` shared a 32-core machine with other work, at load averages of 150 to 260. Their slowest report took 18 s. The one at `166f128` repeats the two kinds of episode in which
 `recovers` broke, with fewer other labs on the disk, and its rejoins took 36 s at most. Neither earlier `ha` run reached a switch with only
 stores trailing. The first `small` one was stopped 75 s into the refill of a wiped blob store, and that episode was not judged.
 
-In the last five runs, 54 of 12,215 reads of the tables saw part of a transaction. None of those was at a site that was known to be the writer.
-`--keep stranded` is thinly tested: in a long run most keys have been deleted since, so it succeeded only 8 times before the last run.
+The four at `8fe30f5` shared the machine with other work, at load averages of up to 220. Their slowest report took 6.7 s, and a switch with only stores trailing paused for 1.2 s at most.
+
+In five of the earlier runs with the bank, 54 of 12,215 reads of the tables saw part of a transaction. None of those was at a site that was known to be the writer.
+`--keep stranded` is thinly tested: in a long run most keys have been deleted since, so it succeeded only 8 times before `2b9787a`, and for no page or file in the long run at `8fe30f5`.
 
 At `83c132c` there were 375,915 acknowledged writes, of which 63,693 were deletes; 30 switches done and 12 aborted; 25 killed commands; and 62 cuts,
 47 stalls, 24 kills, 17 freezes, 6 wipes, 5 old disks and 2 full ones. The longest pause of a switch with only stores trailing was 2.7 s, and

@@ -2,7 +2,7 @@
 
 import math
 
-from clients import other
+from clients import SITES, other
 from ledger import version_of
 
 OLD = (0, 1)  # An old bucket's file lies below every write, whatever version its copy was given.
@@ -99,7 +99,10 @@ def table_conflicts(check):
         if event["keep"] == "current":
             holds = event["outcome"] == "done" and after == before
         elif event["outcome"] == "refused":
-            holds = after == before and (check.ledger.deleters(row, event["t1"]) or "constraint" in event["reason"])
+            gone = not event["stranded"] and all(disk_lost(check, site, 0, event["t1"]) for site in SITES)
+            holds = after == before and (
+                check.ledger.deleters(row, event["t1"]) or "constraint" in event["reason"] or gone
+            )
         else:
             wrote = any(t["number"] == event["stranded"][0] for t in check.ledger.touching[row])
             holds = event["outcome"] == "done" and wrote and after == event["stranded"]
@@ -142,15 +145,16 @@ def gauges_tell_the_truth(check):
 
 
 def no_false_alarms(check):
-    """A version that the new writer had served before the failover is neither stale nor dangling there."""
+    """A version that the new writer served at its last read before the failover is neither stale nor dangling there."""
     for report in check.of["report"]:
         operation = report["operation"]
         for line in report["lines"]:
             key, site = check.keys.get(f"{line['kind']}/{line['key']}"), operation["writer"]
             if key and line["finding"] in ("stale", "dangling"):
-                reads = [r for r in key.reads if r["site"] == site and r.get("version") == version_of(line)]
+                reads = [r for r in key.reads if r["site"] == site and r["status"] in (200, 404)]
+                reads = [r for r in reads if check.epoch_seen.before(r["t1"]) < operation["epoch"]][-1:]
+                reads = [r for r in reads if r["version"] == version_of(line)]
                 reads = [r for r in reads if check.is_at_writer(r | {"site": other(site)})]
-                reads = [r for r in reads if check.epoch_seen.before(r["t1"]) < operation["epoch"]]
                 reads = [r for r in reads if not disk_lost(check, site, r["t0"] - 5, report["t1"])]
                 rendered = "content" in line["stores"]  # A page may be served without its content.
                 check.expect("no_false_alarms", not reads or rendered, "it had been served there", line, *reads[:1])

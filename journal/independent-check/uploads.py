@@ -44,17 +44,20 @@ class Uploads:
 
     async def plant(self):
         await self.make_bucket()
-        for index in range(OLD_FILES):
-            if index % 5:
-                self.old.append(key := f"media/old-{self.clients.prefix}-{index}{('', ' é/ü', '+%41')[index % 3]}")
-                body = self.random.randbytes(self.random.randint(1, 20_000))
-                await self.bucket.put_async(key.removeprefix("media/"), body)
-                self.record.add("planted", file=key, digest=digest(body), write=next(self.clients.numbers))
-            else:
-                self.names.append(name := f"django/{self.clients.prefix}-{next(self.numbers)}.txt")
-                await self.bucket.put_async(name, name.encode())
-                facts = {"method": "POST", "status": 200, "name": name, "saved_as": name, "text": name}
-                self.record.add("file", t0=0, old=True, **facts)
+        for start in range(0, OLD_FILES, 50):
+            await asyncio.gather(*map(self.plant_one, range(start, start + 50)))
+
+    async def plant_one(self, index):
+        if index % 5:
+            self.old.append(key := f"media/old-{self.clients.prefix}-{index}{('', ' é/ü', '+%41')[index % 3]}")
+            body = self.random.randbytes(self.random.randint(1, 20_000))
+            await self.bucket.put_async(key.removeprefix("media/"), body)
+            self.record.add("planted", file=key, digest=digest(body), write=next(self.clients.numbers))
+        else:
+            self.names.append(name := f"django/{self.clients.prefix}-{next(self.numbers)}.txt")
+            await self.bucket.put_async(name, name.encode())
+            facts = {"method": "POST", "status": 200, "name": name, "saved_as": name, "text": name}
+            self.record.add("file", t0=0, old=True, **facts)
 
     async def contents(self, keys):
         """The digest of each file as the old bucket has it now."""
@@ -66,7 +69,9 @@ class Uploads:
         return found
 
     async def empty(self):
-        await self.bucket.delete_async([found["path"] for found in await self.bucket.list().collect_async()])
+        names = [found["path"] for found in await self.bucket.list().collect_async()]
+        for start in range(0, len(names), 50):  # Garage takes over 30 s to remove 1,000 in one request.
+            await asyncio.gather(*map(self.bucket.delete_async, names[start : start + 50]))
 
     async def run(self):
         while True:
