@@ -139,6 +139,8 @@ from their lists of seeds, and never met again. The lab now sets that limit by i
 At `2fc9425` to `2b9787a` we ran 48 long drills, two or three at a time, at load averages of 39 to 125. All passed at the first try: every drill that `make test`
 leaves out, the rolling restart with spare scribes, and the twelve seeds that had once failed. That includes the five above.
 
+At `8fe30f5` we ran 49 long tests, five at a time, at load averages of 90 to 177. All passed at the first try. The six that press on the link, the stores or the disk had their labs on disk, and the rest in memory.
+
 In one run of the tests, `bodies-without-rows` held every promise but was inconclusive: after one round of reads, the writer's cache had fewer than ten entries to plant at the standby.
 The drill took it that a read fills the cache, which nothing promises. We did not find out whether an eviction had overtaken the fills or the node had trailed.
 It now reads again until it can plant ten, for up to 20 s.

@@ -176,6 +176,17 @@ Eight rules were changed after they fired. Three follow the manual. A report is 
 Five were the checker's mistakes. It heeded only the last delete of a Django file whose name was used twice. It tried to go round the guard on tables that were not yet adopted again. It took a replay in `lagging` for the version that it had probed. It took a fetched old file for its own conflict's
 only rival. And it called a `stale` false because the standby had once served that version, though later reads there got the older one from the cache.
 
+A second model read those eight changes, and found six of them looser than the manual requires. They are yet to be tightened, so the runs at `8fe30f5` could have missed these.
+
+| Change | What it can hide | What it should be |
+| --- | --- | --- |
+| Incomplete during a first copy | A report that is wrongly incomplete during the second adoption, and its omissions | The excuse ends when `adopt` first says `done`. |
+| A conflict that is gone | A stranded row that was dropped | Both sites lost their `rows` disks, after the write. |
+| A Django name that is used again | Wrong bytes, a loss or a returning delete under that name | Each save is judged by itself. |
+| No bypass while tables are adopted again | One that is accepted after a schema change | Only for tables that were created anew. |
+| The old file as a rival | A false conflict of a write that got no answer | Only the old file's own bytes count. |
+| The last read | A false `dangling` | Only for `stale`. |
+
 The checker was wrong to want a last `audit` to find no deleted bytes after a blob store's old disk (5 files) or a wiped Cassandra (8 pages). The manual states both, and none was served.
 It was wrong to expect `--keep stranded` to succeed on a key that had been deleted and then written anew: a delete is never undone.
 It was wrong to want the body of a conflict back after it vanished: the manual promises that only of current bodies.

@@ -109,6 +109,7 @@ Another 500 passed at `5d47d3b`. Then came these. All but the first also had `wr
 
 With 7000349 mended, 2,600 seeds from 8,000,000 passed under the ordinary rules: 1,000 at `2fc9425`, 1,200 at `1519515` and 400 at `2b9787a`.
 After [the change to the opening](pulse.md#the-opening-and-older-scribes), 800 from 9,100,000 passed: 400 on the way to `89f8cc4`, and 400 at `8ad8404`.
+Of 200 from 9,200,000 at `be96a6c`, one failed. So did one of 3,300 from 9,300,000 and 9,500,000, at `4cc421b` to `7f3eeca`. Both were [the system's](orders-found-by-seeds.md#a-promotion-that-was-begun-twice). 1,100 then passed at `8fe30f5`.
 
 In 4000011 and 4000249 a line was `maybe_lost` for an older write, but named a newer one whose row had arrived. The repair closed it as never committed. It did the same to any line
 that a report had left unchecked. Those now end as `restored`. The other two are in [pulse](pulse.md).
