@@ -5,33 +5,53 @@
 ## Method
 
 The comparison alternated on one machine. `first-working` had one line added to its load generator, `gc.set_threshold(20_000)`, since
-today's clients [no longer time their own collector](write-cost.md). The runs of `97cef27` took another machine, with a fresh lab for each.
+today's clients [no longer time their own collector](write-cost.md). The runs of `8fe30f5` took a second machine, and those of `9553136` a third, with a fresh lab for each.
 
-| Runs of `97cef27`, in order | CPU-seconds that they waited for the host |
+| Runs of `8fe30f5`, in order | CPU-seconds that they waited for the host |
 | --- | --- |
-| `death` on `ha`, `emergency` with rows stalled | 379 |
-| `pause` with Patroni, `reads` | 58 |
-| `behind`, `steady`, `reads` | 4 |
-| `emergency` with rows stalled, `behind` | 17 |
-| `steady`, `death` | 5 |
-| `journal`, `report` | 9 |
+| `pause` with Patroni | 94 |
+| `behind`, `reads` | 86 |
+| `emergency` with rows stalled, `journal` | 43 |
+| `steady`, `steady --rate 1000` | 11 |
+| `report` | 205 |
+| `death` | 119 |
+| `death` on `ha` | 19 |
+| `behind`, `reads` | 52 |
+| `emergency` with rows stalled | 7 |
+| `steady` | 20 |
 
-No run failed. Only `report` was repeated, once, at `2b9787a`, after a fix to the controller's memory. It waited 25 CPU-seconds. We did not try `death` on `ha` at the standard rate.
+No run failed, and none was repeated for a better figure. No run of `9553136` waited more than 4 CPU-seconds. We did not try `death` on `ha` at the standard rate.
 
-These were the 20 pauses, in seconds: 0.510, 0.604, 0.252, 0.316, 0.281, 0.267, 0.277, 0.281, 0.225, 0.345, 0.255, 0.380, 0.272, 0.275, 0.276, 0.209, 0.401, 0.294, 0.299, 0.286.
-The first two commands took 4.3 and 4.5 s, against a usual 2.2. The rate after each was 134% and 123% of the rate before it, so writes were probably queueing then.
-Cold processes or a slow spell of the host would both fit. At `83c132c` the same benchmark paused for less, on another machine.
+The 20 pauses were 0.349, 0.246, 0.206, 0.226, 0.224, 0.203, 0.209, 0.236, 0.269, 0.239, 0.204, 0.248, 0.250, 0.209, 0.196, 0.238, 0.236, 0.212, 0.290 and 0.214 s.
 
-`steady` gave a page p99 of about 139 ms, against 183 and 190 before. Those runs waited ten times as long for the host, so we do not claim that as a gain.
+## What differs from the figures before
+
+**The worst pause now meets its target, but nothing was changed to that end.** At `97cef27` the median was 0.281 s and the worst 0.60 s, on another machine. Opening writes with rows behind took 2.03 and 1.76 s there,
+and the report of 600,000 keys 345 MiB, before [a fix](promoting.md#what-reading-ahead-cost).
+
+These are worse than before. Each earlier figure is of another machine, and we did not alternate the commits, so we cannot say whether the code is slower.
+
+| Measure | Before | Now |
+| --- | --- | --- |
+| `behind` | 20.7 and 21.9 s | 22.9 and 24.0 s |
+| Cached reads for each core | 7,400 and 7,800/s | 7,100 and 7,000/s |
+| Page p99 at 1,000 writes a second | 101 ms at `83c132c` | 114 ms |
+| Reads that failed in `death` with nothing killed | 0 | 8 |
+| CPU for a read through the blocking guard | 202 to 217 µs at `383061e`, on a busy machine | 463 to 516 µs, on an idle one, at a like rate |
+| Adopting a million rows | 115 s at `51d0620`, on an overloaded machine | 155 s |
+| A commit of 10,000 rows, and the `rejoin` of 20,000 | 1.0 s and 12 s at `141d286`, with 30,000 rows adopted | 1.7 s and 19 s, with a million |
+| `expect_read` | 0.29 ms at `d4c4b58`, on a busy machine | 0.82 ms, on an idle one |
+
+At `97cef27` the first two switches paused for 0.51 and 0.60 s. [We looked for the cause](first-switch.md).
 
 ## Why deletes look slower in an emergency
 
 Delete p99 in `emergency` was 1.4 to 1.5 s, against 1.1 to 1.3 s at `first-working`. We suspected the journal's new record that a delete committed. The record of one run shows otherwise.
 All 87 deletes that took over 0.7 s were answered within 20 ms of each other, 3.1 s after the old site's kill began. That is when its readers' leases ran out.
-Each had waited from when it was sent, and only deletes sent after writes open, or just before, succeed. Writes now open 0.25 s sooner, so the slowest successes wait 0.25 s longer: the whole difference.
+Each had waited from when it was sent, and only deletes sent after writes open, or just before, succeed. Writes opened about 0.25 s sooner, and the p99 was about 0.25 s longer. In the final comparison it was 0.14 and 0.21 s.
 The older version refused those deletes, and a refusal has no latency.
 
-## The figures that these replaced
+## The figures of `c633691`
 
 They are of `c633691`, or of `089bfef`, which differs only in how the lab starts Cassandra. The comparison is of `ee67586`, a few fixes earlier. Those of `reads` are of `50b0788`,
 less some unrelated changes. Those marked † are of `83c132c`. That commit served up to 18,000 cached reads a second on a quick machine, and 6,000 to 7,300 in turn with the newer code.
