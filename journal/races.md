@@ -49,3 +49,8 @@ With pauses of 1.4 s the simulator found the same two limits and no third. Its s
 - That reads at the old site would trail the end of a `rejoin`, or `conflicts list` a `resolve`. Neither did in 26 rounds: `rejoin` waits for the site to hold its repairs.
 - That a writer in PostgreSQL's test of convergence could lose all 12 writes of a batch, and index an empty list. Of 3,600 batches the smallest kept 9.
 - Three failures of our own making: we changed the source under a running test.
+
+## A set-up that the product undid
+
+`careless-copy` held every promise once but was inconclusive: the deleted files that it had put back were not there when it looked. Most likely a repeat of the delete's removal came in between.
+It now copies until it sees them. Two gaps remain: such a repeat can also do the work that the drill credits to `audit`, and its wait for the first removal is not asserted.

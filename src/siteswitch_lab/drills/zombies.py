@@ -62,9 +62,14 @@ def careless_copy(trial: Trial) -> None:
     new = Backdoor(trial.info, trial.writer)
     trial.wait_until(lambda: not new.writes_in_blobs() & writes, 30)
     bucket = new.bucket()
-    for path, blob in old_bucket.items():
-        bucket.put(path, blob)
-    trial.premise(bool(new.writes_in_blobs() & writes), "deleted files back in the writer's store")
+
+    def copy() -> bool:
+        """A delete's removal is repeated, and one repeat can take the files again before they are seen."""
+        for path, blob in old_bucket.items():
+            bucket.put(path, blob)
+        return bool(new.writes_in_blobs() & writes)
+
+    trial.premise(trial.wait_until(copy, 30), "deleted files back in the writer's store")
     _expect_gone(trial, keys, writes, Backdoor.writes_in_blobs)
 
 
