@@ -347,6 +347,13 @@ def test_a_restored_database_takes_no_write_until_it_remembers_the_idempotency_k
     assert run_script(resend_before_the_requests_are_back, Layout()).offences == []
 
 
+async def restore_west_and_expect_refusals(rows, backup, clients):
+    rows.restore(backup)
+    await asyncio.sleep(1)
+    assert (await clients.read(PAGE, "west")).outcome == "unavailable"
+    assert (await clients.write(clients.new_put(PAGE), "west")).outcome == "refused"
+
+
 async def restore_to_before_the_move(move, world, clients, faults, operator):
     rows, backup = await back_up_as_the_marks_stand_still(world, clients, faults, site="west", key=PAGE)
     assert (await operator.order(move)).outcome == "done"
@@ -354,10 +361,7 @@ async def restore_to_before_the_move(move, world, clients, faults, operator):
     await asyncio.sleep(2)
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(rows, "pulse", unreachable)
-        rows.restore(backup)
-        await asyncio.sleep(1)
-        assert (await clients.read(PAGE, "west")).outcome == "unavailable"
-        assert (await clients.write(clients.new_put(PAGE), "west")).outcome == "refused"
+        await restore_west_and_expect_refusals(rows, backup, clients)
     world.start("west-auditor-0")
 
 
@@ -442,10 +446,7 @@ async def restore_to_the_opening(move, opened, world, clients, faults, operator)
         await asyncio.sleep(3)
         patch.setattr(rows, "pulse", unreachable)
         patch.setattr(rows, "holds", unreachable)
-        rows.restore(backup)
-        await asyncio.sleep(1)
-        assert (await clients.read(PAGE, "west")).outcome == "unavailable"
-        assert (await clients.write(clients.new_put(PAGE), "west")).outcome == "refused"
+        await restore_west_and_expect_refusals(rows, backup, clients)
     world.start("west-auditor-0")
 
 
