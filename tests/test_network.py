@@ -15,7 +15,10 @@ from siteswitch.network import caller, frames
 from siteswitch.network.answerer import serve
 from siteswitch.network.caller import TlsNetwork
 from siteswitch.network.calls import NotDelivered, Restarting, Unreachable
-from siteswitch.protocol.messages import AwaitCleared, Inherit, Ping, Progress, Renew, Seize, Sync
+from siteswitch.protocol.messages.auditors import Ping
+from siteswitch.protocol.messages.controllers import Sync
+from siteswitch.protocol.messages.keepers import AwaitCleared, Renew
+from siteswitch.protocol.messages.moves import Inherit, Progress, Seize
 from siteswitch.stores.base import StoreError
 
 PATIENCE_S = 60

@@ -10,9 +10,10 @@ import uvloop
 
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.keys import Body
-from siteswitch.protocol.messages import Intend, Settle
+from siteswitch.protocol.messages.scribes import Intend, Settle
+from siteswitch.runtime.batcher import batches
+from siteswitch.runtime.tasks import each
 from siteswitch.site.wiring import open_site
-from siteswitch.waiting import batches, each
 from siteswitch_lab.bench.base import Benchmark, benchmark
 from siteswitch_lab.judge.workload import Workload, key_at
 

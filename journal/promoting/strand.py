@@ -15,8 +15,9 @@ from siteswitch.config import RowsConfig, Secret
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Body, Revision
 from siteswitch.protocol.versions import pack
+from siteswitch.runtime.batcher import batches
+from siteswitch.runtime.tasks import each
 from siteswitch.stores.postgres import PostgresRows
-from siteswitch.waiting import batches, each
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "tests/stores"))
 from test_postgres import PASSWORD, Server, url

@@ -13,9 +13,10 @@ from pathlib import Path
 
 from siteswitch import config
 from siteswitch.protocol.keys import Revision
+from siteswitch.runtime.retry import persist
+from siteswitch.runtime.tasks import together
 from siteswitch.stores.connect import connect
 from siteswitch.stores.sharded import Stores
-from siteswitch.waiting import persist, together
 from siteswitch_lab import seed
 from siteswitch_lab.lab import Lab
 

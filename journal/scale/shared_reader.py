@@ -8,7 +8,7 @@ import time
 from collections import Counter
 
 from siteswitch.protocol import journal
-from siteswitch.protocol.messages import Read
+from siteswitch.protocol.messages.keepers import Read
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 

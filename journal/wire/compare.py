@@ -23,7 +23,7 @@ from siteswitch.config import Config, Node, Place, RowsConfig, Secret, Tls
 from siteswitch.network.answerer import serve
 from siteswitch.network.caller import TlsNetwork
 from siteswitch.protocol.journal import Intent
-from siteswitch.protocol.messages import Admitted, Intend
+from siteswitch.protocol.messages.scribes import Admitted, Intend
 
 CALL = Intend([Intent(("page", "Some title"), request=b"r" * 16)])
 CALLS = 20_000

@@ -17,7 +17,8 @@ from pathlib import Path
 
 import uvloop
 
-from siteswitch.waiting import Batcher, Tasks
+from siteswitch.runtime.batcher import Batcher
+from siteswitch.runtime.tasks import Tasks
 
 _BUFFER_BYTES = 1 << 20
 

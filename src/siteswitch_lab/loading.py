@@ -21,11 +21,12 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.keys import Body, Revision
 from siteswitch.protocol.versions import ORIGIN
+from siteswitch.runtime.retry import persist
+from siteswitch.runtime.tasks import each, together
 from siteswitch.stores.base import Bodies, StoreError
 from siteswitch.stores.cassandra import CassandraBodies
 from siteswitch.stores.connect import SiteStores, connect
 from siteswitch.stores.sharded import Stores
-from siteswitch.waiting import each, persist, together
 from siteswitch_lab import seed
 from siteswitch_lab.configs import few_of, page_store
 from siteswitch_lab.errors import LabError

@@ -16,10 +16,10 @@ from pathlib import Path
 from typing import IO
 
 from lorewiki.render import render
+from siteswitch.runtime.batcher import batches
 from siteswitch.stores.cassandra import TABLES, table_id
 from siteswitch.stores.cassandra_timestamps import PLAIN
 from siteswitch.stores.object_names import name_of
-from siteswitch.waiting import batches
 from siteswitch_lab import seed
 from siteswitch_lab.configs import KEYSPACE
 from siteswitch_lab.errors import LabError

@@ -8,7 +8,7 @@ import pytest
 from siteswitch import guard
 from siteswitch.adoption.job import patiently
 from siteswitch.protocol.keys import Revision
-from siteswitch.protocol.messages import Distrust
+from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.site.wiring import open_site
 from siteswitch.stores.postgres import PostgresRows
 

@@ -9,11 +9,11 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import make_mocked_request
 
-from siteswitch import clock
 from siteswitch.guard import Unavailable
 from siteswitch.guard.http import Front
 from siteswitch.guard.http.overload import Overload
 from siteswitch.guard.shedding import StoreQueue
+from siteswitch.runtime import clock
 
 
 @pytest.fixture

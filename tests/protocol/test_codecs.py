@@ -1,5 +1,8 @@
 """Versions and messages come back from their encodings unchanged."""
 
+from importlib import import_module
+from pkgutil import iter_modules
+
 import msgspec
 import pytest
 from hypothesis import HealthCheck, given, settings
@@ -9,6 +12,7 @@ from msgspec import inspect as shapes
 from siteswitch.protocol import messages, versions
 from siteswitch.protocol.journal import Entry, Records
 from siteswitch.protocol.keys import key_hash
+from siteswitch.protocol.messages.catalog import CALLS
 
 seeded = settings(derandomize=True, deadline=None, suppress_health_check=list(HealthCheck))
 pairs = st.tuples(st.integers(0, 2**20 - 1), st.integers(0, 2**43 - 1))
@@ -75,11 +79,13 @@ def test_the_hash_that_places_stored_keys_never_changes():
 
 
 def test_every_call_can_be_received():
-    defined = {kind for kind in vars(messages).values() if isinstance(kind, type) and issubclass(kind, messages.Call)}
-    assert {kind for kind in defined if not kind.__subclasses__()} == set(messages.CALLS)
+    modules = [import_module(f"{messages.__name__}.{found.name}") for found in iter_modules(messages.__path__)]
+    names = [name for module in modules for name in vars(module).values()]
+    defined = {kind for kind in names if isinstance(kind, type) and issubclass(kind, messages.Call)}
+    assert {kind for kind in defined if not kind.__subclasses__()} == set(CALLS)
 
 
-@pytest.mark.parametrize("call", messages.CALLS)
+@pytest.mark.parametrize("call", CALLS)
 @settings(seeded, max_examples=30)
 @given(data=st.data())
 def test_every_call_and_its_reply_survive_the_wire(call, data):

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from siteswitch.protocol.election import Candidate, Mandate, Refusal, Undecided
 from siteswitch.protocol.journal import SiteState, State
-from siteswitch.protocol.messages import Tip
+from siteswitch.protocol.messages.keepers import Tip
 from siteswitch.protocol.versions import pack
 
 PLACES = {"east": ("e",), "west": ("w",), "witness": ("x",)}

@@ -4,8 +4,8 @@ import asyncio
 from dataclasses import replace
 
 from siteswitch.auditor import lanes
-from siteswitch.catchup import ensure
 from siteswitch.protocol.cases import Switch
+from siteswitch.replication import ensure
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

@@ -7,11 +7,12 @@ import pytest
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.node.services import HelpingAuditor
-from siteswitch.operations.repair import means, passes
-from siteswitch.operations.report import window
+from siteswitch.operations import repair as passes
 from siteswitch.protocol.cases import Failover, Reconcile, Rejoin, Switch
-from siteswitch.protocol.messages import Examine, Repair
+from siteswitch.protocol.messages.recovery import Examine, Repair
 from siteswitch.protocol.versions import epoch_of
+from siteswitch.recovery.repair import means
+from siteswitch.recovery.report import window
 from siteswitch_lab.simulation.clients import FILES, PAGES, Change
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

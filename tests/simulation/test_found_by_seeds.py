@@ -11,7 +11,9 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import Audit, Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.keys import Condition
-from siteswitch.protocol.messages import Append, Peek, Read, Seize, Standing
+from siteswitch.protocol.messages.keepers import Append, Peek, Read
+from siteswitch.protocol.messages.moves import Seize
+from siteswitch.protocol.messages.scribes import Standing
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout

@@ -9,7 +9,7 @@ import pytest
 
 from siteswitch.protocol.cases import Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.keys import Condition
-from siteswitch.protocol.messages import Gossip
+from siteswitch.protocol.messages.keepers import Gossip
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout

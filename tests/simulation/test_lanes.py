@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from siteswitch.auditor import lanes
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import LANES
-from siteswitch.protocol.messages import Read
+from siteswitch.protocol.messages.keepers import Read
 from siteswitch.stores.base import Busy, StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import SITES, Layout

@@ -5,7 +5,8 @@ import copy
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import Abort, Failover, Switch
-from siteswitch.protocol.messages import Inherit, Inquire, Read
+from siteswitch.protocol.messages.keepers import Read
+from siteswitch.protocol.messages.moves import Inherit, Inquire
 from siteswitch.protocol.versions import show
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout

@@ -9,7 +9,9 @@ import pytest
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import Abort, Failover, Reconcile, Switch
-from siteswitch.protocol.messages import Inquire, Intend, Peek, Seize
+from siteswitch.protocol.messages.keepers import Peek
+from siteswitch.protocol.messages.moves import Inquire, Seize
+from siteswitch.protocol.messages.scribes import Intend
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout

@@ -3,10 +3,10 @@
 import asyncio
 from dataclasses import dataclass
 
-from siteswitch.catchup.bodies import fetch_bodies
 from siteswitch.payload import Payload
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Body
+from siteswitch.replication.bodies import fetch_bodies
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 

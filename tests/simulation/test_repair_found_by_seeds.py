@@ -10,7 +10,8 @@ from msgspec import structs
 from siteswitch.protocol.cases import Failover, Reconcile, Rejoin, Resolve
 from siteswitch.protocol.journal import LANES, Fate
 from siteswitch.protocol.keys import Condition
-from siteswitch.protocol.messages import Read, Standing
+from siteswitch.protocol.messages.keepers import Read
+from siteswitch.protocol.messages.scribes import Standing
 from siteswitch.protocol.versions import epoch_of
 from siteswitch.scribe.term import Term
 from siteswitch.stores.base import StoreError

@@ -6,10 +6,10 @@ from unittest.mock import patch
 
 import pytest
 
-from siteswitch.catchup import ensure
-from siteswitch.operations.report import write
+from siteswitch.operations import report as reporting
 from siteswitch.protocol.cases import Audit, Failover, Reconcile, Rejoin
 from siteswitch.protocol.versions import show
+from siteswitch.replication import ensure
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -131,7 +131,7 @@ async def report_with_the_blobs_failing(world, clients, faults, operator):
     put = await clients.write(clients.new_put(FILES[0]), "east")
     await asyncio.sleep(1)
     with (
-        patch.object(write, "_DEADLINE_S", 5),
+        patch.object(reporting, "_DEADLINE_S", 5),
         faults.isolated("east"),
         patch.object(west.bodies["blobs"], "digests", side_effect=StoreError("down")),
     ):

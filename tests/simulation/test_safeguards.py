@@ -12,12 +12,12 @@ from siteswitch.guard.writes import Writer
 from siteswitch.journal.keeper import Keeper
 from siteswitch.journal.log import Log
 from siteswitch.operations import rejoin
-from siteswitch.operations.report import examine
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Failover, Rejoin, Switch
 from siteswitch.protocol.election import Candidate
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Condition, Revision, Write
+from siteswitch.recovery.report import examine
 from siteswitch.scribe import drain, promotion
 from siteswitch.scribe.promotion import Promotion
 from siteswitch_lab.simulation.clients import FILES, PAGES

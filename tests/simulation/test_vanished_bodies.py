@@ -6,8 +6,8 @@ from functools import partial
 import pytest
 
 from siteswitch.auditor import spot_checks
-from siteswitch.operations.report import vanished
 from siteswitch.protocol.cases import DAMAGE, Failover, Rejoin, Switch
+from siteswitch.recovery.report import vanished
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.cassandra_timestamps import PLAIN, removal_above
 from siteswitch_lab.simulation.clients import FILES, PAGES, Change

@@ -2,10 +2,10 @@
 
 import asyncio
 
-from siteswitch.catchup.rows import copy_rows
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.versions import pack
+from siteswitch.replication.rows import copy_rows
 from siteswitch.stores.connect import SiteStores
 from siteswitch.stores.sharded import Stores
 from siteswitch_lab.simulation.stores.casebook import MemoryCasebook

@@ -9,10 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 from siteswitch.config import Place, RowsConfig, Secret
+from siteswitch.runtime.retry import persist
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.connect import connect
 from siteswitch.stores.valkey import ValkeyCache
-from siteswitch.waiting import persist
 from siteswitch_lab.binaries import fetch_other
 
 

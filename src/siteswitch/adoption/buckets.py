@@ -7,9 +7,9 @@ from typing import Any
 from siteswitch.adoption.job import Job, Refusal, patiently
 from siteswitch.guard.originals import Bucket, Originals, is_reachable
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Head
+from siteswitch.runtime.tasks import each, each_by_size
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.wholeness import load_body
-from siteswitch.waiting import each, each_by_size
 
 _SMALL_BYTES = 1 << 20
 _PAGE = 1000

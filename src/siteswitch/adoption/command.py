@@ -7,11 +7,11 @@ from functools import partial
 from siteswitch.adoption import buckets, tables
 from siteswitch.adoption.job import Job, Refusal, patiently
 from siteswitch.config import Config
-from siteswitch.operations.repair.means import repair_writer
 from siteswitch.protocol.transactions import TABLE, table_of
+from siteswitch.recovery.repair.means import repair_writer
+from siteswitch.runtime.tasks import together
 from siteswitch.site.wiring import open_site
 from siteswitch.stores.postgres.tables import Tables
-from siteswitch.waiting import together
 
 _PAGE = 1_000
 

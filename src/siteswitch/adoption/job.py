@@ -4,17 +4,17 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
-from siteswitch import clock
 from siteswitch.guard.errors import InvalidRequest, OutcomeUnknown, Unavailable
 from siteswitch.guard.writes import Writer
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.peer import await_marks
 from siteswitch.protocol.journal import Lane
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime import clock
+from siteswitch.runtime.retry import persist
 from siteswitch.site import Site
 from siteswitch.stores.base import NotSent
 from siteswitch.stores.postgres.tables import Tables
-from siteswitch.waiting import persist
 
 T = TypeVar("T")
 

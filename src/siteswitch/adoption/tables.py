@@ -18,9 +18,10 @@ from siteswitch.protocol.cases import LOST
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.transactions import TABLE, table_of
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.batcher import batches
+from siteswitch.runtime.tasks import each, together
 from siteswitch.stores.postgres.columns import from_key, stripe
 from siteswitch.stores.postgres.tables import Table, Tables
-from siteswitch.waiting import batches, each, together
 
 _PAGE = 5_000
 _FIRST_PAGE = 50

@@ -14,7 +14,7 @@ from siteswitch.api.routing import Gate, Refusal
 from siteswitch.config import Config, Node, split_address
 from siteswitch.controller.desk import Desk
 from siteswitch.network.https import problem_response, server_tls
-from siteswitch.waiting import FAULTS
+from siteswitch.runtime.faults import FAULTS
 
 log = logging.getLogger(__name__)
 

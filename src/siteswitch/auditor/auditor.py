@@ -12,7 +12,6 @@ from functools import partial
 from itertools import product
 from typing import Any, Literal
 
-from siteswitch import clock
 from siteswitch.auditor import upkeep
 from siteswitch.auditor.feed import Feed
 from siteswitch.auditor.lanes import LaneRunner, run_cache_node
@@ -22,9 +21,12 @@ from siteswitch.auditor.sweep import Sweeper
 from siteswitch.auditor.throttle import throttled
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.keys import Key
-from siteswitch.protocol.messages import Call, Ping, StandAside, Suspect, Trouble, Troubles
+from siteswitch.protocol.messages import Call
+from siteswitch.protocol.messages.auditors import Ping, StandAside, Trouble, Troubles
+from siteswitch.protocol.messages.scrubbing import Suspect
+from siteswitch.runtime import clock
+from siteswitch.runtime.retry import repeat
 from siteswitch.site import Site
-from siteswitch.waiting import repeat
 
 log = logging.getLogger(__name__)
 _SILENT_S = 1.5
@@ -83,7 +85,7 @@ class Auditor:
         self._site, self._name = site, name
         self._heard_at = dict.fromkeys(site.config.places[site.name].auditors, clock.now())
         for stores in (site.stores, site.peer):
-            stores.bodies = throttled(stores.bodies)
+            stores.bodies.update(throttled(stores.bodies))
         self._feed = Feed(site)
         parts = product(LANES, range(len(site.stores.rows)), range(site.config.slices))
         self._lanes = [LaneRunner(site, self._feed, *part) for part in parts]

@@ -11,8 +11,8 @@ from itertools import takewhile
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.versions import Version, epoch_of, sequence_of
+from siteswitch.runtime.tasks import Signal
 from siteswitch.site import Site
-from siteswitch.waiting import Signal
 
 PACE_S = 0.05
 _KEPT_BATCHES = 200

@@ -15,21 +15,24 @@ from bisect import bisect_right
 from collections.abc import Sequence
 from functools import partial
 
-from siteswitch import clock
 from siteswitch.auditor.feed import PACE_S, Feed
 from siteswitch.auditor.rebuild import rebuild
-from siteswitch.catchup.ensure import BACKLOG, ensure, rest_s
-from siteswitch.catchup.tombstones import apply_tombstones, evictions_of, objects_of
 from siteswitch.journal.client import Collected
 from siteswitch.protocol.journal import Intent, Lane
 from siteswitch.protocol.ledger import Batch, Ledger
-from siteswitch.protocol.messages import Distrust
+from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.transactions import transaction_of
 from siteswitch.protocol.versions import Version, epoch_of, show
+from siteswitch.replication.ensure import BACKLOG, ensure, rest_s
+from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
+from siteswitch.runtime import clock
+from siteswitch.runtime.batcher import batches
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.retry import repeat
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import ObjectId, StoreError
 from siteswitch.stores.sharded import cache_name
-from siteswitch.waiting import FAULTS, batches, repeat, together
 
 _STUCK_S = 5.0
 _OVERDUE_S = 5.0

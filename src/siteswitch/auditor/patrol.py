@@ -7,12 +7,12 @@ import asyncio
 import logging
 from functools import partial
 
-from siteswitch import clock
 from siteswitch.auditor.strays import sift, unclaimed
 from siteswitch.config import BodyStore
+from siteswitch.runtime import clock
+from siteswitch.runtime.retry import persist
 from siteswitch.site import Site
 from siteswitch.stores.base import Garbage, ObjectId
-from siteswitch.waiting import persist
 
 log = logging.getLogger(__name__)
 _LEAST_REST_S = 3600

@@ -10,17 +10,17 @@ from functools import partial
 
 from siteswitch.auditor.moot import moot_among
 from siteswitch.auditor.rebuild_bodies import rebuild_bodies
-from siteswitch.catchup.rows import copy_rows
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Intent, Lane
 from siteswitch.protocol.keys import Head, Revision
-from siteswitch.protocol.messages import Distrust
+from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.versions import ORIGIN, Version
+from siteswitch.replication.rows import copy_rows
+from siteswitch.runtime.retry import persist
 from siteswitch.site import Site
 from siteswitch.stores.base import Rows
 from siteswitch.stores.losses import pages_of_losses
 from siteswitch.stores.sharded import cache_name
-from siteswitch.waiting import persist
 
 log = logging.getLogger(__name__)
 _PAGE = 5_000

@@ -5,15 +5,15 @@ from collections.abc import AsyncIterator
 from functools import partial
 
 from siteswitch.auditor.strays import unclaimed
-from siteswitch.catchup.bodies import intents_of
-from siteswitch.catchup.ensure import ensure
-from siteswitch.catchup.vanished import restore, unexplained, unwhole
 from siteswitch.config import BodyStore
 from siteswitch.protocol.keys import Head
 from siteswitch.protocol.versions import ORIGIN, Version
+from siteswitch.replication.bodies import intents_of
+from siteswitch.replication.ensure import ensure
+from siteswitch.replication.vanished import restore, unexplained, unwhole
+from siteswitch.runtime.retry import persist
 from siteswitch.site import Site
 from siteswitch.stores.base import Bodies, Garbage, ObjectId, StoreError
-from siteswitch.waiting import persist
 
 _RETRY_S = 60
 

@@ -9,14 +9,15 @@ import contextlib
 import logging
 from collections.abc import Collection, Iterable
 
-from siteswitch import clock, metrics
-from siteswitch.catchup.vanished import glance, heads_of_kind, restore, unexplained, unwhole
 from siteswitch.config import BodyStore
 from siteswitch.protocol.journal import HOLED
 from siteswitch.protocol.keys import Head, Key
+from siteswitch.replication.vanished import glance, heads_of_kind, restore, unexplained, unwhole
+from siteswitch.runtime import clock, metrics
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.wholeness import verified
-from siteswitch.waiting import FAULTS, together
 
 log = logging.getLogger(__name__)
 _KEYS_PER_S = 32

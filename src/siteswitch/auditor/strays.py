@@ -3,9 +3,9 @@
 from collections.abc import AsyncIterator, Sequence
 
 from siteswitch.config import BodyStore
+from siteswitch.runtime.tasks import each_streamed
 from siteswitch.stores.base import Claim, Garbage, ObjectId, Rows
 from siteswitch.stores.sharded import Stores
-from siteswitch.waiting import each_streamed
 
 _MOST_LEFT = 1000
 

@@ -8,8 +8,8 @@ write to the other site's store, which queues behind them, shows how that store 
 import asyncio
 import math
 
-from siteswitch import clock
 from siteswitch.config import BodyStore
+from siteswitch.runtime import clock
 from siteswitch.site import Site
 from siteswitch.stores.base import Busy, StoreError
 

@@ -11,13 +11,14 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import Any, TypeVar, cast
 
-from siteswitch import clock
 from siteswitch.config import BodyStore
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
+from siteswitch.runtime import clock
+from siteswitch.runtime.batcher import batches
+from siteswitch.runtime.tasks import each
 from siteswitch.site.pacing import Window
 from siteswitch.stores.base import Bodies, ObjectId, StoreError
-from siteswitch.waiting import batches, each
 
 T = TypeVar("T")
 

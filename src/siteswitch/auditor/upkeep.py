@@ -5,11 +5,11 @@ import contextlib
 import logging
 
 from siteswitch.config import BodyStore
-from siteswitch.protocol.messages import Marks
+from siteswitch.protocol.messages.scribes import Marks
 from siteswitch.protocol.versions import Version, sequence_of, show
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import Busy, StoreError
-from siteswitch.waiting import together
 
 log = logging.getLogger(__name__)
 _CACHE_GRACE = 200_000

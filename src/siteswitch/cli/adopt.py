@@ -27,7 +27,7 @@ def adopt(session: Session, names: tuple[str, ...], observe: bool, overwrite_sta
     from siteswitch.adoption import command
     from siteswitch.adoption.job import Refusal
     from siteswitch.guard.errors import GuardError
-    from siteswitch.waiting import FAULTS
+    from siteswitch.runtime.faults import FAULTS
 
     result: Json = {"mode": "observe" if observe else "remove" if remove else "adopt", "outcome": "done"}
     result |= {"reason": "", "tables": {}, "buckets": {}, "bypasses": [], "problems": []}

@@ -19,13 +19,17 @@ from siteswitch.operations.colleagues import CHANGES, Colleagues
 from siteswitch.operations.run import Ended, Run, notable
 from siteswitch.operations.status import Observer
 from siteswitch.protocol import cases
-from siteswitch.protocol import messages as m
 from siteswitch.protocol.cases import AnyOrder, Finding, FindingState, Lagging, Operation, Problem, Status
 from siteswitch.protocol.keys import Key
+from siteswitch.protocol.messages import Call
+from siteswitch.protocol.messages.auditors import Ping
+from siteswitch.protocol.messages.controllers import Changes, Start, Sync, Watch
+from siteswitch.protocol.messages.scrubbing import Digests, Sift
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.retry import persist, repeat
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
-from siteswitch.waiting import FAULTS, persist, repeat
 
 _RUNS_KEPT = 200
 _CLAIM_S = 5.0
@@ -52,21 +56,21 @@ class Controller:
         finally:
             site.tasks.cancel()
 
-    async def handle(self, call: m.Call[Any]) -> Any:
+    async def handle(self, call: Call[Any]) -> Any:
         match call:
-            case m.Ping():
+            case Ping():
                 return [id_ for id_, run in self._runs.items() if run.operation.outcome is None]
-            case m.Start(id_, order, who, only_copy):
+            case Start(id_, order, who, only_copy):
                 return await self._start_here(id_, order, who, only_copy)
-            case m.Watch(id_, revision, wait_s):
+            case Watch(id_, revision, wait_s):
                 return await self._watch_here(id_, revision, wait_s)
-            case m.Changes(cursor):
+            case Changes(cursor):
                 return await self._casebook.changes(cursor, CHANGES)
-            case m.Sync():
+            case Sync():
                 return await self._colleagues.pull()
-            case m.Digests(store, objects):
+            case Digests(store, objects):
                 return await self._site.stores.bodies[store].digests(objects)
-            case m.Sift(store, after, count):
+            case Sift(store, after, count):
                 return await sift(self._site.stores, store, after, count)
         raise Unreachable(f"a controller does not take {type(call).__name__}")
 
@@ -77,8 +81,8 @@ class Controller:
         if home == self.site or id_ in self._runs:
             return await self._start_here(id_, order, who, only_copy)
         try:
-            call = m.Start(id_, order, who, only_copy)
-            return await self._colleagues.call_peer(call, _CLAIM_S + 2, again=m.Start(id_, order, who, order.dry_run))
+            call = Start(id_, order, who, only_copy)
+            return await self._colleagues.call_peer(call, _CLAIM_S + 2, again=Start(id_, order, who, order.dry_run))
         except Unreachable as error:
             why = f"This must run at {home}, whose controllers do not answer."
             run = self._new_run(id_, order, who)
@@ -115,7 +119,7 @@ class Controller:
         if operation and (self._claimed(id_) or self._site.config.find(operation.controller)[0] == self.site):
             return await self._watch_here(id_, revision, wait_s)
         try:
-            return await self._colleagues.call_peer(m.Watch(id_, revision, min(wait_s, 1.0)), 3.0) or operation
+            return await self._colleagues.call_peer(Watch(id_, revision, min(wait_s, 1.0)), 3.0) or operation
         except Unreachable as error:
             if operation and operation.outcome:
                 return operation

@@ -13,7 +13,7 @@ from siteswitch.operations.run import Ended, Run
 from siteswitch.operations.status import Observer
 from siteswitch.operations.switch import abort, switch
 from siteswitch.protocol import cases
-from siteswitch.waiting import FAULTS
+from siteswitch.runtime.faults import FAULTS
 
 log = logging.getLogger(__name__)
 

@@ -12,12 +12,12 @@ from collections.abc import Awaitable, Callable
 import aiohttp
 import msgspec
 
-from siteswitch import clock
 from siteswitch.config import ConfigError, Hook
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import cases
 from siteswitch.protocol.cases import HookResult, Moment
+from siteswitch.runtime import clock
 
 _KEPT_BYTES = 300
 

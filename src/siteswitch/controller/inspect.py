@@ -11,12 +11,13 @@ from typing import Any
 from siteswitch.config import ConfigError
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.keys import Key
-from siteswitch.protocol.messages import Peek
+from siteswitch.protocol.messages.keepers import Peek
 from siteswitch.protocol.versions import show
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import is_whole, with_broken_links
-from siteswitch.waiting import FAULTS, together
 
 _TIMEOUT_S = 4.0
 _STORE_S = 45.0

@@ -5,17 +5,17 @@ It takes the journal's intents above the watermarks and looks for each in the st
 
 from collections.abc import Sequence
 
-from siteswitch.catchup.bodies import missing_bodies
-from siteswitch.catchup.tombstones import objects_of
 from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import Lagging, LaggingWrite
 from siteswitch.protocol.journal import DURABLE, Intent, Lane, Store
 from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.tips import Tips, newest, voting
 from siteswitch.protocol.versions import Version
+from siteswitch.replication.bodies import missing_bodies
+from siteswitch.replication.tombstones import objects_of
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores
-from siteswitch.waiting import together
 
 _MOST = 100_000
 

@@ -5,12 +5,12 @@ import logging
 import time
 from collections.abc import Callable, Mapping
 
-from siteswitch import clock
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.colleagues import Colleagues
 from siteswitch.operations.run import Run, notable
 from siteswitch.protocol import cases
 from siteswitch.protocol.cases import Operation
+from siteswitch.runtime import clock
 from siteswitch.site import Site
 
 log = logging.getLogger(__name__)

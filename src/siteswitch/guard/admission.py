@@ -5,15 +5,15 @@ import itertools
 import secrets
 from collections.abc import Sequence
 
-from siteswitch import clock
 from siteswitch.guard.errors import OutcomeUnknown, Unavailable, WrongSite
 from siteswitch.guard.lease import Lease
 from siteswitch.network.calls import NotDelivered, Restarting, Unreachable
 from siteswitch.protocol.journal import Fate, Intent
-from siteswitch.protocol.messages import Admitted, Intend, Settle
+from siteswitch.protocol.messages.scribes import Admitted, Intend, Settle
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime import clock
+from siteswitch.runtime.batcher import Batcher
 from siteswitch.site import Site
-from siteswitch.waiting import Batcher
 
 _CALL_S = 3.2
 _SLOW_S = 1.0

@@ -6,7 +6,7 @@ import contextlib
 from siteswitch.guard.lease import Lease
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.keys import Head, Key
-from siteswitch.protocol.messages import Suspect
+from siteswitch.protocol.messages.scrubbing import Suspect
 from siteswitch.site import Site
 
 _MOST_KEYS = 100

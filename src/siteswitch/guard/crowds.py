@@ -4,10 +4,11 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
 
-from siteswitch import clock
 from siteswitch.guard.lease import Lease
 from siteswitch.protocol.keys import Key
-from siteswitch.waiting import Batcher, Tasks
+from siteswitch.runtime import clock
+from siteswitch.runtime.batcher import Batcher
+from siteswitch.runtime.tasks import Tasks
 
 R = TypeVar("R")
 

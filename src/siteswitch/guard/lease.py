@@ -6,15 +6,17 @@ from collections import deque
 from collections.abc import Callable
 from hashlib import sha256
 
-from siteswitch import clock
 from siteswitch.guard.errors import Unavailable
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Entry
 from siteswitch.protocol.leases import Holder
-from siteswitch.protocol.messages import AwaitReaders, Renew
+from siteswitch.protocol.messages.keepers import Renew
+from siteswitch.protocol.messages.relays import AwaitReaders
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
+from siteswitch.runtime import clock
+from siteswitch.runtime.retry import repeat
+from siteswitch.runtime.tasks import Signal
 from siteswitch.site import Site
-from siteswitch.waiting import Signal, repeat
 
 _RENEW_S = 0.25
 _LISTEN_S = 0.02

@@ -9,12 +9,14 @@ from dataclasses import replace
 from typing import Any, TypeVar, cast
 
 from siteswitch.network.calls import NotDelivered, Unreachable
-from siteswitch.protocol import messages as m
 from siteswitch.protocol.keys import Head, Key, Revision, Verdict, Write
+from siteswitch.protocol.messages import Call
+from siteswitch.protocol.messages.auditors import Ping
+from siteswitch.protocol.messages.relays import Commit, ReadHeads, ReadRevisions, StoreFailure
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.retry import repeat
 from siteswitch.site import Site
 from siteswitch.stores.base import Floors, NotSent, Rows, StoreError
-from siteswitch.waiting import repeat
 
 R = TypeVar("R")
 
@@ -42,7 +44,7 @@ class _Relays:
         self._order = [list(dict.fromkeys([names[first], *others])) for first in firsts]
         site.tasks.spawn(repeat("looking for relays that are back", self._probe, 1))
 
-    async def call(self, shard: int, call: m.Call[R | m.StoreFailure], *, repeatable: bool = True) -> R | None:
+    async def call(self, shard: int, call: Call[R | StoreFailure], *, repeatable: bool = True) -> R | None:
         """None if no relay takes the call."""
         for relay in self._order[shard]:
             if relay in self._failed:
@@ -54,12 +56,12 @@ class _Relays:
                 if repeatable or isinstance(error, NotDelivered):
                     continue
                 raise StoreError(str(error)) from error
-            if isinstance(reply, m.StoreFailure):
+            if isinstance(reply, StoreFailure):
                 raise (NotSent if reply.not_sent else StoreError)(reply.reason)
             return reply
         return None
 
-    async def _call(self, relay: str, call: m.Call[R], repeatable: bool) -> R:
+    async def _call(self, relay: str, call: Call[R], repeatable: bool) -> R:
         """A slow database is waited for. A silent relay is not, if another can be asked the same."""
         network = self._site.network
         if not repeatable:
@@ -67,7 +69,7 @@ class _Relays:
         answer = self._site.tasks.spawn(network.call(relay, call, _CALL_S))
         try:
             while not (await asyncio.wait([answer], timeout=_SLOW_S))[0]:
-                await network.call(relay, m.Ping(), _PING_S)
+                await network.call(relay, Ping(), _PING_S)
             return answer.result()
         finally:
             answer.cancel()
@@ -75,7 +77,7 @@ class _Relays:
     async def _probe(self) -> None:
         for relay in list(self._failed):
             with contextlib.suppress(Unreachable):
-                await self._site.network.call(relay, m.Ping(), _PING_S)
+                await self._site.network.call(relay, Ping(), _PING_S)
                 del self._failed[relay]
 
 
@@ -89,19 +91,19 @@ class _PooledRows:
         return getattr(self._direct, name)
 
     async def heads(self, keys: Sequence[Key]) -> tuple[Floors, dict[Key, Head]]:
-        if reply := await self._relays.call(self._shard, m.ReadHeads(self._shard, list(keys))):
+        if reply := await self._relays.call(self._shard, ReadHeads(self._shard, list(keys))):
             return Floors(reply[0], reply[1]), {head.key: head for head in reply[2]}
         return await self._direct.heads(keys)
 
     async def revisions(self, versions: Sequence[Version]) -> list[Revision]:
-        reply = await self._relays.call(self._shard, m.ReadRevisions(self._shard, list(versions)))
+        reply = await self._relays.call(self._shard, ReadRevisions(self._shard, list(versions)))
         return await self._direct.revisions(versions) if reply is None else reply
 
     async def preview(self, write: Write, floors: Floors) -> Verdict:
-        call = m.Commit(self._shard, [write], (floors.tombstones, floors.rows), preview=True)
+        call = Commit(self._shard, [write], (floors.tombstones, floors.rows), preview=True)
         reply = await self._relays.call(self._shard, call)
         return reply[0] if reply else await self._direct.preview(write, floors)
 
     async def commit(self, writes: Sequence[Write], floors: Floors) -> list[Verdict]:
-        call = m.Commit(self._shard, list(writes), (floors.tombstones, floors.rows))
+        call = Commit(self._shard, list(writes), (floors.tombstones, floors.rows))
         return await self._relays.call(self._shard, call, repeatable=False) or await self._direct.commit(writes, floors)

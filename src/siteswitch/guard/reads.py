@@ -11,7 +11,6 @@ from functools import partial
 import msgspec
 from msgspec import Struct
 
-from siteswitch import clock
 from siteswitch.guard.alarm import Alarm
 from siteswitch.guard.errors import Missing, NotFound, Unavailable
 from siteswitch.guard.lease import Lease
@@ -19,11 +18,13 @@ from siteswitch.guard.transit import Transit
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Head, Key, Link, Revision
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime import clock
+from siteswitch.runtime.batcher import Batcher
+from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
 from siteswitch.stores.base import Cache, Floors, Rows, StoreError
 from siteswitch.stores.sharded import cache_name
 from siteswitch.stores.wholeness import broken_links, is_whole, load_body
-from siteswitch.waiting import Batcher, each
 
 _CACHED_BYTES = {"content": 256 << 10, "blobs": 64 << 10}
 _CACHED_DATA_BYTES = 256 << 10

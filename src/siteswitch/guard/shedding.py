@@ -6,9 +6,9 @@ Without it, a store that falls behind gets a queue longer than every timeout, an
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from siteswitch import clock
 from siteswitch.guard.errors import Unavailable
 from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
+from siteswitch.runtime import clock
 
 _JAMMED_S = 1.5
 _ALWAYS_ADMITTED = 16

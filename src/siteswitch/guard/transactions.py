@@ -11,18 +11,19 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
-from siteswitch import clock
 from siteswitch.guard.errors import InvalidRequest, OutcomeUnknown, Unavailable, asking_the_database
 from siteswitch.guard.writes import FENCED_S, Writer
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.keys import MAX_NAME_BYTES
-from siteswitch.protocol.messages import Read
+from siteswitch.protocol.messages.keepers import Read
 from siteswitch.protocol.transactions import MAX_ROWS, in_transaction, table_of
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime import clock
+from siteswitch.runtime.batcher import Batcher
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import Floors
-from siteswitch.waiting import Batcher, together
 
 R = TypeVar("R")
 OnLoop = Callable[[Callable[["Transactions"], Awaitable[Any]]], Awaitable[Any]]

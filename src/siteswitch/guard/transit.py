@@ -7,10 +7,10 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-from siteswitch import clock
 from siteswitch.protocol.journal import Lane
 from siteswitch.protocol.leases import Holder
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime import clock
 from siteswitch.site import Site
 
 T = TypeVar("T")

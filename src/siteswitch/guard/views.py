@@ -9,13 +9,13 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from siteswitch import clock
 from siteswitch.guard.errors import Unavailable, asking_the_database
 from siteswitch.guard.lease import Lease
 from siteswitch.protocol.journal import Fate
+from siteswitch.runtime import clock
+from siteswitch.runtime.batcher import Batcher
 from siteswitch.site import Site
 from siteswitch.stores.base import Floors
-from siteswitch.waiting import Batcher
 
 _PATIENCE_S = 1.0
 

@@ -9,7 +9,6 @@ from msgspec import Struct
 from msgspec.structs import replace
 from prometheus_client import Histogram
 
-from siteswitch import clock
 from siteswitch.guard.admission import Admission
 from siteswitch.guard.errors import ConditionFailed, NotFound, OutcomeUnknown, Overtaken, Refused, Unavailable
 from siteswitch.guard.lease import Lease
@@ -18,12 +17,15 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.payload import Payload
 from siteswitch.protocol.journal import STORES, UNCONFIRMED, Fate, Intent
 from siteswitch.protocol.keys import Key, Link, Result, Verdict, Write
-from siteswitch.protocol.messages import Confirm, Distrust
+from siteswitch.protocol.messages.scribes import Confirm, Distrust
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime import clock
+from siteswitch.runtime.batcher import Batcher
+from siteswitch.runtime.retry import persist
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import Floors, NodeSilent, NotSent, ObjectId, Rows, StoreError
 from siteswitch.stores.sharded import cache_name
-from siteswitch.waiting import Batcher, persist, together
 
 _MAX_IN_FLIGHT = 5_000
 FENCED_S = 2.0

@@ -7,16 +7,19 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from siteswitch import clock
 from siteswitch.config import Config
 from siteswitch.network.calls import Network, Unreachable
-from siteswitch.protocol import messages as m
 from siteswitch.protocol import quorum
 from siteswitch.protocol.journal import Entry, State
 from siteswitch.protocol.ledger import Batch, BrokenChain, Ledger
+from siteswitch.protocol.messages import Call
+from siteswitch.protocol.messages.keepers import AwaitCleared, Page, Peek, Read, Tip
+from siteswitch.protocol.messages.scribes import Amend
 from siteswitch.protocol.tips import Tips, decisive, newest, voting
 from siteswitch.protocol.versions import Version, show
-from siteswitch.waiting import Signal, Tasks, persist, repeat
+from siteswitch.runtime import clock
+from siteswitch.runtime.retry import persist, repeat
+from siteswitch.runtime.tasks import Signal, Tasks
 
 R = TypeVar("R")
 _FRESH_S = 1.5
@@ -37,7 +40,7 @@ class Journal:
         self.changed = Signal()
         self._tasks = tasks
         self._failed_at: dict[str, float] = {}
-        self._tips: dict[str, tuple[float, m.Tip]] = {}
+        self._tips: dict[str, tuple[float, Tip]] = {}
         self._read = Entry(0, 0, 0, 0)
         """The newest safe entry with a state that has been read."""
         self.round_trip_s = 0.0
@@ -45,7 +48,7 @@ class Journal:
 
     async def ask(
         self,
-        call: m.Call[R],
+        call: Call[R],
         timeout_s: float,
         enough: Callable[[dict[str, R]], bool] = lambda _: False,
         nodes: Sequence[str] | None = None,
@@ -75,16 +78,16 @@ class Journal:
             self._tasks.spawn(repeat(f"watching {keeper}", lambda k=keeper: self._peek(k), 0.2))  # type: ignore[misc]
 
     async def _peek(self, keeper: str) -> None:
-        self._note(keeper, await self.network.call(keeper, m.Peek(), _FRESH_S))
+        self._note(keeper, await self.network.call(keeper, Peek(), _FRESH_S))
 
-    def _note(self, keeper: str, tip: m.Tip) -> None:
+    def _note(self, keeper: str, tip: Tip) -> None:
         self._tips[keeper] = clock.now(), tip
         self.changed.notify()
 
-    async def survey(self, timeout_s: float = 1.0) -> dict[str, m.Tip]:
+    async def survey(self, timeout_s: float = 1.0) -> dict[str, Tip]:
         """Fresh tips from a quorum, or from whoever answers in time."""
         started = clock.now()
-        tips = await self.ask(m.Peek(), timeout_s, self.decisive)
+        tips = await self.ask(Peek(), timeout_s, self.decisive)
         if self.decisive(tips):
             self.round_trip_s = clock.now() - started
         for keeper, tip in tips.items():
@@ -92,10 +95,10 @@ class Journal:
         return voting(tips)
 
     async def refresh_nearest(self) -> None:
-        for keeper, tip in (await self.ask(m.Peek(), 0.1, bool)).items():
+        for keeper, tip in (await self.ask(Peek(), 0.1, bool)).items():
             self._note(keeper, tip)
 
-    def decisive(self, tips: dict[str, m.Tip]) -> bool:
+    def decisive(self, tips: dict[str, Tip]) -> bool:
         return decisive(self.places, tips)
 
     def is_full(self, voters: tuple[str, ...]) -> bool:
@@ -104,12 +107,12 @@ class Journal:
         return len(roomy) < len(self.tips) and not quorum.is_quorum(self.places, voters, roomy)
 
     @property
-    def tips(self) -> dict[str, m.Tip]:
+    def tips(self) -> dict[str, Tip]:
         """From the keepers that have answered lately."""
         return {keeper: tip for keeper, (at, tip) in self._tips.items() if clock.now() - at < _FRESH_S}
 
     @property
-    def tip(self) -> m.Tip:
+    def tip(self) -> Tip:
         """The newest known, however long ago. Nobody judges an entry by a state from before it."""
         tips = {keeper: tip for keeper, (_, tip) in self._tips.items() if tip.state}
         if not tips:
@@ -132,7 +135,7 @@ class Journal:
         assert state
         return state
 
-    async def amend(self, call: m.Amend, known_state: Callable[[], State | None] | None = None) -> Version:
+    async def amend(self, call: Amend, known_state: Callable[[], State | None] | None = None) -> Version:
         """Have the scribe change the state, and return the entry that holds the change."""
 
         async def attempt() -> Version:
@@ -151,14 +154,14 @@ class Journal:
             return quorum.is_quorum(self.places, voters, {keeper for keeper, cleared in replies.items() if cleared})
 
         async def attempt() -> None:
-            if not enough(await self.ask(m.AwaitCleared(version, 2.0), 3.0, enough)):
+            if not enough(await self.ask(AwaitCleared(version, 2.0), 3.0, enough)):
                 raise Unreachable("too few places confirm that readers know")
 
         await persist(attempt, timeout_s)
 
     # The chain.
 
-    async def read(self, call: m.Read) -> m.Page:
+    async def read(self, call: Read) -> Page:
         """From the nearest keeper that answers. One that fails goes to the back of the line for a while."""
         collected = None
         for keeper in sorted(self.keepers, key=lambda name: clock.now() - self._failed_at.get(name, -99) < 5):
@@ -178,7 +181,7 @@ class Journal:
             self._failed_at[keeper] = clock.now()
         raise collected or Unreachable("no keeper can be read")
 
-    def _note_read(self, page: m.Page) -> None:
+    def _note_read(self, page: Page) -> None:
         entry = next((entry for entry in reversed(page.entries) if entry.state and entry.version <= page.safe), None)
         if entry and entry.version > self._read.version:
             self._read = entry
@@ -186,8 +189,8 @@ class Journal:
 
     async def read_toward(self, ledger: Ledger, tips: Tips) -> Batch:
         """The next entries, safe or not, since the scribe may be dead. The nearest keeper may not have them yet."""
-        call = m.Read(ledger.read, wait_s=0.02, unsafe=True)
-        page: m.Page | None = await self.read(call)
+        call = Read(ledger.read, wait_s=0.02, unsafe=True)
+        page: Page | None = await self.read(call)
         if not (page and page.entries):
             page = await self.network.call(max(tips, key=lambda keeper: tips[keeper].last), call, 2.0)
         with contextlib.suppress(BrokenChain):
@@ -198,7 +201,7 @@ class Journal:
     async def follow(self, ledger: Ledger, *, pace_s: float = 0, unsafe: bool = False) -> AsyncIterator[Batch]:
         """Feed the ledger for ever. A batch comes at least every half second, and may be empty."""
         while True:
-            page = await self.read(m.Read(ledger.read, wait_s=0.5, unsafe=unsafe))
+            page = await self.read(Read(ledger.read, wait_s=0.5, unsafe=unsafe))
             try:
                 yield ledger.feed(page.entries)
             except BrokenChain as error:

@@ -9,18 +9,32 @@ import logging
 from collections import deque
 from typing import Any, Literal
 
-from siteswitch import clock, metrics
 from siteswitch.config import Config
 from siteswitch.journal.chain import Chain
 from siteswitch.journal.client import Journal
 from siteswitch.journal.log import Log
 from siteswitch.network.calls import Network, NotRunning, Unreachable
-from siteswitch.protocol import messages as m
 from siteswitch.protocol import quorum
 from siteswitch.protocol.contact import Contact
 from siteswitch.protocol.leases import LEASE_S, Grantor
+from siteswitch.protocol.messages import Call
+from siteswitch.protocol.messages.keepers import (
+    Append,
+    Appended,
+    AwaitCleared,
+    Gossip,
+    Grant,
+    Page,
+    Peek,
+    Promise,
+    Read,
+    Renew,
+    Tip,
+)
 from siteswitch.protocol.versions import Version, epoch_of
-from siteswitch.waiting import Signal, Tasks, repeat
+from siteswitch.runtime import clock, metrics
+from siteswitch.runtime.retry import repeat
+from siteswitch.runtime.tasks import Signal, Tasks
 
 log = logging.getLogger(__name__)
 _TICK_S = 0.25
@@ -46,7 +60,7 @@ class Keeper:
         self._heard_at = self._ticked_at = self._started_at = clock.now()
         self._changed = Signal()
         self._syncing: asyncio.Future[None] | None = None
-        self._early: deque[m.Append] = deque(maxlen=2_000)
+        self._early: deque[Append] = deque(maxlen=2_000)
         self._pulling: asyncio.Task[None] | None = None
         self._keep = config.retention.journal_records
         self._failed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -69,26 +83,26 @@ class Keeper:
         self._tasks.spawn(repeat("expiring leases", self._expire, 0.05))
         await repeat("gossip", self._tick, _TICK_S)
 
-    async def handle(self, call: m.Call[Any]) -> Any:
+    async def handle(self, call: Call[Any]) -> Any:
         match call:
-            case m.Append():
+            case Append():
                 return await self._append(call)
-            case m.Renew():
+            case Renew():
                 return await self._renew(call)
-            case m.AwaitCleared(version, wait_s):
+            case AwaitCleared(version, wait_s):
                 self._clear()
                 cleared = await self._changed.until(lambda: self._cleared >= version, wait_s)
                 await self._synced()
                 return cleared
-            case m.Read():
+            case Read():
                 return await self._read(call)
-            case m.Peek():
+            case Peek():
                 return await self._tip()
-            case m.Gossip(keeper, tick):
+            case Gossip(keeper, tick):
                 known = self._facts.peer_ticks.get(keeper, 0)
                 self._facts.peer_ticks[keeper] = max(known, tick)
                 return known, await self._tip()
-            case m.Promise(epoch, forced):
+            case Promise(epoch, forced):
                 self._forced |= forced
                 await self._changed.until(lambda: self._checked, 1.5 if forced else 0)
                 if granted := self._checked and quorum.may_promise(self._facts.promised, epoch):
@@ -120,12 +134,12 @@ class Keeper:
         if self._syncing:
             await asyncio.shield(self._syncing)
 
-    async def _tip(self) -> m.Tip:
+    async def _tip(self) -> Tip:
         health: Literal["voting", "checking", "amnesiac"]
         health = "amnesiac" if self._facts.amnesiac else "voting" if self._checked else "checking"
         chain, last, now = self._chain, self._chain.last, clock.now()
         attentive = self._is_attentive()
-        tip = m.Tip(
+        tip = Tip(
             health,
             self._facts.promised,
             chain.start,
@@ -151,19 +165,19 @@ class Keeper:
 
     # Entries.
 
-    async def _append(self, call: m.Append) -> m.Appended:
+    async def _append(self, call: Append) -> Appended:
         if not self._checked or call.epoch < self._facts.promised:
-            return m.Appended(self._facts.promised, 0)
+            return Appended(self._facts.promised, 0)
         self._heard_at = clock.now()
         if not self._take(call):
             self._early.append(call)
             self._pull_soon(call.entries[0].previous, call.epoch)
         last = self._chain.last.version
-        reply = m.Appended(self._facts.promised, last if epoch_of(last) == call.epoch else 0)
+        reply = Appended(self._facts.promised, last if epoch_of(last) == call.epoch else 0)
         await self._synced()
         return reply
 
-    def _take(self, call: m.Append) -> bool:
+    def _take(self, call: Append) -> bool:
         if call.entries or call.epoch > self._facts.promised:
             self._sync_soon()
         self._facts.promised = call.epoch
@@ -191,7 +205,7 @@ class Keeper:
             if not peers:
                 raise Unreachable("no peer has the missing entries")
             try:
-                page = await self._network.call(peers[0], m.Read(after, toward=target, limit=20_000), 2.5)
+                page = await self._network.call(peers[0], Read(after, toward=target, limit=20_000), 2.5)
             except Unreachable:
                 page = None
             if epoch_of(self._chain.last.version) > epoch:
@@ -209,7 +223,7 @@ class Keeper:
         early, self._early = sorted(self._early, key=lambda call: call.entries[0].version), deque(maxlen=2_000)
         self._early.extend(call for call in early if call.epoch >= self._facts.promised and not self._take(call))
 
-    async def _read(self, call: m.Read) -> m.Page | None:
+    async def _read(self, call: Read) -> Page | None:
         def end() -> Version:
             return call.toward or (self._chain.last.version if call.unsafe else self._facts.safe)
 
@@ -218,11 +232,11 @@ class Keeper:
             return None
         # A peer that asks for less than we have kept gets the first entry, to start afresh from.
         through = max(end(), self._facts.safe) if call.toward and end() <= self._chain.start else end()
-        return m.Page(self._chain.read(call.after, through, call.limit), self._chain.start, self._facts.safe)
+        return Page(self._chain.read(call.after, through, call.limit), self._chain.start, self._facts.safe)
 
     # Leases.
 
-    async def _renew(self, call: m.Renew) -> m.Grant | None:
+    async def _renew(self, call: Renew) -> Grant | None:
         chain = self._chain
 
         def news() -> bool:
@@ -266,7 +280,7 @@ class Keeper:
     async def _gossip(self, peer: str, tick: int) -> None:
         asked_at = clock.now()
         try:
-            _, tip = await self._network.call(peer, m.Gossip(self._name, tick), 2.0)
+            _, tip = await self._network.call(peer, Gossip(self._name, tick), 2.0)
         except NotRunning:
             self._contact.not_running(peer, clock.now())
             return
@@ -285,7 +299,7 @@ class Keeper:
     async def _check_against_peers(self) -> None:
         """Start voting if the peers show that this disk is the latest, or once they have made up for what it forgot."""
         places, facts, waited_s = self._journal.places, self._facts, clock.now() - self._started_at
-        replies = await self._journal.ask(m.Gossip(self._name, 0), timeout_s=1.0, nodes=self._peers)
+        replies = await self._journal.ask(Gossip(self._name, 0), timeout_s=1.0, nodes=self._peers)
         self._gossiped_at = dict.fromkeys(replies, clock.now())
         heard = [clock.now() - tip.silent_s for _, tip in replies.values() if tip.health == "voting"]
         known = max((tick for tick, _ in replies.values()), default=0)

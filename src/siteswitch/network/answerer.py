@@ -26,8 +26,8 @@ from siteswitch.network.frames import (
     encode,
     tls_context,
 )
-from siteswitch.protocol.messages import CALLS
-from siteswitch.stores.base import StoreError
+from siteswitch.protocol.messages.catalog import CALLS
+from siteswitch.runtime.faults import Fault
 
 LEAVE_S = 2.5
 
@@ -97,7 +97,7 @@ class _Answerer(Framed):
                     raise Unreachable(refusal)
                 self.queue(REPLY, number, reply)
         except Exception as error:
-            if not isinstance(error, Unreachable | StoreError):
+            if not isinstance(error, Fault):
                 log.exception("A call failed")
             self.queue(FAILURE, number, repr(error)[:1000].encode(errors="replace"))
 

@@ -4,9 +4,10 @@ from collections.abc import Awaitable, Callable
 from typing import Any, Protocol
 
 from siteswitch.protocol.messages import Call, Reply
+from siteswitch.runtime.faults import Fault
 
 
-class Unreachable(Exception):
+class Unreachable(Fault):
     """No reply came. The call may or may not have been carried out."""
 
 

@@ -8,7 +8,8 @@ from siteswitch.controller.controller import Controller
 from siteswitch.guard.errors import WrongSite
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.hand import Hand
-from siteswitch.protocol.messages import Call, Examine, Repair
+from siteswitch.protocol.messages import Call
+from siteswitch.protocol.messages.recovery import Examine, Repair
 from siteswitch.relay.relay import Relay
 from siteswitch.scribe.scribe import Scribe
 from siteswitch.site import Site

@@ -3,12 +3,14 @@
 import asyncio
 from functools import partial
 
-from siteswitch import clock
 from siteswitch.network.calls import NotDelivered, Unreachable
-from siteswitch.protocol import messages as m
+from siteswitch.protocol.messages import Call, Reply
+from siteswitch.protocol.messages.auditors import Ping
+from siteswitch.protocol.messages.controllers import Changes, Sync
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime import clock
+from siteswitch.runtime.retry import repeat
 from siteswitch.site import Site
-from siteswitch.waiting import repeat
 
 CHANGES = 10_000
 _SILENT_S = 2.0
@@ -31,7 +33,7 @@ class Colleagues:
 
     async def _ping(self, name: str) -> None:
         asked_at = clock.now()
-        self._heard[name] = asked_at, await self._site.network.call(name, m.Ping(), _SILENT_S)
+        self._heard[name] = asked_at, await self._site.network.call(name, Ping(), _SILENT_S)
 
     def answers(self, controller: str) -> bool:
         return controller in self._heard and clock.now() - self._heard[controller][0] < _SILENT_S
@@ -48,7 +50,7 @@ class Colleagues:
         here = self._site.config.places[self._site.name].controllers
         return next(name for name in here if name == self._name or self.answers(name)) == self._name
 
-    async def call_peer(self, call: m.Call[m.Reply], timeout_s: float, again: m.Call[m.Reply] | None = None) -> m.Reply:
+    async def call_peer(self, call: Call[Reply], timeout_s: float, again: Call[Reply] | None = None) -> Reply:
         """`again` is sent in place of `call` once that may have been delivered."""
         error: Unreachable = NotDelivered(f"no controller at {self._site.peer_name} answers")
         for name in filter(self.answers, self._site.config.places[self._site.peer_name].controllers):
@@ -69,7 +71,7 @@ class Colleagues:
             if (distrusted := self._site.journal.state.sites[self._site.name].required.get("rows")) != self._distrusted:
                 self._cursor, self._distrusted = "", distrusted
             while True:
-                cursor, operations, findings = await self.call_peer(m.Changes(self._cursor), 10.0)
+                cursor, operations, findings = await self.call_peer(Changes(self._cursor), 10.0)
                 await self._casebook.record(findings)
                 for operation in operations:
                     await self._casebook.save(operation)
@@ -79,4 +81,4 @@ class Colleagues:
 
     async def exchange(self) -> None:
         await self.pull()
-        await self.call_peer(m.Sync(), 120.0)
+        await self.call_peer(Sync(), 120.0)

@@ -6,18 +6,18 @@ from typing import Literal
 from msgspec.structs import replace
 
 from siteswitch.guard.errors import GuardError, OutcomeUnknown
-from siteswitch.operations.repair.means import Means, is_conflict_over, repair_writer, request_for
-from siteswitch.operations.repair.tables import change_for, write_rows
 from siteswitch.operations.run import Ended, Run
 from siteswitch.payload import Payload
 from siteswitch.protocol import cases
 from siteswitch.protocol.keys import Condition, Key, Revision, Write
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
+from siteswitch.recovery.repair.means import Means, is_conflict_over, repair_writer, request_for
+from siteswitch.recovery.repair.tables import change_for, write_rows
+from siteswitch.runtime.faults import FAULTS
 from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import load_body
-from siteswitch.waiting import FAULTS
 
 Sides = tuple[Version, Payload, Payload | Literal["missing"] | None]
 """A conflict's version and bytes, and the key's current bytes: None if it is deleted, `missing` if it is dangling."""

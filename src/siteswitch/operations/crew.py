@@ -9,7 +9,8 @@ from typing import cast
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.hand import Hand
-from siteswitch.protocol.messages import Call, Ping, Reply
+from siteswitch.protocol.messages import Call, Reply
+from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.site import Site
 
 log = logging.getLogger(__name__)

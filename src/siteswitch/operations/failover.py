@@ -4,18 +4,21 @@ import contextlib
 from functools import partial
 
 from siteswitch.operations.moves import OPEN_S, await_scribe, bodies_answer, check_whole, expect_epoch, follow
-from siteswitch.operations.report.window import WindowReader
-from siteswitch.operations.report.write import write_report
+from siteswitch.operations.report import write_report
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status import Observer
 from siteswitch.protocol import cases, quorum
-from siteswitch.protocol import messages as m
 from siteswitch.protocol.election import Mandate, Refusal, Undecided
 from siteswitch.protocol.journal import State
+from siteswitch.protocol.messages.keepers import Peek
+from siteswitch.protocol.messages.moves import Progress, Seize
+from siteswitch.protocol.messages.scribes import Reported
 from siteswitch.protocol.tips import remembering
+from siteswitch.recovery.report.window import WindowReader
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.retry import persist, repeat
 from siteswitch.scribe.election import look
 from siteswitch.site import Site
-from siteswitch.waiting import FAULTS, persist, repeat
 
 _ALIVE_S = 0.5
 _NOTICED_S = 1.5
@@ -35,14 +38,14 @@ async def failover(run: Run, order: cases.Failover, observer: Observer) -> Ended
     reader = WindowReader(site)
     reading = site.tasks.spawn(repeat("reading ahead for the report", reader.read_ahead, _READ_AHEAD_S))
     try:
-        progress = await follow(run, partial(m.Seize, operation.id, order.confirm_down, order.expect_epoch), OPEN_S)
+        progress = await follow(run, partial(Seize, operation.id, order.confirm_down, order.expect_epoch), OPEN_S)
     finally:
         reading.cancel()
         del reading  # Its traceback would keep the first window in memory throughout the report.
     return await _failure(run, progress) or await _report(run, reader)
 
 
-async def _failure(run: Run, progress: m.Progress | None) -> Ended | None:
+async def _failure(run: Run, progress: Progress | None) -> Ended | None:
     """How it ended, unless this site now writes."""
     site, operation = run.site, run.operation
     if progress and progress.outcome == "refused" and site.journal.state.operation != operation.id:
@@ -81,7 +84,7 @@ async def _report(run: Run, reader: WindowReader) -> Ended:
         operation.complete = not doubt
         operation.resume["doubt"] = doubt
         await run.save()
-        await persist(lambda: site.journal.amend(m.Reported(site.name, operation.id)), 60)
+        await persist(lambda: site.journal.amend(Reported(site.name, operation.id)), 60)
     lines = sum((await run.count([operation.id], by="finding")).values())
     next_step = _after_the_report(site)
     earlier_open = [
@@ -124,7 +127,7 @@ async def _check_failover(run: Run, order: cases.Failover) -> None:
     site, journal = run.site, run.site.journal
     if site.name in order.confirm_down:
         raise Ended("refused", f"{site.name} cannot both be down and take over.")
-    tips = await journal.ask(m.Peek(), 1.5, lambda tips: quorum.is_quorum(journal.places, tuple(journal.places), tips))
+    tips = await journal.ask(Peek(), 1.5, lambda tips: quorum.is_quorum(journal.places, tuple(journal.places), tips))
     answering = quorum.holding(journal.places, remembering(tips))
     silent = [place for place in journal.places if place not in (*answering, *order.confirm_down)]
     if len(answering) < 2 and site.name not in answering:

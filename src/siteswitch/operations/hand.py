@@ -5,14 +5,15 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any
 
-from siteswitch import clock
 from siteswitch.guard.writes import Writer
 from siteswitch.network.calls import Unreachable
-from siteswitch.operations.repair.means import Means, repair_writer
-from siteswitch.operations.repair.page import repair_keys
-from siteswitch.operations.report.examine import examine
 from siteswitch.protocol.cases import Finding
-from siteswitch.protocol.messages import Call, Examine, Repair
+from siteswitch.protocol.messages import Call
+from siteswitch.protocol.messages.recovery import Examine, Repair
+from siteswitch.recovery.repair.means import Means, repair_writer
+from siteswitch.recovery.repair.page import repair_keys
+from siteswitch.recovery.report.examine import examine
+from siteswitch.runtime import clock
 from siteswitch.site import Site
 
 _IDLE_S = 1.0

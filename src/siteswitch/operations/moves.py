@@ -10,13 +10,14 @@ import contextlib
 from collections.abc import Callable
 from functools import partial
 
-from siteswitch import clock
 from siteswitch.network.calls import NotDelivered, Unreachable
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import cases
-from siteswitch.protocol import messages as m
 from siteswitch.protocol.journal import DURABLE, HOLED, State, whole_through
-from siteswitch.waiting import FAULTS
+from siteswitch.protocol.messages import Call
+from siteswitch.protocol.messages.moves import Inquire, Progress
+from siteswitch.runtime import clock
+from siteswitch.runtime.faults import FAULTS
 
 MAX_PAUSE_S = 60.0
 _SCRIBE_SILENT_S = 3.0
@@ -61,7 +62,7 @@ async def _choose_scribe(run: Run) -> str | None:
     """The one that already has this move; else, unless resuming, the one in office or the first that answers."""
     site = run.site
     scribes = list(site.config.places[site.name].scribes)
-    ask = partial(site.journal.ask, m.Inquire(run.operation.id), nodes=scribes)
+    ask = partial(site.journal.ask, Inquire(run.operation.id), nodes=scribes)
     # A frozen one is soon passed over, but only for another that answers.
     replies = await ask(0.5) or await ask(_SCRIBE_SILENT_S, bool)
     if knows := [scribe for scribe in scribes if replies.get(scribe)]:
@@ -73,7 +74,7 @@ async def _choose_scribe(run: Run) -> str | None:
     return site.journal.state.scribe if site.journal.state.scribe in replies else min(replies, key=scribes.index)
 
 
-async def follow(run: Run, call: Callable[[str, bool], m.Call[m.Progress]], patience_s: float) -> m.Progress | None:
+async def follow(run: Run, call: Callable[[str, bool], Call[Progress]], patience_s: float) -> Progress | None:
     """The move's end; or the last word of it, if the scribe falls silent or takes too long."""
     scribe, progress = await _choose_scribe(run), None
     started = heard_at = clock.now()
@@ -86,7 +87,7 @@ async def follow(run: Run, call: Callable[[str, bool], m.Call[m.Progress]], pati
             break
         except Unreachable:
             with contextlib.suppress(Unreachable):
-                if not await run.site.network.call(scribe, m.Inquire(run.operation.id), 1.5):
+                if not await run.site.network.call(scribe, Inquire(run.operation.id), 1.5):
                     break
             continue
         heard_at = clock.now()

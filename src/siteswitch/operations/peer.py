@@ -4,17 +4,20 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Iterable
 
-from siteswitch import clock
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.run import Run, counted
 from siteswitch.protocol.cases import CHECK, REPAIR, SAVE
 from siteswitch.protocol.journal import LANES, Lane, whole_through
-from siteswitch.protocol.messages import Distrust, Troubles
+from siteswitch.protocol.messages.auditors import Troubles
+from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.versions import Version, sequence_of
+from siteswitch.runtime import clock
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.retry import persist
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.sharded import Stores
-from siteswitch.waiting import FAULTS, persist, together
 
 UNREACHABLE_S = 15.0
 _DURABLE: tuple[Lane, ...] = ("tombstones", "rows", "content", "blobs")

@@ -4,11 +4,11 @@ import contextlib
 from collections.abc import Iterable
 
 from siteswitch.operations.peer import await_peer, usable_peer
-from siteswitch.operations.repair.passes import open_count, repair_all
+from siteswitch.operations.repair import open_count, repair_all
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.protocol import cases
 from siteswitch.protocol.journal import State
-from siteswitch.waiting import FAULTS
+from siteswitch.runtime.faults import FAULTS
 
 
 async def reconcile(run: Run, order: cases.Reconcile, begun_on: Iterable[str] = ()) -> Ended:

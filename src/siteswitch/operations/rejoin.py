@@ -4,20 +4,21 @@ import asyncio
 import contextlib
 from itertools import product
 
-from siteswitch.catchup.bodies import body_size, copy_body, intents_of, missing_bodies
-from siteswitch.catchup.rows import copy_rows
-from siteswitch.catchup.tombstones import lose
 from siteswitch.operations.peer import UNREACHABLE_S, await_peer, usable_peer
 from siteswitch.operations.reconcile import as_writer, reconcile
-from siteswitch.operations.repair.means import SMALL_BYTES
-from siteswitch.operations.repair.passes import open_count, repair_all
-from siteswitch.operations.report.examine import finding_of
+from siteswitch.operations.repair import open_count, repair_all
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import cases
 from siteswitch.protocol.journal import Intent, Loss, State
 from siteswitch.protocol.versions import Version
+from siteswitch.recovery.repair.means import SMALL_BYTES
+from siteswitch.recovery.report.examine import finding_of
+from siteswitch.replication.bodies import body_size, copy_body, intents_of, missing_bodies
+from siteswitch.replication.rows import copy_rows
+from siteswitch.replication.tombstones import lose
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.tasks import each_by_size
 from siteswitch.stores.losses import pages_of_losses
-from siteswitch.waiting import FAULTS, each_by_size
 
 _PAGE = 1_000
 _LOSSES_PAGE = 20_000

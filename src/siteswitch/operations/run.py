@@ -9,16 +9,17 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from siteswitch import clock
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.colleagues import Colleagues
 from siteswitch.protocol.cases import Operation, Outcome, Step
 from siteswitch.protocol.journal import State
-from siteswitch.protocol.messages import Standing
+from siteswitch.protocol.messages.scribes import Standing
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime import clock
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.tasks import Signal
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
-from siteswitch.waiting import FAULTS, Signal
 
 log = logging.getLogger(__name__)
 

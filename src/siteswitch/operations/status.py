@@ -10,7 +10,6 @@ from array import array
 from collections import deque
 from functools import partial
 
-from siteswitch import clock
 from siteswitch.operations.colleagues import Colleagues
 from siteswitch.operations.peer import why_stuck
 from siteswitch.operations.pulses import Pulses
@@ -21,8 +20,10 @@ from siteswitch.protocol.journal import DURABLE, HOLED, STORES, Intent, Lane, St
 from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.tips import newest
 from siteswitch.protocol.versions import Version, sequence_of
+from siteswitch.runtime import clock
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.retry import repeat
 from siteswitch.site import Site
-from siteswitch.waiting import FAULTS, repeat
 
 _WRITES_KEPT = 200_000
 _MOST_UNREAD = 20_000

@@ -3,15 +3,15 @@
 import asyncio
 from functools import partial
 
-from siteswitch import clock
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.moves import MAX_PAUSE_S, await_scribe, bodies_answer, check_whole, expect_epoch, follow
 from siteswitch.operations.run import Ended, Run, counted, notable
 from siteswitch.operations.status import Observer
 from siteswitch.protocol import cases
-from siteswitch.protocol import messages as m
 from siteswitch.protocol.journal import DURABLE, State, Store
-from siteswitch.waiting import persist
+from siteswitch.protocol.messages.moves import Inherit, Inquire, Progress
+from siteswitch.runtime import clock
+from siteswitch.runtime.retry import persist
 
 
 async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
@@ -31,11 +31,11 @@ async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
     epoch = int(operation.resume["epoch"]) if "epoch" in operation.resume else None
     order = cases.Switch(order.to, min(order.max_pause_s, MAX_PAUSE_S), order.drain_timeout_s, epoch)
     patience_s = order.drain_timeout_s + order.max_pause_s
-    progress = await follow(run, partial(m.Inherit, operation.id, order), patience_s)
+    progress = await follow(run, partial(Inherit, operation.id, order), patience_s)
     return await _how_it_ended(run, progress, epoch)
 
 
-async def _how_it_ended(run: Run, progress: m.Progress | None, epoch: int | None) -> Ended:
+async def _how_it_ended(run: Run, progress: Progress | None, epoch: int | None) -> Ended:
     site, operation = run.site, run.operation
     fenced = any(step.name == cases.FENCE for step in operation.steps)
     if progress and progress.outcome == "done":
@@ -79,13 +79,13 @@ def _moved(run: Run, happened: str) -> Ended:
     return Ended("done", happened)
 
 
-async def _bar(run: Run, deadline: float) -> dict[str, m.Progress]:
+async def _bar(run: Run, deadline: float) -> dict[str, Progress]:
     """Our scribe may only be frozen, and carry on when it wakes. So tell the old site's not to hand over to it.
 
     Returns the word of each that will not, or has done with it. One that restarts forgets, but it then opens a new
     epoch, and a switch holds only for the epoch that it was checked in.
     """
-    site, call = run.site, m.Inquire(run.operation.id, cancel=True)
+    site, call = run.site, Inquire(run.operation.id, cancel=True)
     scribes = [name for place in site.config.places.values() for name in place.scribes]
     while True:
         told = await site.journal.ask(call, 1.5, lambda told: site.journal.state.scribe in told, scribes)
@@ -99,7 +99,7 @@ async def abort(run: Run) -> Ended:
     run.step("end the drain")
     for operation in await notable(run.site):
         if isinstance(operation.order, cases.Switch) and operation.outcome is None:
-            call = m.Inquire(operation.id, cancel=not run.operation.order.dry_run)
+            call = Inquire(operation.id, cancel=not run.operation.order.dry_run)
             scribes = list(run.site.config.places[operation.order.to].scribes)
             replies = await run.site.journal.ask(call, 1.5, nodes=scribes)
             moved = run.site.journal.state.operation == operation.id
@@ -128,7 +128,7 @@ async def _check_standby(run: Run, state: State) -> None:
     if flaw := await site.stores.flaw():
         raise Ended("refused", f"{site.name} cannot take over: {flaw}.", "Run `adopt`.")
     try:
-        await site.network.call(state.scribe, m.Inquire(""), 2.0)
+        await site.network.call(state.scribe, Inquire(""), 2.0)
     except Unreachable as error:
         next_step = f"If {state.writer} is lost, use `failover`."
         raise Ended("refused", f"{state.writer}'s scribe does not answer.", next_step) from error

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from siteswitch.protocol import quorum
 from siteswitch.protocol.journal import PendingFailover, SiteState, State, whole_through
-from siteswitch.protocol.messages import Tip
+from siteswitch.protocol.messages.keepers import Tip
 from siteswitch.protocol.tips import Tips, decisive, newest, remembering, voting
 from siteswitch.protocol.versions import Version, pack, sequence_of
 

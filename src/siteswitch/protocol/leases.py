@@ -16,7 +16,7 @@ from typing import Literal
 from siteswitch.protocol import quorum
 from siteswitch.protocol.journal import Entry, Fate, Intent, State
 from siteswitch.protocol.keys import Key
-from siteswitch.protocol.messages import Grant, Renew
+from siteswitch.protocol.messages.keepers import Grant, Renew
 from siteswitch.protocol.versions import ORIGIN, Version
 
 LEASE_S = 3.0

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from siteswitch.protocol import quorum
-from siteswitch.protocol.messages import Tip
+from siteswitch.protocol.messages.keepers import Tip
 
 Tips = Mapping[str, Tip]
 """By keeper."""

@@ -4,15 +4,19 @@ import asyncio
 import secrets
 from typing import Any
 
-from siteswitch import clock
 from siteswitch.guard.lease import KeeperLink
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol import messages as m
 from siteswitch.protocol.journal import Entry
 from siteswitch.protocol.leases import Holder, Sublessor
+from siteswitch.protocol.messages import Call
+from siteswitch.protocol.messages.auditors import Ping
+from siteswitch.protocol.messages.keepers import Grant, Renew
+from siteswitch.protocol.messages.relays import AwaitReaders, Commit, ReadHeads, ReadRevisions
 from siteswitch.relay.pool import Pool
+from siteswitch.runtime import clock
+from siteswitch.runtime.retry import repeat
+from siteswitch.runtime.tasks import Signal
 from siteswitch.site import Site
-from siteswitch.waiting import Signal, repeat
 
 _ROUND_S = 0.025
 """Guards ask again as soon as they are answered, so this bounds their calls."""
@@ -39,15 +43,15 @@ class Relay:
         finally:
             self._site.tasks.cancel()
 
-    async def handle(self, call: m.Call[Any]) -> Any:
+    async def handle(self, call: Call[Any]) -> Any:
         match call:
-            case m.Renew():
+            case Renew():
                 return await self._renew(call)
-            case m.ReadHeads() | m.ReadRevisions() | m.Commit():
+            case ReadHeads() | ReadRevisions() | Commit():
                 return await self._pools[call.shard].answer(call)
-            case m.Ping():
+            case Ping():
                 return []
-            case m.AwaitReaders(version, voters):
+            case AwaitReaders(version, voters):
                 return await self._site.journal.await_cleared(version, voters, _CLEARED_S)
         raise Unreachable(f"a relay does not take {type(call).__name__}")
 
@@ -61,7 +65,7 @@ class Relay:
         self._round += 1
         self._next_round.notify()
 
-    async def _renew(self, call: m.Renew) -> m.Grant | None:
+    async def _renew(self, call: Renew) -> Grant | None:
         arrived_at, round_, holder, grantor = clock.now(), self._round, self._holder, self._sublessor.grantor
         grantor.confirm(call.holder, call.seen)
         self._keepers.confirm(call.seen)

@@ -7,9 +7,9 @@ above them, so any store that has not got that far is copied in full.
 
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.versions import Version, epoch_of
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import Extent
-from siteswitch.waiting import together
 
 
 async def newest_safe(site: Site) -> Version:

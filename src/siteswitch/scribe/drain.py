@@ -9,18 +9,19 @@ import math
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from siteswitch import clock
-from siteswitch.catchup.ensure import ensure
-from siteswitch.catchup.tombstones import apply_tombstones, evictions_of, objects_of
 from siteswitch.config import BodyStore
 from siteswitch.protocol.journal import Intent, Lane
 from siteswitch.protocol.ledger import Batch, Ledger
-from siteswitch.protocol.messages import StandAside
+from siteswitch.protocol.messages.auditors import StandAside
 from siteswitch.protocol.versions import Version
+from siteswitch.replication.ensure import ensure
+from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
+from siteswitch.runtime import clock
+from siteswitch.runtime.retry import persist, repeat
+from siteswitch.runtime.tasks import Signal, Tasks, together
 from siteswitch.scribe.prefetch import Prefetch
 from siteswitch.site import Site
 from siteswitch.stores.sharded import cache_name
-from siteswitch.waiting import Signal, Tasks, persist, repeat, together
 
 _POLL_S = 0.004
 _GATHER_S = 0.025

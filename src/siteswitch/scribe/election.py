@@ -1,10 +1,10 @@
 """Opening an epoch by asking for promises, which seals every earlier one. `protocol/election.py` has the rules."""
 
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol import messages as m
 from siteswitch.protocol import quorum
 from siteswitch.protocol.election import Ballot, Mandate, Refusal, Undecided
 from siteswitch.protocol.journal import Entry, whole_through
+from siteswitch.protocol.messages.keepers import Append, Appended, Peek, Promise
 from siteswitch.protocol.tips import newest
 from siteswitch.protocol.versions import Version
 from siteswitch.scribe.bridging import bridge, highest_epoch, newest_safe
@@ -19,7 +19,7 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
         ballot = await look(site, mandate)
         await _check_kept(site, ballot)
         epoch = ballot.epoch(await highest_epoch(site) if ballot.doubt else 0)
-        tip, before = ballot.count(await site.journal.ask(m.Promise(epoch, ballot.forced), _TIMEOUT_S, ballot.is_won))
+        tip, before = ballot.count(await site.journal.ask(Promise(epoch, ballot.forced), _TIMEOUT_S, ballot.is_won))
     except Undecided as error:
         raise Unreachable(str(error)) from error
     base = await bridge(site, before, tip.last) if ballot.doubt else tip.last
@@ -29,7 +29,7 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
     opening = term.opening(afresh=base != tip.last)
     if not ballot.forced and state.voters != before.voters:
         term.widened = True
-        await _tell_old_voters(site, before.voters, m.Append(epoch, [opening], 0))
+        await _tell_old_voters(site, before.voters, Append(epoch, [opening], 0))
     term.start()
     return term
 
@@ -38,10 +38,10 @@ async def look(site: Site, mandate: Mandate) -> Ballot:
     """It changes nothing."""
     candidate = site.candidate(mandate)
     known: Version = 0
-    tips = await site.journal.ask(m.Peek(), _TIMEOUT_S, lambda tips: candidate.is_certain(tips, known))
+    tips = await site.journal.ask(Peek(), _TIMEOUT_S, lambda tips: candidate.is_certain(tips, known))
     if any(tip.unvouched for tip in tips.values()):
         known = await newest_safe(site)
-        tips = await site.journal.ask(m.Peek(), _TIMEOUT_S, lambda tips: candidate.is_certain(tips, known))
+        tips = await site.journal.ask(Peek(), _TIMEOUT_S, lambda tips: candidate.is_certain(tips, known))
     return candidate.stand(tips, known)
 
 
@@ -52,11 +52,11 @@ async def _check_kept(site: Site, ballot: Ballot) -> None:
         raise Refusal(f"{site.name} was given up on, and has no whole copy until it has rejoined")
 
 
-async def _tell_old_voters(site: Site, voters: tuple[str, ...], call: m.Append) -> None:
+async def _tell_old_voters(site: Site, voters: tuple[str, ...], call: Append) -> None:
     """They must hold a change of voters before anyone else sees it, or both sets could act apart."""
     places = site.journal.places
 
-    def enough(replies: dict[str, m.Appended]) -> bool:
+    def enough(replies: dict[str, Appended]) -> bool:
         return quorum.is_quorum(places, voters, {keeper for keeper, reply in replies.items() if reply.held})
 
     keepers = [keeper for place in voters for keeper in places.get(place, ())]

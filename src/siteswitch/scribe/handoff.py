@@ -11,20 +11,21 @@ import logging
 
 from msgspec.structs import replace
 
-from siteswitch import clock
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import cases
-from siteswitch.protocol import messages as m
 from siteswitch.protocol.cases import Switch
 from siteswitch.protocol.election import opening_version
 from siteswitch.protocol.journal import State, whole_through
+from siteswitch.protocol.messages.moves import Handoff, Inquire, Yield
 from siteswitch.protocol.versions import sequence_of
+from siteswitch.runtime import clock
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.tasks import Tasks
 from siteswitch.scribe.drain import Drain, clear_the_way
 from siteswitch.scribe.move import Move
 from siteswitch.scribe.promotion import settle
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
-from siteswitch.waiting import FAULTS, Tasks
 
 log = logging.getLogger(__name__)
 _STRAGGLER_S = 0.1
@@ -45,7 +46,7 @@ def _budget_s(site: Site, order: Switch) -> float:
     return order.max_pause_s - max(min(order.max_pause_s / 2, 3.0), 2.5 * site.journal.round_trip_s)
 
 
-async def hand_over(site: Site, term: Term) -> m.Handoff:
+async def hand_over(site: Site, term: Term) -> Handoff:
     """The old scribe's part, once it has stopped admitting."""
     started = clock.now()
     if term.open:
@@ -53,17 +54,17 @@ async def hand_over(site: Site, term: Term) -> m.Handoff:
         await term.changed.until(lambda: not term.open, _STRAGGLER_S)
     await site.stores.fence(term.state.epoch, writable=False)
     await settle(site, term, [intent for intent, _ in term.open.values()])
-    return m.Handoff(term.close(), clock.now() - started)
+    return Handoff(term.close(), clock.now() - started)
 
 
-async def stand_by(site: Site, term: Term, call: m.Yield) -> None:
+async def stand_by(site: Site, term: Term, call: Yield) -> None:
     """The old scribe watches its heir, and returns when the switch is over or must be given up."""
     heard_at = clock.now()
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(call.budget_s):
             while site.journal.state.opened <= term.state.opened and clock.now() - heard_at < _HEIR_SILENT_S:
                 with contextlib.suppress(Unreachable):
-                    progress = await site.network.call(call.heir, m.Inquire(call.operation), 1.0)
+                    progress = await site.network.call(call.heir, Inquire(call.operation), 1.0)
                     if progress is None or progress.outcome:
                         return
                     heard_at = clock.now()
@@ -77,12 +78,12 @@ async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[T
         move.step(cases.DRAIN)
         drain = await _drain_while_writing(site, order, move, tasks)
         state = _unchanged(site, order)
-        await site.network.call(state.scribe, m.Inquire(""), 3.0)  # Connect now, not inside the pause.
+        await site.network.call(state.scribe, Inquire(""), 3.0)  # Connect now, not inside the pause.
         if move.cancelled:
             raise GaveUp("an operator ended it")
         move.step(cases.FENCE)
         move.fenced_at = clock.now() + site.journal.round_trip_s / 2
-        call = m.Yield(move.progress.operation, state.epoch, scribe, _budget_s(site, order))
+        call = Yield(move.progress.operation, state.epoch, scribe, _budget_s(site, order))
         deadline = clock.now() + call.budget_s
         try:
             handoff = await site.network.call(state.scribe, call, min(deadline - clock.now(), 10))

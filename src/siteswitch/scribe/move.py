@@ -3,8 +3,8 @@
 from typing import Literal
 
 from siteswitch.protocol import cases
-from siteswitch.protocol.messages import Progress
-from siteswitch.waiting import Signal
+from siteswitch.protocol.messages.moves import Progress
+from siteswitch.runtime.tasks import Signal
 
 
 class Move:

@@ -4,17 +4,18 @@ import math
 from collections.abc import Sequence
 from functools import partial
 
-from siteswitch import clock
-from siteswitch.protocol import messages as m
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
 from siteswitch.protocol.leases import LEASE_S
+from siteswitch.protocol.messages.scribes import Admitted, Amend, Confirm, Distrust, Lose, Marks, Reported, Standing
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime import clock
+from siteswitch.runtime.retry import persist, repeat
+from siteswitch.runtime.tasks import Signal, together
 from siteswitch.scribe.promotion import Promotion, settle, take_up
 from siteswitch.scribe.pulse import PULSE_S, lacks_a_commit, take_pulse
 from siteswitch.scribe.term import Deposed, Term
 from siteswitch.site import Site
-from siteswitch.waiting import Signal, persist, repeat, together
 
 _SAFE_WAIT_S = 2.0
 _MAX_OPEN = 50_000
@@ -97,51 +98,51 @@ class Office:
         ]
         await settle(self._site, term, abandoned)
 
-    async def admit(self, intents: Sequence[Intent]) -> m.Admitted:
+    async def admit(self, intents: Sequence[Intent]) -> Admitted:
         term = self.term
         if term.ended:
-            return m.Admitted("not_me")
+            return Admitted("not_me")
         if term.stalled or len(term.open) > _MAX_OPEN or self._site.journal.is_full(term.state.voters):
-            return m.Admitted("overloaded")
+            return Admitted("overloaded")
         if not intents:
-            return m.Admitted("yes")
+            return Admitted("yes")
         if any(intent.deleted for intent in intents):
             if term.state.alone:
-                return m.Admitted("alone")
+                return Admitted("alone")
             if clock.now() < self._deletes_from:
-                return m.Admitted("soon")
+                return Admitted("soon")
         first = term.intend(intents)
         try:
             await term.make_safe(first + len(intents) - 1, _SAFE_WAIT_S)
         except Deposed:
             # Nobody will be told these versions, so they can never commit.
             term.decide((first + offset, Fate.REFUSED) for offset in range(len(intents)))
-            return m.Admitted("unknown")
-        return m.Admitted("yes", first)
+            return Admitted("unknown")
+        return Admitted("yes", first)
 
-    async def amend(self, call: m.Amend) -> Version | None:
+    async def amend(self, call: Amend) -> Version | None:
         term, state = self.term, self.term.state
-        if isinstance(call, m.Confirm):  # Also after yielding, since a switch lets the last writes finish.
+        if isinstance(call, Confirm):  # Also after yielding, since a switch lets the last writes finish.
             knows_all = self._ready and term.inherited is None and not term.ended
             return await term.confirm(call.version, _SAFE_WAIT_S) if knows_all else None
         if self.yielded or term.stalled:
             return None
         match call:
-            case m.Marks(site, marks, floor):
+            case Marks(site, marks, floor):
                 return term.amend_site(
                     site, marks=marks, reported_ms=term.last.elapsed_ms, floor=max(floor, state.sites[site].floor)
                 )
-            case m.Distrust(site, store):
+            case Distrust(site, store):
                 version = term.distrust(site, store)
-            case m.Lose(_, losses):
+            case Lose(_, losses):
                 term.lose(losses)
                 version = term.amend()
-            case m.Standing(site, standing, opened_by) if opened_by == state.operation and site != state.writer:
+            case Standing(site, standing, opened_by) if opened_by == state.operation and site != state.writer:
                 if standing == "member":
                     here = state.sites[site]
                     term.amend_site(site, floor=max(here.floor, here.marks.get("tombstones", 0)), overcollected=False)
                 version = term.amend_site(site, urgent=True, standing=standing)
-            case m.Reported(_, operation) if state.failover and state.failover.operation == operation:
+            case Reported(_, operation) if state.failover and state.failover.operation == operation:
                 version = term.amend(failover=None)
             case _:  # A later move has overtaken it.
                 version = term.amend()

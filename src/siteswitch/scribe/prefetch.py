@@ -10,9 +10,9 @@ from typing import Any
 from siteswitch.payload import Payload
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.tasks import Tasks, together
 from siteswitch.site import Site
 from siteswitch.stores.wholeness import load_body
-from siteswitch.waiting import Tasks, together
 
 _SMALL_BYTES = 256 << 10
 _HELD = 64

@@ -8,20 +8,20 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from msgspec.structs import replace
 
-from siteswitch.catchup.rows import missing_rows
-from siteswitch.catchup.tombstones import apply_tombstones, evictions_of, objects_of
 from siteswitch.protocol.cases import Finding, promotion_notes
 from siteswitch.protocol.journal import Fate, Intent, Loss, whole_through
 from siteswitch.protocol.keys import Key, Result, Revision, Write
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.transactions import cut_off, transaction_of
 from siteswitch.protocol.versions import Version
+from siteswitch.replication.rows import missing_rows
+from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
+from siteswitch.runtime.tasks import each, each_streamed, together
 from siteswitch.scribe.pulse import take_pulse
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 from siteswitch.stores.base import Floors, StoreError
 from siteswitch.stores.sharded import cache_name
-from siteswitch.waiting import each, each_streamed, together
 
 
 async def settle(site: Site, term: Term, intents: Sequence[Intent]) -> None:

@@ -10,8 +10,8 @@ import math
 
 from msgspec.structs import replace
 
-from siteswitch.catchup.tombstones import objects_of
 from siteswitch.protocol.ledger import Ledger
+from siteswitch.replication.tombstones import objects_of
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 

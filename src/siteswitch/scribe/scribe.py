@@ -9,19 +9,23 @@ from collections.abc import Callable, Coroutine
 from functools import partial
 from typing import Any
 
-from siteswitch import clock
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol import messages as m
 from siteswitch.protocol import quorum
 from siteswitch.protocol.election import Mandate, Refusal
+from siteswitch.protocol.messages import Call
+from siteswitch.protocol.messages.moves import Handoff, Inherit, Inquire, Seize, Yield
+from siteswitch.protocol.messages.scribes import Admitted, Amend, Intend, Settle
 from siteswitch.protocol.tips import newest, voting
+from siteswitch.runtime import clock
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.retry import persist, repeat
+from siteswitch.runtime.tasks import Signal
 from siteswitch.scribe import handoff
 from siteswitch.scribe.election import elect
 from siteswitch.scribe.move import Move
 from siteswitch.scribe.office import Office
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
-from siteswitch.waiting import FAULTS, Signal, persist, repeat
 
 log = logging.getLogger(__name__)
 _SILENT_S = 1.2
@@ -43,7 +47,7 @@ class Scribe:
         self._changed = Signal()
         self._opening = asyncio.Lock()
         """Held while this scribe opens an epoch, or is giving one up."""
-        self._attempts: OrderedDict[str, asyncio.Task[m.Admitted]] = OrderedDict()
+        self._attempts: OrderedDict[str, asyncio.Task[Admitted]] = OrderedDict()
         self._moves: dict[str, Move] = {}
         self._heir: Move | None = None
         self._yielding = False
@@ -58,23 +62,23 @@ class Scribe:
             self._leave()
             self._site.tasks.cancel()
 
-    async def handle(self, call: m.Call[Any]) -> Any:
+    async def handle(self, call: Call[Any]) -> Any:
         match call:
-            case m.Intend(_, attempt):
+            case Intend(_, attempt):
                 return await (self._admit_once(call) if attempt else self._admit(call))
-            case m.Settle(fates):
+            case Settle(fates):
                 return self._office.term.decide(fates) if self._office else None
-            case m.Amend():
+            case Amend():
                 return await self._office.amend(call) if self._office else None
-            case m.Yield():
+            case Yield():
                 return await self._yield(call)
-            case m.Inherit() | m.Seize() if call.begun and call.operation not in self._moves:
+            case Inherit() | Seize() if call.begun and call.operation not in self._moves:
                 raise Unreachable("this scribe has restarted since the move began")
-            case m.Inherit(operation, _, seen_step):
+            case Inherit(operation, _, seen_step):
                 return await self._move(operation, lambda move: self._inherit(call, move)).follow(seen_step)
-            case m.Seize(operation, _, _, seen_step):
+            case Seize(operation, _, _, seen_step):
                 return await self._move(operation, lambda move: self._seize(call, move)).follow(seen_step)
-            case m.Inquire(operation, cancel):
+            case Inquire(operation, cancel):
                 # A switch that has not reached this scribe yet finds itself already ended.
                 move = self._move(operation, _forestall) if cancel else self._moves.get(operation)
                 if move:
@@ -82,22 +86,22 @@ class Scribe:
                 return move and move.progress
         raise Unreachable(f"a scribe does not take {type(call).__name__}")
 
-    async def _admit_once(self, call: m.Intend) -> m.Admitted:
+    async def _admit_once(self, call: Intend) -> Admitted:
         if call.attempt not in self._attempts:
             self._attempts[call.attempt] = self._site.tasks.spawn(self._admit(call))
             if len(self._attempts) > _ATTEMPTS_KEPT:
                 self._attempts.popitem(last=False)
         return await asyncio.shield(self._attempts[call.attempt])
 
-    async def _admit(self, call: m.Intend) -> m.Admitted:
+    async def _admit(self, call: Intend) -> Admitted:
         def holding() -> bool:
             return bool(self._heir and self._heir.fenced_at) or bool(self._office and self._office.preparing)
 
         if not await self._changed.until(lambda: not holding(), 1.0):
-            return m.Admitted("soon")
+            return Admitted("soon")
         if self._yielding:
-            return m.Admitted("elsewhere")
-        return await self._office.admit(call.intents) if self._office else m.Admitted("not_me")
+            return Admitted("elsewhere")
+        return await self._office.admit(call.intents) if self._office else Admitted("not_me")
 
     # Holding office.
 
@@ -169,7 +173,7 @@ class Scribe:
                 if office and len(self._site.config.places[self._site.name].scribes) > 1:
                     await self._journal.changed.until(lambda: self._replaced(office.term), _RESIGN_S)
 
-    async def _yield(self, call: m.Yield) -> m.Handoff | None:
+    async def _yield(self, call: Yield) -> Handoff | None:
         office = self._office
         if self._opening.locked() or not office or not office.may_yield(call.epoch) or call.operation in self._moves:
             return None
@@ -180,7 +184,7 @@ class Scribe:
         await asyncio.wait([handing])
         return None if handing.cancelled() or handing.exception() else handing.result()
 
-    async def _stand_by(self, term: Term, call: m.Yield, move: Move) -> None:
+    async def _stand_by(self, term: Term, call: Yield, move: Move) -> None:
         paused_at = clock.now()
         try:
             await handoff.stand_by(self._site, term, call)
@@ -202,7 +206,7 @@ class Scribe:
             self._site.tasks.spawn(work(self._moves[operation]))
         return self._moves[operation]
 
-    async def _inherit(self, call: m.Inherit, move: Move) -> None:
+    async def _inherit(self, call: Inherit, move: Move) -> None:
         async with self._opening:
             await self._journal.survey()
             if self._journal.state.writer == self._site.name:
@@ -231,7 +235,7 @@ class Scribe:
                 break
         return move.end("done")
 
-    async def _seize(self, call: m.Seize, move: Move) -> None:
+    async def _seize(self, call: Seize, move: Move) -> None:
         for other in self._moves.values():
             if other is not move:
                 other.cancelled = other.overtaken = True

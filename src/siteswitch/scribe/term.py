@@ -9,14 +9,15 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from siteswitch import clock, metrics
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import quorum
 from siteswitch.protocol.journal import Entry, Fate, Intent, Loss, Records, State
-from siteswitch.protocol.messages import Append
+from siteswitch.protocol.messages.keepers import Append
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime import clock, metrics
+from siteswitch.runtime.retry import repeat
+from siteswitch.runtime.tasks import Signal, Tasks
 from siteswitch.site import Site
-from siteswitch.waiting import Signal, Tasks, repeat
 
 _BATCH_S = 0.008
 _HEARTBEAT_S = 0.1

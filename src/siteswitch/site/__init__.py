@@ -8,13 +8,13 @@ from siteswitch.journal.client import Journal
 from siteswitch.network.calls import Network
 from siteswitch.protocol.election import Candidate, Mandate
 from siteswitch.protocol.journal import Lane
-from siteswitch.protocol.messages import Distrust
+from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.tips import Tips
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.tasks import Tasks
 from siteswitch.site.pacing import Pacer
 from siteswitch.stores.connect import SiteStores
 from siteswitch.stores.sharded import Stores
-from siteswitch.waiting import Tasks
 
 
 @dataclass

@@ -17,12 +17,12 @@ from collections import deque
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
-from siteswitch import clock
 from siteswitch.journal.client import Journal
 from siteswitch.protocol import quorum
-from siteswitch.protocol.messages import Peek
+from siteswitch.protocol.messages.keepers import Peek
 from siteswitch.protocol.tips import newest, voting
-from siteswitch.waiting import Tasks
+from siteswitch.runtime import clock
+from siteswitch.runtime.tasks import Tasks
 
 _WHOLE_BYTES = 16 << 10
 """A smaller body counts as part of a copy, down to an eighth. It is bytes that fill a link."""

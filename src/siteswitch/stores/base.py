@@ -15,12 +15,13 @@ from siteswitch.protocol.cases import Finding, FindingState, Operation, Problem
 from siteswitch.protocol.journal import Intent, Lane, Loss
 from siteswitch.protocol.keys import Head, Key, Revision, Verdict, Write
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.faults import Fault
 
 ObjectId = tuple[Key, Version]
 Claim = Literal["named", "leaving"]
 
 
-class StoreError(Exception):
+class StoreError(Fault):
     """The store did not answer, or answered with an error."""
 
 

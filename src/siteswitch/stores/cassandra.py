@@ -29,11 +29,12 @@ from siteswitch.config import ContentConfig, authority, split_address
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.batcher import Batcher, batches
+from siteswitch.runtime.tasks import Tasks, each
 from siteswitch.stores.base import Busy, ObjectId, StoreError
 from siteswitch.stores.cassandra_timestamps import PLAIN, removal_above
 from siteswitch.stores.endpoints import DEADLINE_SECONDS, Connection, Endpoints
 from siteswitch.stores.object_names import name_of, object_of
-from siteswitch.waiting import Batcher, Tasks, batches, each
 
 _PART_BYTES = 256 << 10
 _PARTS_AT_ONCE = 8

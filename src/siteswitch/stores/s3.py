@@ -17,11 +17,11 @@ from siteswitch.config import BlobsConfig, authority
 from siteswitch.payload import CHUNK_BYTES, Payload
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.tasks import each
 from siteswitch.stores import s3_listing
 from siteswitch.stores.base import ObjectId, StoreError
 from siteswitch.stores.endpoints import Endpoints, failed
 from siteswitch.stores.object_names import name_of, object_of
-from siteswitch.waiting import each
 
 Answer = TypeVar("Answer")
 

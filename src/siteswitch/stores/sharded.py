@@ -9,9 +9,10 @@ from siteswitch.protocol.cases import Finding, FindingState
 from siteswitch.protocol.journal import LANES, Lane, Loss
 from siteswitch.protocol.keys import Head, Key, Revision, key_hash
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.tasks import together
 from siteswitch.stores.base import Garbage, ObjectId, Rows, StoreError
+from siteswitch.stores.cell import Cell
 from siteswitch.stores.connect import SiteStores
-from siteswitch.waiting import together
 
 if TYPE_CHECKING:
     from siteswitch.stores.postgres.tables import Tables
@@ -35,7 +36,9 @@ def _split(items: Iterable[T], part_of: Callable[[T], int]) -> dict[int, list[T]
 
 class Stores:
     def __init__(self, stores: SiteStores) -> None:
-        self.rows, self.bodies, self.caches, self.casebook = stores.rows, stores.bodies, stores.caches, stores.casebook
+        self.rows, self.caches, self.casebook = stores.rows, stores.caches, stores.casebook
+        self.bodies = dict(stores.bodies)
+        self.cells = [Cell(index, rows, self.bodies) for index, rows in enumerate(self.rows)]
         self.hashing: dict[ObjectId, asyncio.Task[list[bytes | None]]] = {}
         """The large bodies that are being read for their digests."""
         self.copying = asyncio.Semaphore(_COPIES_AT_ONCE)
@@ -54,6 +57,9 @@ class Stores:
 
     def shard(self, key: Key) -> Rows:
         return self.rows[self.shard_index(key)]
+
+    def cell(self, key: Key) -> Cell:
+        return self.cells[self.shard_index(key)]
 
     def tables(self, key: Key | None = None) -> "Tables | None":
         """None if the adapter for rows cannot adopt an application's tables."""

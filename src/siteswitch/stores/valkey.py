@@ -18,10 +18,10 @@ from siteswitch.config import CacheConfig
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.batcher import batches
 from siteswitch.stores.base import ObjectId, StoreError
 from siteswitch.stores.endpoints import Connection, failed
 from siteswitch.stores.valkey_pipeline import Pipeline
-from siteswitch.waiting import batches
 
 _TIMEOUT_SECONDS = 0.45
 _FAR_TIMEOUT_SECONDS = 5.0

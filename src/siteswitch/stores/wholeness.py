@@ -7,9 +7,10 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.journal import Lane, Store
 from siteswitch.protocol.keys import Body, Head, Key, Link
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.batcher import runs_of
+from siteswitch.runtime.tasks import each
 from siteswitch.stores.base import ObjectId
 from siteswitch.stores.sharded import Stores
-from siteswitch.waiting import each, runs_of
 
 _SHARED_ABOVE_BYTES = 1 << 20
 _RUN_BYTES = 8 << 20

@@ -11,8 +11,8 @@ from typing import Any
 import click
 
 from siteswitch.protocol.keys import Key
+from siteswitch.runtime.batcher import batches
 from siteswitch.stores.object_names import object_of
-from siteswitch.waiting import batches
 from siteswitch_lab import http
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark
 from siteswitch_lab.binaries import program

@@ -15,7 +15,7 @@ import uvloop
 from aiohttp import ClientSession
 
 from siteswitch.guard import Payload, connect, connect_sync
-from siteswitch.waiting import each
+from siteswitch.runtime.tasks import each
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark
 from siteswitch_lab.bench.usage import cpu_seconds
 from siteswitch_lab.guards import TOKEN, http_guard

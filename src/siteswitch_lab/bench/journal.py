@@ -10,7 +10,7 @@ import uvloop
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.keys import Body, Key
 from siteswitch.protocol.ledger import Ledger
-from siteswitch.protocol.messages import Intend, Settle
+from siteswitch.protocol.messages.scribes import Intend, Settle
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.site.wiring import open_site

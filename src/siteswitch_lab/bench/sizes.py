@@ -13,7 +13,7 @@ import aiohttp
 import click
 import uvloop
 
-from siteswitch.waiting import each
+from siteswitch.runtime.tasks import each
 from siteswitch_lab import seed
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, percentiles_ms, spread
 from siteswitch_lab.bench.usage import MIB

@@ -7,7 +7,7 @@ import itertools
 from siteswitch.guard import Guard, Refused
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.keys import Key, Revision, Write
-from siteswitch.waiting import FAULTS
+from siteswitch.runtime.faults import FAULTS
 from siteswitch_lab.simulation.world import Gone, World
 
 _PER_SECOND = 3

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import Any
 
 from siteswitch.journal.client import Collected
-from siteswitch.waiting import FAULTS
+from siteswitch.runtime.faults import FAULTS
 from siteswitch_lab.simulation.loop import VirtualLoop
 
 

@@ -11,7 +11,7 @@ from siteswitch.protocol.cases import AnyOrder, Finding, Operation
 from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.versions import Version
-from siteswitch.waiting import FAULTS
+from siteswitch.runtime.faults import FAULTS
 from siteswitch_lab.simulation.clients import KEYS
 from siteswitch_lab.simulation.faults import Faults
 from siteswitch_lab.simulation.layout import SITES

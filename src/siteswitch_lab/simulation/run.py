@@ -14,9 +14,9 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 
-from siteswitch import clock
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.versions import ORIGIN
+from siteswitch.runtime import clock
 from siteswitch_lab.simulation import paths
 from siteswitch_lab.simulation.application import run_application
 from siteswitch_lab.simulation.clients import Clients

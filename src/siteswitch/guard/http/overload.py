@@ -9,8 +9,8 @@ import socket
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager, suppress
 
-from siteswitch import clock
 from siteswitch.guard import Unavailable
+from siteswitch.runtime import clock
 
 _TICK_S = 0.02
 _LATE_S = 0.02

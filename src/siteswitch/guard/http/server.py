@@ -19,7 +19,7 @@ from siteswitch.config import split_address
 from siteswitch.guard import Config, ConfigError, Guard, GuardError, WrongSite, connect
 from siteswitch.guard.http.overload import Overload
 from siteswitch.guard.http.problems import Problem, problem_of
-from siteswitch.waiting import Tasks
+from siteswitch.runtime.tasks import Tasks
 
 READS = ("GET", "HEAD")
 WRITES = ("PUT", "DELETE")

@@ -10,12 +10,13 @@ from siteswitch.operations.audit.caches import CacheAudit
 from siteswitch.operations.audit.rows import RowsAudit, repair
 from siteswitch.operations.audit.scope import Scope
 from siteswitch.operations.audit.strays import StraysAudit
-from siteswitch.operations.repair.means import Means, repair_writer
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import cases
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.versions import ORIGIN
-from siteswitch.waiting import FAULTS, together
+from siteswitch.recovery.repair.means import Means, repair_writer
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.tasks import together
 
 _CATCH_UP_S = 10
 _PAGE = 1000

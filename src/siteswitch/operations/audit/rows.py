@@ -9,16 +9,17 @@ from functools import partial
 from siteswitch.config import BodyStore
 from siteswitch.guard.errors import WrongSite
 from siteswitch.operations.audit.scope import Scope
-from siteswitch.operations.repair.means import Means
-from siteswitch.operations.repair.page import repair_keys
-from siteswitch.protocol import messages
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Intent, Loss, Store
 from siteswitch.protocol.keys import Head, Key, Revision
+from siteswitch.protocol.messages.scribes import Lose
+from siteswitch.protocol.messages.scrubbing import Digests
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
+from siteswitch.recovery.repair.means import Means
+from siteswitch.recovery.repair.page import repair_keys
+from siteswitch.runtime.tasks import each, together
 from siteswitch.stores.base import ObjectId
 from siteswitch.stores.wholeness import in_runs
-from siteswitch.waiting import each, together
 
 _DIGESTED_BYTES_PER_S = 5e6
 
@@ -104,7 +105,7 @@ class RowsAudit:
             if scope.acting:
                 body = next(head.body for head in heads.values() if head)  # So that it goes with the loss.
                 loss = Loss(Intent(key, current, body=body), True)
-                await scope.site.journal.amend(messages.Lose(scope.site.name, [loss]))
+                await scope.site.journal.amend(Lose(scope.site.name, [loss]))
 
         findings = []
         for site, head in heads.items():
@@ -164,7 +165,7 @@ class RowsAudit:
     async def _digests(self, site: str, store: BodyStore, size: int, objects: list[ObjectId]) -> list[bytes | None]:
         if site == self._scope.site.name:
             return await self._scope.site.stores.bodies[store].digests(objects)
-        return await self._scope.ask_peer(messages.Digests(store, objects), 30 + size / _DIGESTED_BYTES_PER_S)
+        return await self._scope.ask_peer(Digests(store, objects), 30 + size / _DIGESTED_BYTES_PER_S)
 
 
 async def repair(scope: Scope, means: Means, dangling: list[Finding]) -> None:

@@ -10,7 +10,7 @@ from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import State, whole_through
 from siteswitch.protocol.messages import Call
-from siteswitch.waiting import FAULTS
+from siteswitch.runtime.faults import FAULTS
 
 Answer = TypeVar("Answer")
 

@@ -8,9 +8,9 @@ from siteswitch.operations.audit.scope import Scope
 from siteswitch.operations.run import Ended
 from siteswitch.protocol.cases import Finding, FindingName
 from siteswitch.protocol.keys import MAX_NAME_BYTES
-from siteswitch.protocol.messages import Sift
+from siteswitch.protocol.messages.scrubbing import Sift
+from siteswitch.runtime.tasks import each, together
 from siteswitch.stores.base import Garbage, ObjectId
-from siteswitch.waiting import each, together
 
 _SIFT_S = 60
 

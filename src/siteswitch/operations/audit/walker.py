@@ -6,9 +6,9 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TypeVar
 
-from siteswitch import clock
 from siteswitch.operations.run import Run
-from siteswitch.waiting import persist
+from siteswitch.runtime import clock
+from siteswitch.runtime.retry import persist
 
 Page = TypeVar("Page")
 

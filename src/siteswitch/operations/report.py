@@ -6,18 +6,21 @@ So the cost follows the lag, not the size of the stores, and running it again gi
 
 from functools import partial
 
-from siteswitch import clock
 from siteswitch.config import BodyStore
 from siteswitch.operations.crew import Crew
-from siteswitch.operations.report.vanished import report_vanished
-from siteswitch.operations.report.window import PAGE, WindowReader, passes
 from siteswitch.operations.run import Run
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import DURABLE, PendingFailover
 from siteswitch.protocol.keys import Key
-from siteswitch.protocol.messages import Lose
+from siteswitch.protocol.messages.scribes import Lose
+from siteswitch.recovery.report.vanished import report_vanished
+from siteswitch.recovery.report.window import PAGE, WindowReader, passes
+from siteswitch.runtime import clock
+from siteswitch.runtime.batcher import batches
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.retry import persist
+from siteswitch.runtime.tasks import each, together
 from siteswitch.site import Site
-from siteswitch.waiting import FAULTS, batches, each, persist, together
 
 _DEADLINE_S = 240.0
 

@@ -6,14 +6,15 @@ from collections.abc import Sequence
 from functools import partial
 from typing import Literal
 
-from siteswitch import clock, metrics
-from siteswitch.catchup.bodies import fetch_bodies, flawed_bodies, uncollected
-from siteswitch.catchup.rows import fetch_rows, missing_rows
-from siteswitch.catchup.tombstones import undeleted
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Intent
+from siteswitch.replication.bodies import fetch_bodies, flawed_bodies, uncollected
+from siteswitch.replication.rows import fetch_rows, missing_rows
+from siteswitch.replication.tombstones import undeleted
+from siteswitch.runtime import clock, metrics
+from siteswitch.runtime.batcher import batches
+from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
-from siteswitch.waiting import batches, each
 
 _Copied = Literal["rows", "content", "blobs"]
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.ledger import Batch
-from siteswitch.protocol.messages import Lose
+from siteswitch.protocol.messages.scribes import Lose
 from siteswitch.protocol.versions import NEWER_THAN_ANY
 from siteswitch.site import Site
 from siteswitch.stores.base import Garbage, ObjectId

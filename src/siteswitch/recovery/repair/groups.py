@@ -7,11 +7,11 @@ stranded write. Its loss still names its transaction.
 from collections.abc import Collection
 from itertools import chain
 
-from siteswitch.operations.repair.means import Means
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.transactions import connected, transaction_of
 from siteswitch.protocol.versions import Version
+from siteswitch.recovery.repair.means import Means
 from siteswitch.stores.losses import pages_of_losses
 from siteswitch.stores.sharded import Stores
 

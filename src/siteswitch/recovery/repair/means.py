@@ -16,10 +16,11 @@ from siteswitch.protocol.cases import Finding, FindingState
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Head, Key, Revision, Write
 from siteswitch.protocol.versions import Version, show
+from siteswitch.runtime.batcher import runs_of
+from siteswitch.runtime.tasks import Tasks
 from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import load_body
-from siteswitch.waiting import Tasks, runs_of
 
 T = TypeVar("T")
 Ending = tuple[FindingState, str]

@@ -3,18 +3,19 @@
 from collections.abc import Iterable, Sequence
 from contextlib import nullcontext
 
-from siteswitch.catchup.tombstones import undeleted
 from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import DAMAGE, Finding
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Body, Head, Revision
 from siteswitch.protocol.versions import Version
+from siteswitch.replication.tombstones import undeleted
+from siteswitch.runtime.batcher import batches
+from siteswitch.runtime.tasks import each_by_size, together
 from siteswitch.site import Site
 from siteswitch.site.pacing import Pacer
 from siteswitch.stores.base import Garbage, ObjectId, Rows
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import in_runs, load_body
-from siteswitch.waiting import batches, each_by_size, together
 
 _AT_ONCE = {"content": 384, "blobs": 96}
 """Small bodies in flight. More would only queue in the blob store, ahead of the application's own uploads."""

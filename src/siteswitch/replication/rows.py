@@ -2,15 +2,16 @@
 
 from collections.abc import Iterable, Sequence
 
-from siteswitch.catchup.tombstones import discard_bodies, lose, objects_of, undeleted
 from siteswitch.protocol.cases import DAMAGE, Finding
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Head, Revision
 from siteswitch.protocol.versions import Version
+from siteswitch.replication.tombstones import discard_bodies, lose, objects_of, undeleted
+from siteswitch.runtime.batcher import runs_of
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import ObjectId
 from siteswitch.stores.sharded import Stores
-from siteswitch.waiting import runs_of, together
 
 _PART_BYTES = 2 << 20
 _ROW_BYTES = 1024

@@ -10,9 +10,12 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from siteswitch.catchup.bodies import body_size
 from siteswitch.guard.errors import ConditionFailed
-from siteswitch.operations.repair.means import (
+from siteswitch.protocol.cases import DAMAGE, LOST, Finding
+from siteswitch.protocol.journal import Intent, Loss
+from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
+from siteswitch.protocol.versions import Version, show
+from siteswitch.recovery.repair.means import (
     OPEN,
     SMALL_BYTES,
     Ending,
@@ -21,11 +24,9 @@ from siteswitch.operations.repair.means import (
     request_for,
     runs_of_rows,
 )
-from siteswitch.protocol.cases import DAMAGE, LOST, Finding
-from siteswitch.protocol.journal import Intent, Loss
-from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
-from siteswitch.protocol.versions import Version, show
-from siteswitch.waiting import FAULTS, each_by_size, together
+from siteswitch.replication.bodies import body_size
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.tasks import each_by_size, together
 
 Replay = Callable[[Revision, Intent, bool], Awaitable[Ending | None]]
 """Takes a stranded write, its intent, and whether a later one waits. None if it could not be replayed, which is final

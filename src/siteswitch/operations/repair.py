@@ -6,16 +6,18 @@ from functools import partial
 
 from siteswitch.guard.errors import WrongSite
 from siteswitch.operations.crew import Crew
-from siteswitch.operations.repair.links import unlink
-from siteswitch.operations.repair.means import Means, repair_writer
-from siteswitch.operations.repair.tables import RowsRepairer
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol.cases import REPAIR, Finding
-from siteswitch.protocol.messages import Repair
+from siteswitch.protocol.messages.recovery import Repair
 from siteswitch.protocol.transactions import is_row
+from siteswitch.recovery.repair.links import unlink
+from siteswitch.recovery.repair.means import Means, repair_writer
+from siteswitch.recovery.repair.tables import RowsRepairer
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.retry import persist
+from siteswitch.runtime.tasks import each_streamed, together
 from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores
-from siteswitch.waiting import FAULTS, each_streamed, persist, together
 
 _PAGE = 600
 _FILES_PAGE = 50

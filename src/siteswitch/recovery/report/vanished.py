@@ -7,15 +7,17 @@ import asyncio
 import math
 from functools import partial
 
-from siteswitch import clock
-from siteswitch.catchup.vanished import glance, heads_of_kind, unexplained, unwhole
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import HOLED, STORES, PendingFailover, Store
 from siteswitch.protocol.keys import Head, Key
-from siteswitch.protocol.messages import Suspect
+from siteswitch.protocol.messages.scrubbing import Suspect
+from siteswitch.replication.vanished import glance, heads_of_kind, unexplained, unwhole
+from siteswitch.runtime import clock
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.retry import persist
+from siteswitch.runtime.tasks import each_streamed, together
 from siteswitch.site import Site
 from siteswitch.stores.wholeness import with_broken_links
-from siteswitch.waiting import FAULTS, each_streamed, persist, together
 
 _SAMPLE = 128
 _MOST_SCANNED = 10_000

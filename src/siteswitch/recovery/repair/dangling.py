@@ -5,15 +5,16 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from siteswitch.catchup.bodies import body_size, intents_of, missing_bodies
 from siteswitch.guard.errors import ConditionFailed
-from siteswitch.operations.repair.means import OPEN, SMALL_BYTES, Ending, Means, request_for, runs_of_rows
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.versions import Version, show
+from siteswitch.recovery.repair.means import OPEN, SMALL_BYTES, Ending, Means, request_for, runs_of_rows
+from siteswitch.replication.bodies import body_size, intents_of, missing_bodies
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.tasks import each, each_by_size
 from siteswitch.stores.base import Garbage, Rows
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import verified, with_broken_links
-from siteswitch.waiting import FAULTS, each, each_by_size
 
 _AT_ONCE = 200
 

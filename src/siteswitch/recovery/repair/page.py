@@ -5,13 +5,13 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from siteswitch.operations.repair.dangling import make_whole
-from siteswitch.operations.repair.means import OPEN, Ending, Means
-from siteswitch.operations.repair.stranded import Replay, replay_write, settle_lost
 from siteswitch.protocol.cases import LOST, Failover, Finding, newest_by_key
 from siteswitch.protocol.keys import Key
-from siteswitch.protocol.messages import Distrust
+from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.versions import Version
+from siteswitch.recovery.repair.dangling import make_whole
+from siteswitch.recovery.repair.means import OPEN, Ending, Means
+from siteswitch.recovery.repair.stranded import Replay, replay_write, settle_lost
 from siteswitch.site import Site
 
 Mend = Callable[[dict[Key, Version], bool], Awaitable[dict[Key, Ending]]]

@@ -7,12 +7,13 @@ bodies themselves. Stores place them by a hash, which makes any run of keys a fa
 from collections.abc import AsyncIterator, Sequence
 from functools import partial
 
-from siteswitch.catchup.bodies import body_size, fetch_bodies, intents_of, missing_bodies
 from siteswitch.protocol.cases import newest_by_key
 from siteswitch.protocol.keys import Head
+from siteswitch.replication.bodies import body_size, fetch_bodies, intents_of, missing_bodies
+from siteswitch.runtime.retry import persist
+from siteswitch.runtime.tasks import each, together
 from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores
-from siteswitch.waiting import each, persist, together
 
 _HASHED_BYTES = 8 << 20
 """Of one glance. A store's index can outlive the bytes, so some must be read."""

@@ -2,19 +2,19 @@
 
 from msgspec.structs import replace
 
-from siteswitch.catchup.bodies import missing_bodies
-from siteswitch.catchup.vanished import unexplained, unwhole
 from siteswitch.config import BodyStore
-from siteswitch.operations.report.window import Window
 from siteswitch.protocol.cases import LOST, Finding, newest_by_key, promotion_notes
 from siteswitch.protocol.journal import STORES, Intent, Loss, Store
 from siteswitch.protocol.keys import Key
-from siteswitch.protocol.messages import Examine
+from siteswitch.protocol.messages.recovery import Examine
 from siteswitch.protocol.transactions import transaction_of
 from siteswitch.protocol.versions import Version, epoch_of, show
+from siteswitch.recovery.report.window import Window
+from siteswitch.replication.bodies import missing_bodies
+from siteswitch.replication.vanished import unexplained, unwhole
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.wholeness import verified, with_broken_links
-from siteswitch.waiting import together
 
 
 async def examine(site: Site, call: Examine) -> tuple[list[Finding], list[Loss]]:

@@ -9,7 +9,7 @@ from typing import Self
 from siteswitch.protocol.journal import Intent, Loss, PendingFailover
 from siteswitch.protocol.keys import Key, key_hash
 from siteswitch.protocol.ledger import Ledger
-from siteswitch.protocol.messages import Examine
+from siteswitch.protocol.messages.recovery import Examine
 from siteswitch.protocol.versions import Version, epoch_of, sequence_of
 from siteswitch.site import Site
 

@@ -4,10 +4,10 @@ import contextlib
 from collections.abc import Sequence
 
 from siteswitch.guard.errors import ConditionFailed
-from siteswitch.operations.repair.means import Means
-from siteswitch.operations.repair.page import repair_keys
 from siteswitch.protocol.cases import Finding, newest_by_key
 from siteswitch.protocol.keys import Condition, Link, Write
+from siteswitch.recovery.repair.means import Means
+from siteswitch.recovery.repair.page import repair_keys
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import broken_links
 

@@ -15,18 +15,21 @@ from siteswitch.guard.errors import ConditionFailed, Unavailable
 from siteswitch.guard.transactions import Transactions
 from siteswitch.guard.writes import Writer
 from siteswitch.network.calls import Unreachable
-from siteswitch.operations.repair.columns import Unmigrated, what_is_lacking, without_dropped_columns
-from siteswitch.operations.repair.groups import group_rows, unreleased_losses
-from siteswitch.operations.repair.means import OPEN, Ending, Means, conflict_over, request_for
-from siteswitch.operations.repair.page import repair_page
 from siteswitch.protocol.cases import LOST, Finding
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.keys import Key, Result, Revision
 from siteswitch.protocol.transactions import MAX_ROWS, Change, in_transaction, table_of
 from siteswitch.protocol.versions import Version, show
+from siteswitch.recovery.repair.columns import Unmigrated, what_is_lacking, without_dropped_columns
+from siteswitch.recovery.repair.groups import group_rows, unreleased_losses
+from siteswitch.recovery.repair.means import OPEN, Ending, Means, conflict_over, request_for
+from siteswitch.recovery.repair.page import repair_page
+from siteswitch.runtime.batcher import batches
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.retry import persist
+from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
 from siteswitch.stores.base import Floors, NotSent
-from siteswitch.waiting import FAULTS, batches, each, persist
 
 if TYPE_CHECKING:
     from siteswitch.stores.postgres.tables import Tables

@@ -1,0 +1,25 @@
+"""Calls to controllers."""
+
+from siteswitch.protocol.cases import AnyOrder, Finding, Operation
+from siteswitch.protocol.messages import Call
+
+
+class Start(Call[Operation]):
+    id: str
+    order: AnyOrder
+    who: str
+    only_copy: bool = False
+
+
+class Watch(Call[Operation | None]):
+    id: str
+    revision: int
+    wait_s: float
+
+
+class Changes(Call[tuple[str, list[Operation], list[Finding]]]):
+    cursor: str
+
+
+class Sync(Call[None]):
+    """Returns once the callee's casebook has everything that the other site's had."""

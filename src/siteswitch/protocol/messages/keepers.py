@@ -1,0 +1,115 @@
+"""Calls to keepers."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from siteswitch.protocol.journal import Entry, Fate, Intent, State
+from siteswitch.protocol.messages import Call
+from siteswitch.protocol.versions import Version
+
+
+class Tip(Struct):
+    """The end of one keeper's chain."""
+
+    health: Literal["voting", "checking", "amnesiac"]
+    promised: int
+    start: Version
+    safe: Version
+    last: Version
+    intents: int
+    elapsed_ms: int
+    state: State | None
+    silent_s: float
+    """How long since a scribe last reached it."""
+    attentive: bool
+    """It has run without a break since then, so nobody can truthfully have called it stopped."""
+    missed_nothing: bool = False
+    """The other two places cannot have acknowledged a delete that it lacks."""
+    full: bool = False
+    """Its disk has room left only for the entries that hold no intent."""
+    unvouched: bool = False
+    """It started while a place was silent that alone could have shown its disk to be an old copy."""
+
+
+class Peek(Call[Tip]):
+    pass
+
+
+class Gossip(Call[tuple[int, Tip]]):
+    """Tells a peer how far the sender's disk has ticked. The reply has the highest tick that the peer knew of."""
+
+    keeper: str
+    tick: int
+
+
+class Promise(Call[tuple[bool, Tip]]):
+    epoch: int
+    forced: bool = False
+    """The operator says that the peers against which a restarted keeper would check itself are stopped."""
+
+
+class Appended(Struct, array_like=True):
+    promised: int
+    held: Version
+    """The chain is on disk up to here. 0 if the keeper cannot say so."""
+
+
+class Append(Call[Appended]):
+    epoch: int
+    entries: list[Entry]
+    safe: Version
+
+
+class Page(Struct, array_like=True):
+    entries: list[Entry]
+    start: Version
+    """Entries up to here have been collected."""
+    safe: Version
+
+
+class Read(Call[Page | None]):
+    """The safe entries above `after`. The reply is None from a keeper that cannot be sure."""
+
+    after: Version
+    wait_s: float = 0
+    unsafe: bool = False
+    toward: Version = 0
+    """Read the chain that ends at this version instead, if the keeper has it."""
+    limit: int = 10_000
+    """About this many versions at most."""
+
+
+class Grant(Struct, array_like=True):
+    """The holder must take in the rest before it relies on `granted`."""
+
+    granted: bool
+    since: Version
+    safe: Version
+    through: Version
+    deletes: list[Intent]
+    fates: list[tuple[Version, Fate]]
+    state: State
+    passed_on: dict[str, float] = {}
+    """From a relay, in place of `granted`: the seconds left of each keeper's lease when the call arrived."""
+    readers: int = 0
+    """From a relay: about how many processes read at the site."""
+
+
+class Renew(Call[Grant | None]):
+    holder: str
+    """Empty to hear the news without taking a lease."""
+    site: str
+    safe: Version
+    seen: Version
+    """Every reader under this holder's leases has seen the journal up to here."""
+    wait_s: float = 0
+    heard: Version = 0
+    """The holder itself has. For a relay, it is ahead of `seen`."""
+
+
+class AwaitCleared(Call[bool]):
+    """Waits until every holder of this keeper's leases has seen a safe version, or has let its lease run out."""
+
+    version: Version
+    wait_s: float

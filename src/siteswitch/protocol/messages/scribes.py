@@ -1,0 +1,67 @@
+"""Calls to the scribe that is in office, which add to the journal."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from siteswitch.protocol.journal import Fate, Intent, Lane, Loss
+from siteswitch.protocol.messages import Call
+from siteswitch.protocol.versions import Version
+
+
+class Admitted(Struct, array_like=True):
+    answer: Literal["yes", "not_me", "soon", "elsewhere", "overloaded", "alone", "unknown"]
+    """Only `yes` and `unknown` put anything in the journal."""
+    first: Version = 0
+    """The first intent's version. The others follow it in order."""
+
+
+class Intend(Call[Admitted]):
+    """Returns once the intents are safe. With none, it asks whether this site takes writes."""
+
+    intents: list[Intent]
+    attempt: str = ""
+    """Names this call, so that a copy of it gets the same answer. A stray copy of a delete could be applied."""
+
+
+class Settle(Call[None]):
+    fates: list[tuple[Version, Fate]]
+
+
+class Amend(Call[Version | None]):
+    """A change to the journal's state. The reply is the entry that holds it, or None from a scribe out of office."""
+
+    site: str
+
+
+class Marks(Amend):
+    marks: dict[Lane, Version]
+    floor: Version
+
+
+class Distrust(Amend):
+    """Readers must not use this store until it has caught up with the present."""
+
+    store: str
+
+
+class Lose(Amend):
+    """Committed writes whose rows neither site holds any more."""
+
+    losses: list[Loss]
+
+
+class Confirm(Amend):
+    """This delete has committed. By the reply it has a safe fate, though an earlier one would stand."""
+
+    version: Version
+
+
+class Standing(Amend):
+    standing: Literal["member", "rejoining", "abandoned"]
+    opened_by: str
+    """The operation that last moved the writer, as the caller knows it."""
+
+
+class Reported(Amend):
+    operation: str

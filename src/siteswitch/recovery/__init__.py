@@ -1,0 +1,1 @@
+"""What a failover leaves to do in a cell: its report and its repair."""

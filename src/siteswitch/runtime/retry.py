@@ -1,0 +1,38 @@
+"""Trying again through faults."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from siteswitch.runtime import clock
+from siteswitch.runtime.faults import FAULTS
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+
+
+async def repeat(name: str, work: Callable[[], Awaitable[object]], pause_s: float) -> None:
+    """Run `work` for ever, with a pause between runs, whatever it raises."""
+    quiet_until = 0.0
+    while True:
+        try:
+            await work()
+        except Exception as error:
+            if clock.now() >= quiet_until:
+                quiet_until = clock.now() + 10
+                log.warning("%s failed and will be retried: %r", name, error, exc_info=not isinstance(error, FAULTS))
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(pause_s)
+
+
+async def persist(work: Callable[[], Awaitable[T]], timeout_s: float) -> T:
+    """Retry `work` through faults, and raise the last one when the time is up."""
+    deadline = clock.now() + timeout_s
+    while True:
+        try:
+            return await work()
+        except FAULTS:
+            if clock.now() >= deadline:
+                raise
+            await asyncio.sleep(0.05)
