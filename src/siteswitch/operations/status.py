@@ -161,7 +161,8 @@ class Observer:
         latest = await reading
         if not any(tip.state for tip in journal.tips.values()):
             unknown = {store: StoreLag() for store in STORES}
-            status.sites = {name: SiteStatus("unreachable", unknown, "no keeper answers") for name in site.config.sites}
+            silent = SiteStatus("unreachable", unknown, "no keeper answers", problems=["No keeper answers."])
+            status.sites = dict.fromkeys(site.config.sites, silent)
             return status
         state = journal.state
         if not (self._prune() and self._ledger is ledger):
@@ -242,4 +243,6 @@ class Observer:
             result.note = "; ".join(filter(None, (result.note, self._troubles.get(name))))
         if flaw := self._flaws.get(name):
             result.stores["rows"], result.stores["blobs"], result.note = StoreLag(), StoreLag(), flaw
+        why = result.note or ("" if result.state in ("writer", "standby") else f"it is {result.state}")
+        result.ready, result.problems = not why, [f"{why[0].upper()}{why[1:]}."] if why else []
         return result

@@ -167,6 +167,12 @@ class SiteStatus(Struct):
     note: str = ""
     takes_writes: bool = False
     """As far as the journal shows. A writer does not while it lacks a scribe, a database, or room at the keepers."""
+    ready: bool = False
+    """It could take every kind of write and read now."""
+    problems: list[str] = field(default_factory=list)
+    """Why it is not ready, in sentences."""
+    warnings: list[str] = field(default_factory=list)
+    """What else is wrong there, such as a dead node that others stand in for."""
 
 
 class Status(Struct):
