@@ -71,6 +71,16 @@ async def test_a_scan_resumes_behind_any_page(bodies, kind):
     assert sorted(pages[0][1] + rest) == sorted(((kind, str(number)), 1) for number in range(1100))
 
 
+async def test_the_parts_of_a_scan_hold_each_object_once(bodies, kind):
+    objects = [((kind, str(number)), number) for number in range(1, 91)]
+    for object_ in objects:
+        await bodies.put(object_, Payload())
+    scans = [bodies.scan_part(part, 3, "") for part in range(3)] if hasattr(bodies, "scan_part") else [bodies.scan()]
+    parts = [[found async for _, page in scan for found in page if found[0][0] == kind] for scan in scans]
+    assert sorted(found for part in parts for found in part) == sorted(objects)
+    assert all(parts)
+
+
 async def test_digests_keep_their_order_and_tell_absence(bodies, kind):
     objects = [((kind, str(number % 400)), 1) for number in range(500)]
     payload = Payload(b"body")

@@ -334,6 +334,13 @@ async def test_scanning_follows_byte_order_and_includes_tombstones(rows):
     assert [found.key for found in await rows.scan(None, 3) + await rows.scan(keys[2], 10)] == keys
 
 
+async def test_a_bookmark_keeps_its_last_value(rows):
+    assert await rows.bookmarks() == {}
+    for name, value in [("a", "1"), ("b", "é"), ("a", "")]:
+        await rows.set_bookmark(name, value)
+    assert await rows.bookmarks() == {"a": "", "b": "é"}
+
+
 async def test_empty_batches(writer):
     for method in (writer.settle, writer.revisions, writer.holds, writer.stranded):
         assert not await method([])

@@ -209,6 +209,11 @@ class Rows(Protocol):
         """In one snapshot, `named` if a head, a revision, a stranded write or an unreleased loss needs the body, and
         `leaving` if it is below a tombstone and not yet retired, or is due for removal."""
 
+    async def bookmarks(self) -> dict[str, str]:
+        """The scrubber's notes of where it has got to, by name. They stay at this site, and go back with the shard."""
+
+    async def set_bookmark(self, name: str, value: str) -> None: ...
+
     async def shape(self) -> dict[str, str]:
         """Each part of the schema that must be the same at the other site, and what it is here."""
 
@@ -241,6 +246,9 @@ class Bodies(Protocol):
         """Every object, in pages, in no order. Each page comes with the `after` that resumes behind it.
 
         A string is the name of something in the store that the harness did not put there.
+
+        A store that can divide its objects evenly may also have `scan_part(part, parts, after)`, which is the same for
+        one of so many parts. Cells that share the store then share the work of listing it.
         """
 
     async def beacon(self, name: str = "") -> Version:

@@ -266,9 +266,17 @@ class CassandraBodies:
         query = "DELETE FROM {keyspace}.bodies_v1 USING TIMESTAMP ? WHERE name IN ?"
         await each(removals, lambda removal: self._execute(query, *removal), _REMOVALS_AT_ONCE)
 
-    async def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
-        query = f"SELECT DISTINCT token(name), name FROM {{keyspace}}.bodies_v1 WHERE token(name) > ? LIMIT {_PAGE}"
-        while rows := await self._execute(query, int(after or _LOWEST_TOKEN), sent_bytes=_PAGE * 1000):
+    def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
+        return self.scan_part(0, 1, after)
+
+    async def scan_part(self, part: int, parts: int, after: str) -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
+        """A part is a range of tokens. No name has the lowest token."""
+        above, through = (_LOWEST_TOKEN + ((1 << 64) - 1) * edge // parts for edge in (part, part + 1))
+        query = (
+            "SELECT DISTINCT token(name), name FROM {keyspace}.bodies_v1"
+            f" WHERE token(name) > ? AND token(name) <= ? LIMIT {_PAGE}"
+        )
+        while rows := await self._execute(query, int(after or above), through, sent_bytes=_PAGE * 1000):
             after = str(rows[-1][0])
             yield after, [object_of(name) or name for _, name in rows]
 

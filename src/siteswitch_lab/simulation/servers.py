@@ -60,15 +60,17 @@ class Remote:
     def scan(self, *args: Any) -> Any:
         if self._server.role == "rows":
             return self._call("rows.scan", self._server.store.scan, args, {})
-        return self._pages(*args)
+        return self.scan_part(0, 1, *args)
 
     async def follow(self, peer: "Remote", **options: bool) -> None:
         await peer.marks()
         await self._call("rows.follow", self._server.store.follow, (peer._server.store,), options)
 
-    async def _pages(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
+    async def scan_part(
+        self, part: int, parts: int, after: str = ""
+    ) -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
         async def first_page(after: str) -> Any:
-            return [page async for page in self._server.store.scan(after)][:1]
+            return [page async for page in self._server.store.scan_part(part, parts, after)][:1]
 
         while pages := await self._call("bodies.scan", first_page, (after,), {}):
             yield pages[0]

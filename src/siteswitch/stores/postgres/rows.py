@@ -303,6 +303,13 @@ class PostgresRows:
         sql = "SELECT claim(version, key, store) FROM unnest($1::body_name[])"
         return [row[0] for row in await self._batch(sql, [columns.from_garbage(item) for item in bodies])]
 
+    async def bookmarks(self) -> dict[str, str]:
+        return {row[0]: row[1] for row in await self._primary.fetch("TABLE bookmarks")}
+
+    async def set_bookmark(self, name: str, value: str) -> None:
+        sql = "INSERT INTO bookmarks VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET value = $2"
+        await self._primary.fetch(sql, name, value)
+
     async def shape(self) -> dict[str, str]:
         return {row[0]: row[1] for row in await self._primary.fetch(script("shape"))}
 

@@ -39,8 +39,14 @@ class MemoryBlobs:
         for object_ in objects:
             self.objects.pop(object_, None)
 
-    async def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
-        while page := sorted((object_ for object_ in self.objects if name_of(object_) > after), key=name_of)[:_PAGE]:
+    def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
+        return self.scan_part(0, 1, after)
+
+    async def scan_part(self, part: int, parts: int, after: str) -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
+        def is_next(object_: ObjectId) -> bool:
+            return object_[1] % parts == part and name_of(object_) > after
+
+        while page := sorted(filter(is_next, self.objects), key=name_of)[:_PAGE]:
             after = name_of(page[-1])
             yield after, [*page]
 

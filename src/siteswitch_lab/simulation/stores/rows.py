@@ -48,6 +48,7 @@ class Tables:
     stranded: dict[Version, Revision] = field(default_factory=dict)
     voids: list[tuple[Version, Version]] = field(default_factory=list)
     garbage: dict[Garbage, Sweep] = field(default_factory=dict)
+    bookmarks: dict[str, str] = field(default_factory=dict)
 
 
 def _now() -> float:
@@ -268,6 +269,12 @@ class MemoryRows:
 
     async def claims(self, bodies: Sequence[Garbage]) -> list[Claim | None]:
         return [self._claim(item) for item in bodies]
+
+    async def bookmarks(self) -> dict[str, str]:
+        return dict(self.tables.bookmarks)
+
+    async def set_bookmark(self, name: str, value: str) -> None:
+        self.tables.bookmarks[name] = value
 
     async def close(self) -> None:
         pass

@@ -154,6 +154,9 @@ CREATE TABLE later_sweeps (
 );
 CREATE INDEX ON later_sweeps (store, due);
 
+-- Where the scrubber has got to.
+CREATE TABLE bookmarks (name text PRIMARY KEY, value text NOT NULL);
+
 -- What the harness copies here came from the peer, so only commits are sent there.
 DROP PUBLICATION IF EXISTS siteswitch;
 CREATE PUBLICATION siteswitch FOR TABLE revisions WHERE (source = 'commit') WITH (publish = 'insert');

@@ -1,0 +1,1 @@
+CREATE TABLE bookmarks (name text PRIMARY KEY, value text NOT NULL);
