@@ -20,6 +20,7 @@ import trustme
 from playwright.sync_api import sync_playwright
 
 from siteswitch import api, config
+from siteswitch.operations.conflicts import Side, Sides
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Failover, Finding, Operation, SiteStatus, Status, Step, StoreLag
 from siteswitch.protocol.versions import pack
@@ -101,7 +102,8 @@ class ScriptedDesk:
         if key[1] not in self.sides:
             raise LookupError("There is no such conflict.")
         stranded, current = self.sides[key[1]]
-        return pack(3, 7), Payload(stranded), Payload(current) if isinstance(current, bytes) else current
+        current = Payload(current) if isinstance(current, bytes) else current
+        return Sides(Side(pack(3, 7), Payload(stranded)), Side(pack(4, 9), current))
 
     async def explain(self, key):
         return {"key": key[1]}

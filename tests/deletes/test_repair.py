@@ -207,8 +207,13 @@ def test_stranded_writes_are_reported_restored_or_kept(module_lab, east, west, c
     assert {conflict["key"] for conflict in lab.run("conflicts", "list")[1]["conflicts"]} == set(changed)
     assert all(bodies.writes_in(command("conflicts", "show", "page", name)) == {stranded[name]} for name in changed)
     assert lab.run("conflicts", "resolve", "page", "deleted", "--keep", "stranded")[0] == 3
+    shown = lab.run("conflicts", "show", "page", "kept")[1]["current_version"]
+    current["kept"] = west.put("pages/kept")
+    for keep in ("stranded", "current"):
+        assert lab.run("conflicts", "resolve", "page", "kept", "--keep", keep, "--expect-version", shown)[0] == 3
     resolutions = [("kept", "current"), ("deleted", "current"), ("replaced", "stranded")]
     orders = [("conflicts", "resolve", "page", name, "--keep", keep) for name, keep in resolutions]
+    orders[-1] += ("--expect-version", lab.run("conflicts", "show", "page", "replaced")[1]["current_version"])
     interrupt(lab, west, wait_for, *orders[-1])
     for order in orders:
         assert twice_at_once(lab, *order) == ["done", "done"]
@@ -221,7 +226,7 @@ def test_stranded_writes_are_reported_restored_or_kept(module_lab, east, west, c
     lab.start("east", "west", "witness")
     drained()
     assert (heads(east), report("--operation", operation)) == settled
-    assert {state for _, state in settled[1].values()} == {"restored", "removed"}
+    assert {state for _, state in settled[1].values()} == {"restored", "removed", "discarded"}
     dropped = stranded["kept"], stranded["deleted"]
     wait_for(lambda: not east.where(*dropped) and not west.where(*dropped))
 

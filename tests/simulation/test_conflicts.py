@@ -55,8 +55,8 @@ async def lose_the_current_body(world, clients, faults, operator):
     await strand_a_write(clients, faults, operator, file)
     west = world.storage.sites["west"]
     del west.bodies["blobs"].objects[file, west.shard(file).head(file).version]
-    *_, current = await world.ask(controller, world.services[controller].conflict(file, None), 5)
-    assert current == "missing"
+    _, current = await world.ask(controller, world.services[controller].conflict(file, None), 5)
+    assert current.payload == "missing"
 
 
 def test_a_key_that_lacks_its_body_is_not_shown_as_deleted():
@@ -71,8 +71,8 @@ async def wipe_the_old_sites_rows_and_the_writers_blobs(world, clients, faults, 
     world.storage.sites["west"].bodies["blobs"].wipe()
     await asyncio.sleep(30)
     [attempt] = [attempt for attempt in clients.record.attempts if attempt.version == version]
-    _, stranded, _ = await world.ask(controller, world.services[controller].conflict(file, None), 5)
-    assert stranded.read() == attempt.change.body
+    stranded, _ = await world.ask(controller, world.services[controller].conflict(file, None), 5)
+    assert stranded.payload.read() == attempt.change.body
     assert (await operator.order(Resolve(file, "stranded"))).outcome == "done"
     assert (await clients.read(file, "west")).found.data == attempt.change.data
 
@@ -102,3 +102,21 @@ async def lose_a_conflict_everywhere(part, world, clients, faults, operator):
 @pytest.mark.parametrize("part", ["row", "body"])
 def test_a_conflict_that_no_site_holds_is_not_taken_for_an_older_one_and_says_how_to_close_it(part):
     assert run_script(partial(lose_a_conflict_everywhere, part), Layout()).offences == []
+
+
+async def edit_after_the_comparison(keep, world, clients, faults, operator):
+    controller = "west-controller-0"
+    await strand_a_write(clients, faults, operator)
+    _, shown = await world.ask(controller, world.services[controller].conflict(PAGE, None), 5)
+    edit = await clients.write(clients.new_put(PAGE), "west")
+    assert (await operator.order(Resolve(PAGE, keep, expect_version=shown.version))).outcome == "refused"
+    assert (await clients.read(PAGE, "west")).found.data == edit.change.data
+    for _ in range(2):
+        assert (await operator.order(Resolve(PAGE, keep, expect_version=edit.version))).outcome == "done"
+    [line] = [f for f in world.storage.sites["west"].findings() if f.stranded]
+    assert line.state == {"current": "discarded", "stranded": "restored"}[keep]
+
+
+@pytest.mark.parametrize("keep", ["current", "stranded"])
+def test_a_choice_holds_only_for_the_version_that_was_shown(keep):
+    assert run_script(partial(edit_after_the_comparison, keep), Layout()).offences == []

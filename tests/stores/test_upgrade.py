@@ -57,6 +57,21 @@ rows = PostgresRows(RowsConfig(primary=sys.argv[1], password=Secret(sys.argv[2])
 asyncio.run(rows.fence(int(sys.argv[3]), writable=True))
 """
 
+OLD_CONFLICT = """
+import asyncio, sys
+from siteswitch.config import RowsConfig, Secret
+from siteswitch.protocol.cases import Finding
+from siteswitch.stores.postgres import PostgresCasebook
+
+async def main():
+    casebook = PostgresCasebook(RowsConfig(primary=sys.argv[1], password=Secret(sys.argv[2])))
+    await casebook.install()
+    await casebook.record([Finding(operation="f", key=("page", sys.argv[3]), version=1 << 50, finding="maybe_lost",
+                                   stores=("rows",), state="conflict", note="the stranded write is 3-1042: 9-9")])
+
+asyncio.run(main())
+"""
+
 SHAPE = """
     SELECT pg_get_functiondef(oid) FROM pg_proc WHERE pronamespace::regnamespace::text LIKE 'siteswitch%'
     UNION SELECT concat_ws(' ', attrelid::regclass, attname, atttypid::regtype, attnotnull, pg_get_viewdef(attrelid),
@@ -117,6 +132,17 @@ async def test_released_data_opens_whole_while_the_released_code_writes(empty, o
     # Functions that only the released code calls stay.
     assert {part for part in upgraded - fresh if not part.startswith("CREATE OR REPLACE FUNCTION")} == set()
     await asyncio.gather(rows.close(), casebook.close(), database.close())
+
+
+async def test_a_released_conflict_still_names_its_stranded_write(empty, released):
+    name = "\u00a8conflict the stranded write is 7-7"
+    command = [sys.executable, "-c", OLD_CONFLICT, empty.primary, empty.password.reveal(), name]
+    await asyncio.to_thread(subprocess.run, command, env=released, check=True)
+    casebook = PostgresCasebook(empty)
+    await casebook.install()
+    [line] = await casebook.findings()
+    assert (line.key, line.state, line.stranded) == (("page", name), "conflict", pack(3, 1042))
+    await casebook.close()
 
 
 async def test_migrations_run_once_and_an_older_process_takes_nothing_back(empty, monkeypatch):

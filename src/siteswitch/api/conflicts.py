@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 from siteswitch.api import views
 from siteswitch.api.paging import BATCH, cursor_after, cursor_from
 from siteswitch.api.routing import Call, Input, KeyQuery, Refusal, Routes, stream, version_from
-from siteswitch.operations.conflicts import Sides
+from siteswitch.operations import conflicts as operation
 from siteswitch.payload import Payload
 from siteswitch.protocol.versions import show
 
@@ -38,53 +38,65 @@ async def conflicts(call: Call, query: ConflictsQuery) -> Conflicts:
 class ConflictQuery(KeyQuery):
     version: str | None = None
 
-    async def read(self, call: Call) -> Sides:
+    async def read(self, call: Call) -> operation.Sides:
         try:
             return await call.desk.conflict(call.key(self.kind, self.key), version_from(self.version))
         except LookupError as error:
             raise Refusal(404, str(error.args[0])) from error
 
 
+class Link(Struct):
+    kind: str
+    key: str
+
+
 class Side(Struct):
-    """`text` is null unless the bytes are UTF-8 and at most 4 MiB."""
+    """`text` is null unless the bytes are UTF-8 and at most 4 MiB. `links` are the keys that it lists."""
 
     size: int
     sha256: str
     text: str | None
+    links: list[Link]
 
     @classmethod
-    def of(cls, payload: Payload) -> Self:
+    def of(cls, side: operation.Side) -> Self:
+        payload = side.payload
+        assert isinstance(payload, Payload)
         try:
             text = payload.read().decode() if payload.size <= _MAX_SHOWN_BYTES else None
         except UnicodeDecodeError:
             text = None
-        return cls(payload.size, payload.digest.hex(), text)
+        return cls(payload.size, payload.digest.hex(), text, [Link(*key) for key in side.links])
 
 
 class Conflict(Struct):
-    """`current` is null if the key is deleted."""
+    """`current` is null if the key is deleted. To resolve just what is shown, pass `current_version` as
+    `expect_version`."""
 
     kind: str
     key: str
     version: str
     stranded: Side
     current: Side | None
+    current_version: str
 
 
 @routes.get("/api/conflict", "operator")
 async def conflict(call: Call, query: ConflictQuery) -> Conflict:
     """Both sides of one conflict."""
-    version, stranded, current = await query.read(call)
-    if current == "missing":
+    stranded, current = await query.read(call)
+    if current.payload == "missing":
         next_step = "Run `audit` to restore it. `conflicts show` without --json still prints the stranded write."
         raise Refusal(409, f"The key exists, but {call.desk.site} lacks its current body. {next_step}")
-    return Conflict(query.kind, query.key, show(version), Side.of(stranded), Side.of(current) if current else None)
+    sides = Side.of(stranded), Side.of(current) if current.payload else None
+    return Conflict(query.kind, query.key, show(stranded.version), *sides, show(current.version))
 
 
 @routes.get("/api/conflict/stranded", "operator", streams=("application/octet-stream",))
 async def stranded(call: Call, query: ConflictQuery) -> web.StreamResponse:
     """A conflict's stranded bytes."""
-    _, payload, _ = await query.read(call)
+    payload = (await query.read(call)).stranded.payload
+    assert isinstance(payload, Payload)
 
     async def chunks() -> AsyncIterator[bytes]:
         for chunk in payload.chunks():

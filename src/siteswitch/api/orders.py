@@ -6,6 +6,7 @@ from functools import partial
 from typing import Literal
 
 from aiohttp import web
+from msgspec import UNSET
 
 from siteswitch.api import views
 from siteswitch.api.routing import ID_PATTERN, Call, KeyQuery, Refusal, Route, Routes, json_response, version_from
@@ -22,12 +23,15 @@ routes = Routes()
 class Resolve(KeyQuery):
     keep: Literal["current", "stranded"]
     version: str | None = None
+    expect_version: str | None = None
     why: str = ""
 
 
 async def _resolve(call: Call, body: Resolve) -> web.Response:
     key, version = call.key(body.kind, body.key), version_from(body.version)
-    return await _order(call, cases.Resolve(key=key, keep=body.keep, version=version, why=body.why))
+    expected = version_from(body.expect_version)
+    order = cases.Resolve(key, body.keep, version, UNSET if expected is None else expected, why=body.why)
+    return await _order(call, order)
 
 
 async def _order(call: Call, order: cases.AnyOrder) -> web.Response:

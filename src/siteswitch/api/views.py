@@ -44,6 +44,7 @@ class Operation(Struct):
         if isinstance(operation.order, cases.Resolve):
             order["kind"], order["key"] = operation.order.key
             order["version"] = operation.order.version and show(operation.order.version)
+            order["expect_version"] = show(order["expect_version"]) if "expect_version" in order else None
         fields |= {name: order.pop(name) for name in ("type", "why", "dry_run")}
         fields |= {"operation": fields.pop("id"), "order": order}
         fields["started"] = datetime.fromtimestamp(operation.started, UTC)

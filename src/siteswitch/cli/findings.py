@@ -103,6 +103,7 @@ def show(session: Session, **conflict: Any) -> None:
 @click.argument("key")
 @click.option("--keep", required=True, type=click.Choice(["current", "stranded"]))
 @_version
+@click.option("--expect-version", metavar="V", help="Refuse unless this is the key's current version.")
 @why_option
 @with_session
 def resolve(session: Session, **order: Any) -> None:

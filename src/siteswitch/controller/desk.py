@@ -45,8 +45,8 @@ class Desk(Protocol):
     async def conflict(self, key: Key, version: Version | None) -> Sides:
         """Both sides of a conflict.
 
-        The bytes are the row's data for a kind that is rendered from it, and otherwise the body. Raises `LookupError`,
-        with a message for the operator, if there is no such conflict or `version` is needed to choose one.
+        Raises `LookupError`, with a message for the operator, if there is no such conflict or `version` is needed to
+        choose one.
         """
 
     async def explain(self, key: Key) -> dict[str, Any]:

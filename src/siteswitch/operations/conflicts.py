@@ -1,26 +1,36 @@
 """Stranded writes whose key has changed since: showing them, and settling them as the operator chooses."""
 
 import contextlib
-from typing import Literal
+from typing import Literal, NamedTuple
 
-from msgspec.structs import replace
+from msgspec import UNSET
 
 from siteswitch.guard.errors import GuardError, OutcomeUnknown
 from siteswitch.operations.run import Ended, Run
 from siteswitch.payload import Payload
 from siteswitch.protocol import cases
-from siteswitch.protocol.keys import Condition, Key, Revision, Write
+from siteswitch.protocol.findings import Ending, end, was_kept
+from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
-from siteswitch.recovery.repair.means import Means, is_conflict_over, repair_writer, request_for
+from siteswitch.recovery.repair.means import Means, repair_writer, request_for
 from siteswitch.recovery.repair.tables import change_for, write_rows
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import load_body
 
-Sides = tuple[Version, Payload, Payload | Literal["missing"] | None]
-"""A conflict's version and bytes, and the key's current bytes: None if it is deleted, `missing` if it is dangling."""
+
+class Side(NamedTuple):
+    version: Version
+    payload: Payload | Literal["missing"] | None
+    """The row's data for a kind that is rendered from it, and otherwise the body. None if the key does not exist."""
+    links: tuple[Key, ...] = ()
+
+
+class Sides(NamedTuple):
+    stranded: Side
+    current: Side
 
 
 async def _stranded(site: Site, key: Key, version: Version | None) -> tuple[Version, Revision, Payload | None]:
@@ -44,7 +54,7 @@ async def _stranded(site: Site, key: Key, version: Version | None) -> tuple[Vers
 async def _row(site: Site, conflict: cases.Finding) -> Revision | None:
     for stores in (site.stores, site.peer):
         for revision in await stores.stranded([conflict.key]):
-            if is_conflict_over(conflict, revision.version):
+            if revision.version == (conflict.stranded or conflict.version):
                 return revision
     return None
 
@@ -59,49 +69,67 @@ async def show_conflict(site: Site, key: Key, version: Version | None) -> Sides:
 
     listed, revision, body = await _stranded(site, key, version)
     current = next(iter(await site.stores.shard(key).history(key)), None)
-    stranded = shown(revision, body) or Payload()
+    stranded = Side(listed, shown(revision, body) or Payload(), tuple(link.key for link in revision.links))
     if not current or current.deleted:
-        return listed, stranded, None
-    return listed, stranded, shown(current, await _body(site.stores, current)) or "missing"
+        return Sides(stranded, Side(current.version if current else 0, None))
+    payload = shown(current, await _body(site.stores, current))
+    return Sides(stranded, Side(current.version, payload or "missing", tuple(link.key for link in current.links)))
 
 
 async def resolve(run: Run, order: cases.Resolve) -> Ended:
     site, key = run.site, order.key
     run.step("resolve")
-    findings = [f for f in await site.stores.casebook.findings(keys=[key]) if order.version in (None, f.version)]
+    findings = [f for f in await site.stores.findings_of([key]) if order.version in (None, f.version)]
     conflicts = [finding for finding in findings if finding.state == "conflict"]
-    note = f"the operator kept the {order.keep} write"
     if not conflicts:
-        if any(finding.note == note for finding in findings):
+        if any(was_kept(f) if order.keep == "stranded" else f.state == "discarded" for f in findings):
             return Ended("done", "It was already resolved that way.")
         which = "" if order.version is None else f" at {show(order.version)}"
         return Ended("refused", f"The key has no conflict{which}.", "See `conflicts list`.")
     kept = None
     if order.keep == "stranded":
-        try:
-            kept, revision, body = await _stranded(site, key, order.version)
-        except LookupError as error:
-            return Ended("refused", str(error))
-        head = (await site.stores.heads([key])).get(key)
-        if head and (head.deleted or head.last_delete > revision.version):
-            next_step = "To use its contents, take them from `conflicts show` and write them anew."
-            return Ended("refused", "The key was deleted after that write, and a delete is never undone.", next_step)
-        unchanged = Condition(one_of=(head.version,)) if head else Condition(exists=False)
-        try:
-            with repair_writer(site) as writer:
-                if is_row(key) and not order.dry_run:
-                    below = head.version + 1 if head else 1
-                    await write_rows(site, writer, [[change_for(revision, below, request_for("resolve", kept), 0)]])
-                elif not order.dry_run:
-                    # It is a new write, so it lists keys as they are now. The versions that it saw may be given up.
-                    links = [link.key for link in revision.links]
-                    await writer.write(Write(revision, unchanged, request_for("resolve", kept)), body, links)
-        except GuardError as error:
-            outcome: cases.Outcome = "unknown" if isinstance(error, OutcomeUnknown) else "refused"
-            return Ended(outcome, f"The write did not go through: {error}", "Run the same command again.")
+        kept = await _keep_stranded(site, order)
+    else:
+        _require_expected(order, (await site.stores.heads([key])).get(key))
     if not order.dry_run:
-        ended = [replace(f, state="restored" if f.version == kept else "removed", note=note) for f in conflicts]
-        await site.stores.casebook.record(ended)
+        note = f"the operator kept the {order.keep} write"
+        endings = [(f, Ending("restored" if f.version == kept else "discarded", note)) for f in conflicts]
+        await site.stores.casebook.record([end(*pair) for pair in endings])
         with contextlib.suppress(*FAULTS):
             await run.colleagues.exchange()
     return Ended("done", f"The {order.keep} write {'would be' if order.dry_run else 'is'} kept.")
+
+
+def _require_expected(order: cases.Resolve, head: Head | None) -> None:
+    current = head.version if head else 0
+    if order.expect_version is not UNSET and order.expect_version != current:
+        changed = f"The key's current version is {show(current)}, not {show(order.expect_version)}."
+        raise Ended("refused", changed, "Compare the two writes again.")
+
+
+async def _keep_stranded(site: Site, order: cases.Resolve) -> Version:
+    """Write it over the head that was checked, and no other. Returns the conflict's version."""
+    key = order.key
+    try:
+        kept, revision, body = await _stranded(site, key, order.version)
+    except LookupError as error:
+        raise Ended("refused", str(error)) from error
+    head, request = (await site.stores.heads([key])).get(key), request_for("resolve", kept)
+    if await site.stores.shard(key).remembered([request]):
+        return kept  # An earlier try wrote it, and ended before it could say so.
+    _require_expected(order, head)
+    if head and (head.deleted or head.last_delete > revision.version):
+        next_step = "To use its contents, take them from `conflicts show` and write them anew."
+        raise Ended("refused", "The key was deleted after that write, and a delete is never undone.", next_step)
+    unchanged = Condition(one_of=(head.version,)) if head else Condition(exists=False)
+    try:
+        with repair_writer(site) as writer:
+            if is_row(key) and not order.dry_run:
+                await write_rows(site, writer, [[change_for(revision, head.version + 1 if head else 1, request, 0)]])
+            elif not order.dry_run:
+                # It is a new write, so it lists keys as they are now. The versions that it saw may be given up.
+                await writer.write(Write(revision, unchanged, request), body, [link.key for link in revision.links])
+    except GuardError as error:
+        outcome: cases.Outcome = "unknown" if isinstance(error, OutcomeUnknown) else "refused"
+        raise Ended(outcome, f"The write did not go through: {error}", "Run the same command again.") from error
+    return kept

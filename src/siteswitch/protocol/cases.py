@@ -10,7 +10,7 @@ from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version
 
 FindingName = Literal["lost", "maybe_lost", "stale", "dangling", "resurrected", "orphan"]
-FindingState = Literal["open", "restored", "conflict", "removed", "given_up"]
+FindingState = Literal["open", "restored", "conflict", "removed", "given_up", "discarded"]
 Outcome = Literal["done", "refused", "aborted", "needs_attention", "unknown"]
 
 MAX_WAIT_S = 86_400
@@ -34,11 +34,15 @@ class Finding(Struct, frozen=True, array_like=True, gc=False):
     state: FindingState = "open"
     note: str = ""
     """How it ended, such as the earlier revision that the key was left at."""
+    stranded: Version = 0
+    """For a conflict, the write that waits. It is older than `version` if that one never committed."""
+    reopened: int = 0
+    """How often this version was found damaged again after a repair."""
 
     @property
     def rank(self) -> tuple[Version, int]:
-        """A line only moves forward: to a newer version, or from open to conflict to an end."""
-        return self.version, {"open": 0, "conflict": 1}.get(self.state, 2)
+        """A line only moves forward: to a newer version, or by one of the transitions in findings.py."""
+        return self.version, 3 * self.reopened + {"open": 0, "conflict": 1}.get(self.state, 2)
 
 
 def newest_by_key(findings: Iterable[Finding]) -> dict[Key, Version]:
@@ -79,6 +83,8 @@ class Resolve(Order, frozen=True):
     key: Key
     keep: Literal["current", "stranded"]
     version: Version | None = None
+    expect_version: Version | UnsetType = UNSET
+    """The key's current version, as the operator saw it. A key that has no row here is at 0."""
 
 
 class Audit(Order, frozen=True):

@@ -14,6 +14,7 @@ from siteswitch.runtime.tasks import each_by_size, together
 from siteswitch.site import Site
 from siteswitch.site.pacing import Pacer
 from siteswitch.stores.base import Garbage, ObjectId, Rows
+from siteswitch.stores.damage import record_damage
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import in_runs, load_body
 
@@ -92,4 +93,4 @@ async def fetch_bodies(
         heads = [heads[i.key] for i in lacking for heads in (here, there) if i.key in heads]
         newest = {head.key: head.version for head in sorted(heads, key=lambda head: head.version)}
         current = [intent for intent in lacking if newest.get(intent.key) == intent.version]
-        await site.stores.casebook.record([Finding(DAMAGE, i.key, i.version, "dangling", (store,)) for i in current])
+        await record_damage(site.stores, [Finding(DAMAGE, i.key, i.version, "dangling", (store,)) for i in current])

@@ -6,9 +6,10 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from siteswitch.guard.errors import ConditionFailed
+from siteswitch.protocol.findings import OPEN, Ending
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.versions import Version, show
-from siteswitch.recovery.repair.means import OPEN, SMALL_BYTES, Ending, Means, request_for, runs_of_rows
+from siteswitch.recovery.repair.means import SMALL_BYTES, Means, request_for, runs_of_rows
 from siteswitch.replication.bodies import body_size, intents_of, missing_bodies
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import each, each_by_size
@@ -23,7 +24,9 @@ async def make_whole(means: Means, found_at: dict[Key, Version], at_peer: bool) 
     """What became of the keys that were not whole or are gone."""
     here = means.site.stores
     heads = await here.heads(found_at)
-    remedies: dict[Key, Ending] = {key: ("removed", "deleted since") for key, head in heads.items() if head.deleted}
+    remedies: dict[Key, Ending] = {
+        key: Ending("removed", "deleted since") for key, head in heads.items() if head.deleted
+    }
     # A head written since the finding is the auditors' to look after, like any other write.
     suspect = [head for key, head in heads.items() if head.version <= found_at[key]]
     lacking = await _lacking(means, suspect, at_peer)
@@ -38,13 +41,13 @@ async def make_whole(means: Means, found_at: dict[Key, Version], at_peer: bool) 
         history = await here.shard(head.key).history(head.key)
         alike = [r.version for r in history if r.body == head.body and r.version <= found_at[head.key]]
         if alike and alike[0] < found_at[head.key]:
-            remedies.setdefault(head.key, ("given_up", f"rolled back to {show(alike[0])}"))
+            remedies.setdefault(head.key, Ending("given_up", f"rolled back to {show(alike[0])}"))
 
     async def recall_removals(rows: Rows, keys: list[Key]) -> None:
         """Or it may have removed the key, which is no user's delete."""
         requests = {key: _removal_request(found_at[key]) for key in keys}
         made = await rows.remembered(list(requests.values()))
-        remedies.update({key: ("given_up", "removed") for key in keys if requests[key] in made})
+        remedies.update({key: Ending("given_up", "removed") for key in keys if requests[key] in made})
 
     deleted = (key for key, head in heads.items() if head.deleted and head.version > found_at[key])
     await here.by_shard(deleted, lambda key: key, recall_removals)
@@ -128,14 +131,14 @@ async def _last_resort(means: Means, revision: Revision, head: Head) -> Ending:
     unchanged = Condition(one_of=(head.version,))
     if body := means.render(revision):
         again = replace(revision, body=replace(revision.body, size=body.size, digest=body.digest))
-        return ("restored", "rendered again") if await means.write(Write(again, unchanged), body) else OPEN
+        return Ending("restored", "rendered again") if await means.write(Write(again, unchanged), body) else OPEN
     if not means.give_up:
         return OPEN
     for older in await means.site.stores.shard(head.key).history(head.key):
         if head.last_delete < older.version < head.version and ((body := await means.body_of(older)) or not older.body):
             done = await means.write(Write(older, unchanged), body)
-            return ("given_up", f"rolled back to {show(older.version)}") if done else OPEN
-    return ("given_up", "removed") if await means.write(_removal(head.key, head.version), None) else OPEN
+            return Ending("given_up", f"rolled back to {show(older.version)}") if done else OPEN
+    return Ending("given_up", "removed") if await means.write(_removal(head.key, head.version), None) else OPEN
 
 
 def _removal(key: Key, version: Version) -> Write:

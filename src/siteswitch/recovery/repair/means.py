@@ -12,10 +12,9 @@ from siteswitch.guard.errors import ConditionFailed, GuardError, Overtaken, Wron
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.writes import Receipt, Writer
 from siteswitch.payload import Payload
-from siteswitch.protocol.cases import Finding, FindingState
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Head, Key, Revision, Write
-from siteswitch.protocol.versions import Version, show
+from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import runs_of
 from siteswitch.runtime.tasks import Tasks
 from siteswitch.site import Site
@@ -23,9 +22,6 @@ from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import load_body
 
 T = TypeVar("T")
-Ending = tuple[FindingState, str]
-"""A finding's new state and its note."""
-OPEN: Ending = "open", ""
 SMALL_BYTES = 256 << 10
 _RUN_BYTES = 4 << 20
 _renderer = cache(pkgutil.resolve_name)
@@ -43,15 +39,6 @@ def runs_of_rows(items: Iterable[T], write_of: Callable[[T], Intent | Head | Non
         return body.size if body and body.store == "content" else 0
 
     return runs_of(items, size, _RUN_BYTES)
-
-
-def conflict_over(version: Version, why: str = "") -> Ending:
-    """The note names the stranded write, which is older than the finding if the finding's own never committed."""
-    return "conflict", f"the stranded write is {show(version)}{why and f': {why}'}"
-
-
-def is_conflict_over(finding: Finding, version: Version) -> bool:
-    return (finding.state, finding.note.partition(":")[0]) == conflict_over(version)
 
 
 @contextmanager

@@ -3,14 +3,13 @@
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
-from msgspec.structs import replace
-
 from siteswitch.protocol.cases import LOST, Failover, Finding, newest_by_key
+from siteswitch.protocol.findings import OPEN, Ending, end
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.repair.dangling import make_whole
-from siteswitch.recovery.repair.means import OPEN, Ending, Means
+from siteswitch.recovery.repair.means import Means
 from siteswitch.recovery.repair.stranded import Replay, replay_write, settle_lost
 from siteswitch.site import Site
 
@@ -27,15 +26,15 @@ async def repair_keys(means: Means, findings: Sequence[Finding]) -> list[Finding
 async def repair_page(means: Means, replay: Replay, mend: Mend, findings: Sequence[Finding]) -> list[Finding]:
     """The findings that have ended, in their new states."""
     ended = await settle_lost(means, [finding for finding in findings if finding.finding in LOST], replay)
-    ended += [replace(f, state="restored") for f in findings if f.finding not in LOST]
+    ended += [finding for finding in findings if finding.finding not in LOST]
     theirs = await _found_elsewhere(means.site, ended)
     remedies = await mend(newest_by_key(ended), bool(theirs))
     if not means.peer:
         ended = await _without_peer(means, ended, theirs)
     return [
-        replace(finding, state=remedy[0], note=remedy[1]) if remedy and finding.finding not in LOST else finding
+        finding if finding.finding in LOST else end(finding, remedy)
         for finding in ended
-        if (remedy := remedies.get(finding.key)) != OPEN
+        if (remedy := remedies.get(finding.key, Ending("restored"))) != OPEN
     ]
 
 

@@ -8,22 +8,13 @@ import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from siteswitch.guard.errors import ConditionFailed
-from siteswitch.protocol.cases import DAMAGE, LOST, Finding
+from siteswitch.protocol.cases import DAMAGE, LOST, Finding, FindingState
+from siteswitch.protocol.findings import OPEN, Ending, conflict_over, end
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.versions import Version, show
-from siteswitch.recovery.repair.means import (
-    OPEN,
-    SMALL_BYTES,
-    Ending,
-    Means,
-    conflict_over,
-    request_for,
-    runs_of_rows,
-)
+from siteswitch.recovery.repair.means import SMALL_BYTES, Means, request_for, runs_of_rows
 from siteswitch.replication.bodies import body_size
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import each_by_size, together
@@ -33,7 +24,8 @@ Replay = Callable[[Revision, Intent, bool], Awaitable[Ending | None]]
 when giving up. `OPEN` leaves its finding open even then."""
 
 _AT_ONCE = 200
-_SETTLED = ("restored", "removed")
+_SETTLED: dict[FindingState, FindingState] = {"restored": "restored", "removed": "removed", "discarded": "removed"}
+"""How a finding ends when another line of the same write has ended so."""
 
 
 class _Case(NamedTuple):
@@ -53,7 +45,7 @@ async def settle_lost(means: Means, findings: Sequence[Finding], replay: Replay)
     async def one(case: _Case) -> None:
         with contextlib.suppress(*FAULTS):
             if (ending := await _settle(means, case, losses, replay)) != OPEN:
-                ended.append(replace(case.finding, state=ending[0], note=ending[1]))
+                ended.append(end(case.finding, ending))
 
     for run in runs_of_rows(findings, lambda f: losses[f.version].intent if f.version in losses else None):
         cases = await _cases(means, run)
@@ -105,13 +97,13 @@ async def _settle(means: Means, case: _Case, losses: dict[Version, Loss], replay
     if revision and (known or means.give_up):
         intent = loss.intent if (loss := losses.get(revision.version)) else Intent(revision.key, revision.version)
         if result := await replay(revision, intent, any(other.version > finding.version for other in since)):
-            return result if known or result[0] in ("open", "conflict") else ("given_up", result[1])
+            return result if known or result.state in ("open", "conflict") else Ending("given_up", result.note)
     elif known:
         # A line that blames more than the rows may name a write that was never lost, only not whole or not checked.
         never_lost = finding.stores != ("rows",) and finding.version not in losses
         if never_lost and head and head.version >= finding.version:
-            return "restored", "its row had arrived"
-        return "removed", "it was never committed"
+            return Ending("restored", "its row had arrived")
+        return Ending("removed", "it was never committed")
     # Its own site sweeps the row and the body of a write that it deleted afterwards.
     wanted = revision.version if revision and known else finding.version
     deleted_since = means.peer and head and head.last_delete > wanted
@@ -123,11 +115,13 @@ async def _settle(means: Means, case: _Case, losses: dict[Version, Loss], replay
         revision and known and (not revision.body or await means.body_of(revision))
     ):
         if settled:
-            return settled[0].state, settled[0].note
-        return ("removed", "it was deleted afterwards") if deleted_since else ("given_up", "with a later finding")
+            return Ending(_SETTLED[settled[0].state], settled[0].note)
+        if deleted_since:
+            return Ending("removed", "it was deleted afterwards")
+        return Ending("given_up", "with a later finding")
     if not means.give_up:
         return OPEN
-    return "given_up", f"left at {show(head.version)}" if head and not head.deleted else "removed"
+    return Ending("given_up", f"left at {show(head.version)}" if head and not head.deleted else "removed")
 
 
 async def replay_write(means: Means, revision: Revision, intent: Intent, later: bool) -> Ending | None:
@@ -144,12 +138,12 @@ async def replay_write(means: Means, revision: Revision, intent: Intent, later: 
         )
     except ConditionFailed:
         if await _is_there_again(means, revision, intent):
-            return "restored", "the key has the same bytes again"
+            return Ending("restored", "the key has the same bytes again")
         if revision.body and body:
             await stores.bodies[revision.body.store].put((revision.key, revision.version), body)
         await stores.copy_in([revision])
         return conflict_over(revision.version)
-    return ("restored", f"{show(revision.version)} was replayed") if receipt else None
+    return Ending("restored", f"{show(revision.version)} was replayed") if receipt else None
 
 
 async def _is_there_again(means: Means, revision: Revision, intent: Intent) -> bool:

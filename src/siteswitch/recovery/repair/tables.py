@@ -16,13 +16,14 @@ from siteswitch.guard.transactions import Transactions
 from siteswitch.guard.writes import Writer
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import LOST, Finding
+from siteswitch.protocol.findings import OPEN, Ending, conflict_over
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.keys import Key, Result, Revision
 from siteswitch.protocol.transactions import MAX_ROWS, Change, in_transaction, table_of
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.repair.columns import Unmigrated, what_is_lacking, without_dropped_columns
 from siteswitch.recovery.repair.groups import group_rows, unreleased_losses
-from siteswitch.recovery.repair.means import OPEN, Ending, Means, conflict_over, request_for
+from siteswitch.recovery.repair.means import Means, request_for
 from siteswitch.recovery.repair.page import repair_page
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import FAULTS
@@ -169,7 +170,7 @@ class RowsRepairer:
         if unplaced and not self._give_up:
             (kind, name), why = min(unplaced.items())
             self.obstacle = f"at {self._means.site.name}, row {name} of {table_of(kind)} does not fit: {why}"
-        return dict.fromkeys(unplaced, ("given_up", "its table cannot take it") if self._give_up else OPEN)
+        return dict.fromkeys(unplaced, Ending("given_up", "its table cannot take it") if self._give_up else OPEN)
 
     async def _replay_gathered(self, keys: set[Key]) -> list[set[Key]]:
         """Returns the keys, grouped as they stand or fall."""
@@ -252,7 +253,7 @@ class RowsRepairer:
                     await self._conflict(group, str(reasons[group[0].below]))
 
     def _restored(self, changes: list[Change]) -> None:
-        self._ended |= {change.below: ("restored", f"{show(change.below)} was replayed") for change in changes}
+        self._ended |= {change.below: Ending("restored", f"{show(change.below)} was replayed") for change in changes}
 
     async def _conflict(self, group: Group, why: str) -> None:
         await self._stores.copy_in(self._gathered[change.below][0] for change in group)
