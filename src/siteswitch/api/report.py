@@ -27,11 +27,15 @@ class ReportQuery(Input):
 
 
 class Report(Struct):
-    """`counts` is by finding and `states` by state. `operation` is null if no failover or audit has run."""
+    """`counts` is by finding and `states` by state. `operation` is null if no failover or audit has run.
+
+    `complete` says that every write is accounted for. Lines may still be added until `stores_verified` is true too.
+    """
 
     operation: str | None
     type: str | None
     complete: bool
+    stores_verified: bool
     reason: str
     total: int
     counts: dict[str, int]
@@ -45,7 +49,7 @@ async def report(call: Call, query: ReportQuery) -> Report:
     if found is None:
         if query.operation:
             raise Refusal(404, f"No report {query.operation} is known in {call.desk.site}. The history has the ids.")
-        return Report(None, None, True, "No failover or audit has run.", 0, {}, {})
+        return Report(None, None, True, True, "No failover or audit has run.", 0, {}, {})
     operation = views.Operation.of(found[0])
     counts, states = Counter[str](), Counter[str]()
     for (finding, state), lines in found[1].items():
@@ -53,7 +57,8 @@ async def report(call: Call, query: ReportQuery) -> Report:
         states[state] += lines
     complete = operation.outcome == "done" if operation.complete is None else operation.complete
     reason = operation.reason if operation.outcome else f"The {operation.type} is still running, so lines may be added."
-    return Report(operation.operation, operation.type, complete, reason, counts.total(), dict(counts), dict(states))
+    totals = counts.total(), dict(counts), dict(states)
+    return Report(operation.operation, operation.type, complete, bool(operation.stores_verified), reason, *totals)
 
 
 class Filter(Input):

@@ -24,6 +24,7 @@ class Operation(Struct):
     write_pause_seconds: float | None
     writes_open_seconds: float | None
     complete: bool | None
+    stores_verified: bool | None
     counts: dict[str, int]
     dry_run: bool
     order: dict[str, Any]

@@ -175,6 +175,7 @@ def totals(report: Json) -> str:
     rows = [
         ("Report of", f"{report['type']} {report['operation']}"),
         ("Complete", "yes" if report["complete"] else f"NO. {report['reason']}"),
+        ("Stores verified", "yes" if report.get("stores_verified") else "not yet, so lines may be added"),
         ("Keys", count(report["total"])),
         ("By finding", counts(report["counts"])),
         ("By state", counts(report["states"])),

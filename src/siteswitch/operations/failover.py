@@ -76,7 +76,7 @@ async def _report(run: Run, reader: WindowReader) -> Ended:
         return Ended("needs_attention", overtaken, "Read `report`.")
     if state.operation != operation.id:
         return await _already_the_writer(run, state)
-    operation.resume["report"] = operation.id
+    operation.resume["report"], operation.stores_verified = operation.id, bool(operation.stores_verified)
     if pending and not pending.promoted:
         return Ended("needs_attention", f"{site.name} has not managed to open writes.", "Run `check`.")
     if pending:
@@ -108,10 +108,12 @@ async def _already_the_writer(run: Run, state: State) -> Ended:
     earlier = None if standing == "member" else await site.stores.casebook.operation(state.operation)
     if earlier and isinstance(earlier.order, cases.Failover):
         operation.resume["same_as"] = earlier.id
+        operation.stores_verified = bool(earlier.stores_verified)
         await run.count([earlier.id], by="finding")
         doubt = "" if earlier.complete else earlier.resume.get("doubt") or "it is not finished"
     else:  # Only a failover fences a site.
         doubt = f"{site.name}'s database has lost its record" if standing == "fenced" else ""
+        operation.stores_verified = not doubt
     operation.complete = not doubt
     if doubt:
         incomplete = f"The report of failover {state.operation} is incomplete: {doubt}."

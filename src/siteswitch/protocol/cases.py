@@ -144,6 +144,8 @@ class Operation(Struct):
     writes_open_seconds: float | None = None
     """For a failover, the time from the order to open writes."""
     complete: bool | None = None
+    stores_verified: bool | None = None
+    """For a failover or an audit, whether the stores have since been compared with the rows, to the end."""
     counts: dict[str, int] = field(default_factory=dict)
     """By finding for a failover or an audit, by state for a repair. In a dry run, the prediction."""
     resume: dict[str, str] = field(default_factory=dict)

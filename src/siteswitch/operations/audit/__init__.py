@@ -42,7 +42,7 @@ async def audit(run: Run, order: cases.Audit) -> Ended:
         finally:
             with contextlib.suppress(*FAULTS):
                 await run.count([operation.id], by="finding")
-    operation.complete = both
+    operation.complete = operation.stores_verified = both
     if order.dry_run:
         operation.counts = dict(scope.predicted)
         return Ended("done", f"The audit would report {scope.predicted.total():,} findings.")

@@ -1,0 +1,56 @@
+"""Has a body that a read has missed fetched from the other site at once, by the auditor of its cell."""
+
+import asyncio
+from functools import partial
+
+from siteswitch.network.calls import Unreachable
+from siteswitch.protocol.journal import State
+from siteswitch.protocol.keys import Head, Key
+from siteswitch.protocol.messages.scrubbing import Suspect
+from siteswitch.protocol.versions import ORIGIN
+from siteswitch.runtime import clock
+from siteswitch.runtime.batcher import Batcher
+from siteswitch.site import Site
+from siteswitch.site.auditors import ask_auditor
+
+_WAIT_S = 1.5
+_CALL_S = 10.0
+_AGAIN_S = 2.0
+_MOST_KEYS = 1000
+"""In each `_AGAIN_S`. A key that is left out is asked for when it is next read."""
+
+
+class Misses:
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._calls = [
+            Batcher(site.tasks, partial(self._ask, cell.index), at_once=4, size=100) for cell in site.stores.cells
+        ]
+        self._asked: dict[Key, tuple[float, asyncio.Future[bool]]] = {}
+        """Oldest first. All the reads of a key share one answer, so a lost key that is popular costs little."""
+
+    async def fetch(self, head: Head, state: State | None) -> bool:
+        """Whether the body is back. It waits only briefly, and only if the other site can be asked."""
+        site, now = self._site, clock.now()
+        if not (state and head.body):
+            return False
+        mark = state.sites[site.name].marks.get(head.body.store, 0)
+        if state.writer != site.name and ORIGIN <= mark < head.version:
+            return False  # It is on its way.
+        while self._asked and now - self._asked[oldest := next(iter(self._asked))][0] > _AGAIN_S:
+            del self._asked[oldest]
+        if head.key not in self._asked:
+            if len(self._asked) >= _MOST_KEYS:
+                return False
+            self._asked[head.key] = now, self._calls[site.stores.shard_index(head.key)].submit(head.key)
+        asked_at, answer = self._asked[head.key]
+        if state.sites[site.peer_name].standing in ("member", "rejoining"):
+            await asyncio.wait([answer], timeout=max(asked_at + _WAIT_S - now, 0))
+        return answer.done() and not answer.cancelled() and not answer.exception() and answer.result()
+
+    async def _ask(self, cell: int, keys: list[Key]) -> list[bool]:
+        try:
+            whole = set(await ask_auditor(self._site, self._site.name, cell, Suspect(keys), _CALL_S))
+        except Unreachable:
+            whole = set()
+        return [key in whole for key in keys]
