@@ -14,12 +14,12 @@ from siteswitch.config import Config, ConfigError, Node, Place, RowsConfig, Secr
 from siteswitch.network import caller, frames
 from siteswitch.network.answerer import serve
 from siteswitch.network.caller import TlsNetwork
-from siteswitch.network.calls import NotDelivered, Restarting, Unreachable
+from siteswitch.network.calls import Failed, NotDelivered, Restarting, Unreachable
 from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.controllers import Sync
 from siteswitch.protocol.messages.keepers import AwaitCleared, Renew
 from siteswitch.protocol.messages.moves import Inherit, Progress, Seize
-from siteswitch.stores.base import StoreError
+from siteswitch.stores.base import Busy, NotSent, StoreError
 
 PATIENCE_S = 60
 
@@ -252,17 +252,22 @@ async def test_a_large_call_on_a_slow_link_survives(tls):
 
 @pytest.mark.parametrize(
     ("error", "logged"),
-    [(KeyError("why"), True), (Unreachable("why"), False), (NotDelivered("why"), False), (StoreError("why"), False)],
+    [
+        (KeyError("why"), True),
+        *((kind("why"), False) for kind in (Unreachable, NotDelivered, StoreError, Busy, NotSent)),
+    ],
 )
 @on_uvloop
-async def test_a_handler_that_fails_is_unreachable(tls, caplog, error, logged):
+async def test_a_handlers_failure_keeps_its_kind_but_never_says_that_nothing_happened(tls, caplog, error, logged):
     async def handler(call):
         raise error
 
     async with pair(tls, handler) as call:
         with pytest.raises(Unreachable, match="why") as failure:
             await call(Sync())
-    assert not isinstance(failure.value, NotDelivered)
+    assert not isinstance(failure.value, NotDelivered | NotSent)
+    assert isinstance(failure.value, Failed)
+    assert all(isinstance(failure.value, kind) == isinstance(error, kind) for kind in (StoreError, Busy))
     assert bool(caplog.records) == logged
 
 

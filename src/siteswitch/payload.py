@@ -67,5 +67,10 @@ class Payload:
         for offset in range(0, self.size, CHUNK_BYTES):
             yield os.pread(self._file.fileno(), CHUNK_BYTES, offset)
 
+    def piece(self, offset: int, length: int) -> bytes:
+        if self._file is None:
+            return self._held[offset : offset + length]
+        return os.pread(self._file.fileno(), length, offset)
+
     def read(self) -> bytes:
         return self._held if self._file is None else b"".join(self.chunks())

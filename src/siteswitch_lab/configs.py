@@ -50,8 +50,24 @@ def stores(folder: Folder, site: str, at: Callable[[Node], str], secret: Callabl
             return {"primary": url(nodes, "read-write"), "replica": url(nodes, "prefer-standby")}
         return {"primary": url(nodes[:1])} | ({"replica": url(nodes[1:])} if nodes[1:] else {})
 
+    def bucket(nodes: list[Node]) -> dict[str, Any]:
+        return {
+            "endpoints": [f"{'https' if trusted else 'http'}://{at(node)}" for node in nodes],
+            "bucket": BUCKET,
+            "region": REGION,
+            "access_key": secret("blobs-key"),
+            "secret_key": secret("blobs-secret"),
+            **trusted,
+        }
+
+    clusters = plan.blob_clusters(site)
+    rows: list[dict[str, Any]] = [
+        shard(plan.shard(site, n)) | {"password": secret("rows")} for n in range(plan.options.shards)
+    ]
+    for table, nodes in zip(rows[1:], clusters[1:], strict=False):
+        table["blobs"] = bucket(nodes)
     every = {
-        "rows": [shard(plan.shard(site, n)) | {"password": secret("rows")} for n in range(plan.options.shards)],
+        "rows": rows,
         "content": {
             "hosts": [at(node) for node in plan.select(site, "content")],
             "datacenter": site,
@@ -60,14 +76,7 @@ def stores(folder: Folder, site: str, at: Callable[[Node], str], secret: Callabl
             "password": secret("content"),
             **trusted,
         },
-        "blobs": {
-            "endpoints": [f"{'https' if trusted else 'http'}://{at(node)}" for node in plan.select(site, "blobs")],
-            "bucket": BUCKET,
-            "region": REGION,
-            "access_key": secret("blobs-key"),
-            "secret_key": secret("blobs-secret"),
-            **trusted,
-        },
+        "blobs": bucket(clusters[0]),
         "cache": {"nodes": [at(node) for node in plan.select(site, "cache")], "password": secret("cache"), **trusted},
     }
     return {role: table for role, table in every.items() if plan.select(site, role)}

@@ -24,6 +24,7 @@ class _Inventory(Struct, forbid_unknown_fields=True):
     format: Literal[1]
     hosts: list[_Hosts]
     shards: Shards = 1
+    bucket_per_shard: bool = False
     pages: Count = 0
     media: Count = 0
     store_tls: bool = False
@@ -42,6 +43,7 @@ def read(path: Path, here: str) -> Plan:
         options = Options(
             witness=witness,
             shards=inventory.shards,
+            bucket_per_shard=inventory.bucket_per_shard,
             pages=inventory.pages,
             media=inventory.media,
             store_tls=inventory.store_tls,
@@ -66,8 +68,9 @@ def _check(plan: Plan) -> None:
     for site in SITES:
         if missing := [role for role in SITE_ROLES if not plan.select(site, role)]:
             raise ValueError(f"{site} has no host for {', '.join(missing)}")
-        if len(plan.select(site, "rows")) % plan.options.shards:
-            raise ValueError(f"{site} needs the same number of `rows` nodes for each of {plan.options.shards} shards")
+        for role in ("rows", "blobs") if plan.options.bucket_per_shard else ("rows",):
+            if len(plan.select(site, role)) % (shards := plan.options.shards):
+                raise ValueError(f"{site} needs the same number of `{role}` nodes for each of {shards} shards")
     if any(node.role not in ("keeper", "meter") for node in plan.select("witness")):
         raise ValueError("the witness can run only keepers")
     if any(node.role not in TOOL_ROLES for node in plan.select("clients")):

@@ -56,6 +56,8 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Without a content store, the pages' bodies go in the blob store."""
     cache: bool = True
     shards: Shards = 1
+    bucket_per_shard: bool = False
+    """Each shard then has a blob cluster of its own."""
     pages: Count = 0
     media: Count = 0
     stores_only: bool = False
@@ -118,6 +120,12 @@ class Plan(Struct, frozen=True, kw_only=True):
     def shard_of(self, node: Node) -> int:
         return node.index * self.options.shards // len(self.select(node.place, "rows"))
 
+    def blob_clusters(self, site: str) -> list[list[Node]]:
+        """One for the site, or one for each shard."""
+        nodes = self.select(site, "blobs")
+        size = len(nodes) // (self.options.shards if self.options.bucket_per_shard else 1)
+        return [nodes[start : start + size] for start in range(0, len(nodes), size)]
+
     def has_its_machine(self, node: Node) -> bool:
         """A store that shares its machine with no other node may size itself to fill it."""
         neighbours = [other for other in self.nodes if other.host == node.host and other.role != "meter"]
@@ -172,6 +180,7 @@ def on_one_machine(options: Options, block: tuple[int, int]) -> Plan:
     site["cache"] = 2 if options.size == "ha" else 1
     site["cache"] *= options.cache
     site["content"] *= options.content
+    site["blobs"] *= options.shards if options.bucket_per_shard else 1
     site["rows"] = 2 * options.shards
     site["web"] = options.web or max(2, min(6, cores() // 4))
     site["relay"] = options.relays

@@ -3,16 +3,15 @@
 import asyncio
 from dataclasses import replace
 
-from siteswitch.auditor import lanes
 from siteswitch.protocol.cases import Switch
-from siteswitch.replication import ensure
+from siteswitch.replication import ensure, follower
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 
 
 async def fall_behind(world, clients, faults, operator):
-    lanes.BACKLOG, lanes._OVERDUE_S = 2, 0.3  # The script has a process of its own.
+    follower.BACKLOG, follower._OVERDUE_S = 2, 0.3  # The script has a process of its own.
     [rows] = world.storage.sites["west"].rows
     follow, skips = rows.follow, []
 
@@ -50,7 +49,7 @@ async def fall_behind_on_content(world, clients, faults, operator):
     attempts = [await clients.write(clients.new_put(page), "east") for page in PAGES]
     deleted, *kept = [(attempt.change.key, attempt.version) for attempt in attempts]
     await clients.write(replace(clients.new_put(PAGES[0]), deleted=True), "east")
-    await asyncio.sleep(lanes._OVERDUE_S + 1)
+    await asyncio.sleep(follower._OVERDUE_S + 1)
     west.digests = noting
     world.start("west-auditor-0")
     await asyncio.sleep(3)

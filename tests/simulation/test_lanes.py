@@ -5,10 +5,10 @@ import itertools
 from collections import Counter
 from contextlib import contextmanager
 
-from siteswitch.auditor import lanes
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.messages.keepers import Read
+from siteswitch.replication import follower
 from siteswitch.stores.base import Busy, StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import SITES, Layout
@@ -143,7 +143,7 @@ def test_a_file_that_cannot_be_read_holds_the_mark_but_not_the_other_files_and_i
 
 
 async def let_a_cancellation_out(world, clients, faults, operator):
-    ensure, cancelled = lanes.ensure, []
+    ensure, cancelled = follower.ensure, []
 
     async def cancelled_once(site, store, *rest, **options):
         if (site.name, store) == ("west", "content") and not cancelled:
@@ -151,7 +151,7 @@ async def let_a_cancellation_out(world, clients, faults, operator):
             raise asyncio.CancelledError
         return await ensure(site, store, *rest, **options)
 
-    lanes.ensure = cancelled_once  # The script has a process of its own.
+    follower.ensure = cancelled_once  # The script has a process of its own.
     last = (await write(clients, PAGES))[-1]
     await asyncio.sleep(3)
     assert cancelled
@@ -191,10 +191,10 @@ async def lose_both_sites_rows(world, clients, faults, operator):
     for site in SITES:
         [rows] = world.storage.sites[site].rows
         rows.restore(Tables(marks={lane: [0] for lane in rows.tables.marks}))
-    await asyncio.sleep(lanes._REREAD_S / 2)
+    await asyncio.sleep(follower._REREAD_S / 2)
     with counting_reads(world) as reads:
-        await asyncio.sleep(lanes._REREAD_S)
-    assert reads["west-auditor-0"] < 25 * lanes._REREAD_S  # What following the journal's head takes.
+        await asyncio.sleep(follower._REREAD_S)
+    assert reads["west-auditor-0"] < 25 * follower._REREAD_S  # What following the journal's head takes.
     assert "waiting for a full copy" in await note(world, "west")
 
 

@@ -3,7 +3,7 @@
 import asyncio
 from dataclasses import replace
 
-from siteswitch.auditor import lanes
+from siteswitch.replication import follower
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -47,13 +47,13 @@ def test_only_the_first_read_waits_for_a_store_that_is_behind():
 
 
 async def read_a_page_whose_file_is_cached_as_absent(world, clients, faults, operator):
-    evict, let_go = lanes._evict_on_arrival, asyncio.Event()
+    evict, let_go = follower._evict_on_arrival, asyncio.Event()
 
     async def late(site, waiting):
         await let_go.wait()
         await evict(site, waiting)
 
-    lanes._evict_on_arrival = late  # The script has a process of its own.
+    follower._evict_on_arrival = late  # The script has a process of its own.
     await asyncio.sleep(2)
     await clients.read(FILE, "west")
     await clients.write(clients.new_put(FILE), "east")

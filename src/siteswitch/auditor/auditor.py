@@ -13,17 +13,20 @@ from itertools import product
 from typing import Any, Literal
 
 from siteswitch.auditor import upkeep
-from siteswitch.auditor.feed import Feed
-from siteswitch.auditor.lanes import LaneRunner, run_cache_node
 from siteswitch.auditor.patrol import patrol
+from siteswitch.auditor.rebuild import rebuild
 from siteswitch.auditor.spot_checks import SpotChecks
 from siteswitch.auditor.sweep import Sweeper
 from siteswitch.auditor.throttle import throttled
+from siteswitch.journal.feed import Feed
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping, StandAside, Trouble, Troubles
 from siteswitch.protocol.messages.scrubbing import Suspect
+from siteswitch.protocol.messages.transfers import Fetch
+from siteswitch.replication.follower import Follower, run_cache_node
+from siteswitch.replication.source import Sender
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import repeat
 from siteswitch.site import Site
@@ -44,7 +47,7 @@ class _Duty:
     """A switch copies the last blobs itself. Copying them twice, or sweeping meanwhile, would only slow it."""
 
 
-def _duties(site: Site, lanes: list[LaneRunner], spot_checks: SpotChecks) -> list[_Duty]:
+def _duties(site: Site, lanes: list[Follower], spot_checks: SpotChecks) -> list[_Duty]:
     publisher, shards, caches = upkeep.Publisher(site), range(len(site.stores.rows)), range(len(site.stores.caches))
 
     async def publish() -> None:
@@ -86,9 +89,10 @@ class Auditor:
         self._heard_at = dict.fromkeys(site.config.places[site.name].auditors, clock.now())
         for stores in (site.stores, site.peer):
             stores.bodies.update(throttled(stores.bodies))
-        self._feed = Feed(site)
+        self._feed = Feed(site.journal, len(site.stores.rows) * site.config.slices)
+        self._sender = Sender(site)
         parts = product(LANES, range(len(site.stores.rows)), range(site.config.slices))
-        self._lanes = [LaneRunner(site, self._feed, *part) for part in parts]
+        self._lanes = [Follower(site, self._feed, rebuild, *part) for part in parts]
         self._spot_checks = SpotChecks(site)
         self._duties = _duties(site, self._lanes, self._spot_checks)
         self._aside_until = {"copying": 0.0, "sweeping": 0.0}
@@ -106,7 +110,9 @@ class Auditor:
         finally:
             self._site.tasks.cancel()
 
-    async def handle(self, call: Call[Any]) -> list[str] | list[Key] | list[Trouble] | None:
+    async def handle(self, call: Call[Any]) -> list[str] | list[Key] | list[Trouble] | bytes | None:
+        if isinstance(call, Fetch):
+            return await self._sender.fetch(call)
         if isinstance(call, Suspect):
             return self._spot_checks.suspect(call.keys)
         if isinstance(call, StandAside):

@@ -29,9 +29,9 @@ def _without_tls(place: Place) -> Iterator[tuple[str, Store, list[str], str]]:
                 yield f"rows[{index}].{key}", shard, ",".join(hosts).split(","), "Add `sslmode=verify-full`"
     if place.content and not place.content.ca_file:
         yield "content", place.content, place.content.hosts, "Set its `ca_file`"
-    if place.blobs:
-        plain = [url.partition("//")[2] for url in place.blobs.endpoints if url.lower().startswith("http:")]
-        yield "blobs", place.blobs, plain, "Use `https`"
+    for key, blobs in place.buckets().items():
+        plain = [url.partition("//")[2] for url in blobs.endpoints if url.lower().startswith("http:")]
+        yield key, blobs, plain, "Use `https`"
     if place.cache and not place.cache.ca_file:
         yield "cache", place.cache, place.cache.nodes, "Set its `ca_file`"
 

@@ -59,6 +59,8 @@ def _contradictions(config: Config) -> Iterator[str]:
         if uses > 1:
             yield f"{uses} nodes are named `{name}`. A name is a node's identity, so give each its own."
     for name, place in config.places.items():
+        if place.buckets() and not place.blobs:
+            yield f"`places.{name}.blobs` is missing. Move the first shard's `blobs` there."
         if not place.keepers:
             yield f"`places.{name}.keepers` is empty. Add one keeper, or three."
         for role, nodes in place.nodes().items():
@@ -70,7 +72,7 @@ def _contradictions(config: Config) -> Iterator[str]:
             yield f'`adopt.buckets.{name}` needs a kind of that name. Add `{name} = {{ body = "blobs" }}` to `kinds`.'
         if source.site not in config.sites:
             yield f"`adopt.buckets.{name}.site` must be {' or '.join(config.sites)}."
-        elif (blobs := config.places[source.site].blobs) and blobs.bucket == source.bucket:
+        elif any(blobs.bucket == source.bucket for blobs in config.places[source.site].buckets().values()):
             yield f"`adopt.buckets.{name}.bucket` is the harness's own. Give `places.{source.site}.blobs` a new one."
     for name, kind in config.kinds.items():
         if name.startswith(TABLE):

@@ -51,6 +51,8 @@ class RowsConfig(Store, frozen=True):
     primary: RowsUrl
     password: Secret
     replica: RowsUrl | None = None
+    blobs: "BlobsConfig | None" = None
+    """The shard's own blob store, in place of the site's."""
 
 
 class ContentConfig(Store, frozen=True):
@@ -97,6 +99,11 @@ class Place(Section, frozen=True):
     content: ContentConfig | None = None
     blobs: BlobsConfig | None = None
     cache: CacheConfig | None = None
+
+    def buckets(self) -> dict[str, BlobsConfig]:
+        """Every blob store of the site, by its key in the file."""
+        own = {f"rows[{index}].blobs": shard.blobs for index, shard in enumerate(self.rows) if shard.blobs}
+        return ({"blobs": self.blobs} if self.blobs else {}) | own
 
     def nodes(self) -> dict[Role, dict[str, Node]]:
         return {

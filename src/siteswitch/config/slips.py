@@ -25,9 +25,9 @@ def slips(config: Config) -> Iterator[str]:
         lists: dict[str, object] = dict(parts) if place.rows else {}
         if place.content:
             lists["content.hosts"] = place.content.hosts
-        if place.blobs:
-            lists["blobs.endpoints"] = place.blobs.endpoints
-            used += [("blobs", (endpoint, place.blobs.bucket)) for endpoint in set(place.blobs.endpoints)]
+        for key, blobs in place.buckets().items():
+            lists[f"{key}.endpoints"] = blobs.endpoints
+            used += [(key, (endpoint, blobs.bucket)) for endpoint in set(blobs.endpoints)]
         if place.cache:
             used += [("cache.nodes", (node, place.cache.database)) for node in place.cache.nodes]
         yield from (f"`places.{name}.{key}` is empty. Add one." for key, value in lists.items() if not value)

@@ -13,7 +13,7 @@ from typing import Union
 from msgspec import msgpack
 
 from siteswitch.config import Config, Node, split_address
-from siteswitch.network.calls import Handler, Unreachable
+from siteswitch.network.calls import Handler, Unreachable, describe_failure
 from siteswitch.network.frames import (
     FAILURE,
     LEAVING,
@@ -99,7 +99,7 @@ class _Answerer(Framed):
         except Exception as error:
             if not isinstance(error, Fault):
                 log.exception("A call failed")
-            self.queue(FAILURE, number, repr(error)[:1000].encode(errors="replace"))
+            self.queue(FAILURE, number, describe_failure(error).encode(errors="replace"))
 
 
 @asynccontextmanager

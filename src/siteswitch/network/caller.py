@@ -1,6 +1,9 @@
 """The calling end. A call is never resent, and one that fails with `NotDelivered` never ran.
 
 A caller keeps one connection to each peer. Calls are written in the order made; replies come back in any order.
+
+Calls that carry a store's data have a further connection for each store, so that they hold up nothing else. Such a
+channel may be silent for long on a crowded link. So it lasts for as long as the peer answers on the main connection.
 """
 
 import asyncio
@@ -11,7 +14,7 @@ from typing import Any, TypeVar, cast
 from msgspec import MsgspecError, msgpack
 
 from siteswitch.config import Config, split_address
-from siteswitch.network.calls import NotDelivered, NotRunning, Restarting, Unreachable
+from siteswitch.network.calls import NotDelivered, NotRunning, Restarting, Unreachable, failure_from
 from siteswitch.network.frames import (
     CALL,
     FAILURE,
@@ -30,6 +33,7 @@ RECONNECT_S = 0.05
 RESTART_S = 15.0
 PING_TICKS = 2
 DEAD_TICKS = 7
+CHANNEL_DEAD_TICKS = 120
 IDLE_TICKS = 10
 """An unused connection is tried this often, or the first call after its peer lost power would fail."""
 
@@ -48,6 +52,8 @@ class _Caller(Framed):
         self.reason = ""
         self.undelivered = NotDelivered
         self.leaving = False
+        self.dead_ticks = DEAD_TICKS
+        self.channels: dict[str, _Caller] = {}
         self.expected_until = expected_until
         self.retry_at = self.loop.time() + RECONNECT_S
         self._open: dict[int, asyncio.Future[bytearray]] = {}
@@ -97,10 +103,11 @@ class _Caller(Framed):
         super().data_received(data)
 
     def frame_received(self, kind: int, number: int, body: bytearray) -> None:
-        if kind == FAILURE:
-            self._fail(number, body.decode(errors="replace"))
-        elif kind == REPLY and (answer := self._open.pop(number, None)) and not answer.done():
-            answer.set_result(body)
+        if kind in (REPLY, FAILURE) and (answer := self._open.pop(number, None)) and not answer.done():
+            if kind == REPLY:
+                answer.set_result(body)
+            else:
+                answer.set_exception(failure_from(self.node, body.decode(errors="replace")))
         elif kind == LEAVING:
             self.leaving, self.undelivered, self.reason = True, Restarting, "it is stopping"
             self.expected_until = self.loop.time() + RESTART_S
@@ -110,12 +117,13 @@ class _Caller(Framed):
     def _tick(self) -> None:
         self._watchdog = self.loop.call_later(TICK_S, self._tick)
         self._idle_ticks += 1
-        if self._owed or self._open or self._idle_ticks >= IDLE_TICKS:
+        awaited = self._open or any(channel._open for channel in self.channels.values())
+        if self._owed or awaited or self._idle_ticks >= IDLE_TICKS:
             self._owed = True
             self._silent_ticks += 1
             if self._silent_ticks == PING_TICKS:
                 self.queue(PING)
-            elif self._silent_ticks >= DEAD_TICKS:
+            elif self._silent_ticks >= self.dead_ticks:
                 self.close("it has gone silent")
 
     def close(self, reason: str) -> None:
@@ -126,12 +134,15 @@ class _Caller(Framed):
             self.connecting.cancel()
             for number in list(self._open):
                 self._fail(number, reason)
+            for channel in self.channels.values():
+                channel.close(reason)
 
 
 class TlsNetwork:
     def __init__(self, config: Config) -> None:
         self._config = config
-        self._context = tls_context(config.tls, ssl.Purpose.SERVER_AUTH)
+        self._context = functools.cache(functools.partial(tls_context, config.tls, ssl.Purpose.SERVER_AUTH))
+        self._context("")  # Files that cannot be used are refused at the start.
         self._peers: dict[str, _Caller] = {}
         self._closed = False
 
@@ -143,7 +154,12 @@ class TlsNetwork:
                 await asyncio.sleep(0)
                 raise peer.undelivered(f"{node}: {peer.reason}") if peer else NotDelivered("this process is stopping")
             address, expected_until = self._config.find(node)[2].address, peer.expected_until if peer else 0
-            peer = self._peers[node] = _Caller(node, address, self._context, expected_until)
+            peer = self._peers[node] = _Caller(node, address, self._context(""), expected_until)
+        if name := message.channel:
+            if name not in peer.channels or peer.channels[name].closed:
+                peer.channels[name] = _Caller(node, self._config.find(node)[2].address, self._context(name), 0)
+                peer.channels[name].dead_ticks = CHANNEL_DEAD_TICKS
+            peer = peer.channels[name]
         return await peer.call(message, timeout_s)
 
     async def close(self) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any, Protocol
 
 from siteswitch.protocol.messages import Call, Reply
-from siteswitch.runtime.faults import Fault
+from siteswitch.runtime.faults import Busy, Fault, StoreError
 
 
 class Unreachable(Fault):
@@ -21,6 +21,33 @@ class NotRunning(NotDelivered):
 
 class Restarting(NotDelivered):
     """The node stopped in good order a moment ago, so it is expected back."""
+
+
+class Failed(Unreachable):
+    """The node answered that the call failed. So it is running, and may have done part of the work."""
+
+
+class StoreFailed(Failed, StoreError):
+    """It failed because of one of the node's stores."""
+
+
+class StoreBusy(StoreFailed, Busy):
+    pass
+
+
+_FAILURES = {"busy": (Busy, StoreBusy), "store": (StoreError, StoreFailed), "failed": (Exception, Failed)}
+"""Nothing that says "it had no effect" crosses, since that was true only of the callee's last step."""
+
+
+def describe_failure(error: Exception) -> str:
+    """For the wire."""
+    kind = next(kind for kind, (raised, _) in _FAILURES.items() if isinstance(error, raised))
+    return f"{kind}: {error if isinstance(error, Fault) else repr(error)}"[:1000]
+
+
+def failure_from(node: str, description: str) -> Unreachable:
+    kind, _, reason = description.partition(": ")
+    return _FAILURES[kind][1](f"{node}: {reason}") if kind in _FAILURES else Unreachable(f"{node}: {description}")
 
 
 class Network(Protocol):

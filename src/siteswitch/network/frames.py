@@ -32,7 +32,12 @@ def frame(kind: int, number: int = 0, body: bytes = b"") -> bytes:
     return _HEADER.pack(len(body), kind, number) + body
 
 
-def tls_context(tls: Tls, purpose: ssl.Purpose) -> ssl.SSLContext:
+def channel_name(channel: str) -> str:
+    return f"siteswitch-{channel}"
+
+
+def tls_context(tls: Tls, purpose: ssl.Purpose, channel: str = "") -> ssl.SSLContext:
+    """A caller names its channel in clear, as a second protocol that nobody takes up, for traffic shapers to see."""
     if tls.cert_file is None:
         raise ConfigError("A node or a guard needs `tls.cert_file` and `tls.key_file`.")
     try:
@@ -42,7 +47,7 @@ def tls_context(tls: Tls, purpose: ssl.Purpose) -> ssl.SSLContext:
         raise ConfigError(f"The files named in `tls` cannot be used: {error}") from error
     context.verify_mode = ssl.CERT_REQUIRED
     context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.set_alpn_protocols([WIRE])
+    context.set_alpn_protocols([WIRE, channel_name(channel)] if channel else [WIRE])
     return context
 
 

@@ -1,5 +1,6 @@
 """One site as a harness process sees it: its own stores, the other site's, and the journal."""
 
+from collections import defaultdict
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -11,6 +12,7 @@ from siteswitch.protocol.journal import Lane
 from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.tips import Tips
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.breaker import Breaker
 from siteswitch.runtime.tasks import Tasks
 from siteswitch.site.pacing import Pacer
 from siteswitch.stores.connect import SiteStores
@@ -36,6 +38,11 @@ class Site:
     @cached_property
     def pacers(self) -> dict[BodyStore, Pacer]:
         return {store: Pacer(self.journal, self.name, self.peer_name, self.tasks) for store in self.stores.bodies}
+
+    @cached_property
+    def breakers(self) -> defaultdict[str, Breaker]:
+        """By node."""
+        return defaultdict(Breaker)
 
     @property
     def peer_name(self) -> str:

@@ -15,22 +15,15 @@ from siteswitch.protocol.cases import Finding, FindingState, Operation, Problem
 from siteswitch.protocol.journal import Intent, Lane, Loss
 from siteswitch.protocol.keys import Head, Key, Revision, Verdict, Write
 from siteswitch.protocol.versions import Version
-from siteswitch.runtime.faults import Fault
+from siteswitch.runtime.faults import Busy as Busy
+from siteswitch.runtime.faults import StoreError as StoreError
 
 ObjectId = tuple[Key, Version]
 Claim = Literal["named", "leaving"]
 
 
-class StoreError(Fault):
-    """The store did not answer, or answered with an error."""
-
-
 class NodeSilent(StoreError):
     """The node that was given a write has frozen, and others have not. The write may still land there."""
-
-
-class Busy(StoreError):
-    """The store itself answered that it could not do this in time. So it is running."""
 
 
 class NotSent(StoreError):

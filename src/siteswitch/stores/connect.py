@@ -6,9 +6,10 @@ from dataclasses import dataclass
 from importlib.metadata import entry_points
 from typing import Any
 
-from siteswitch.config import BodyStore, CacheConfig, ConfigError, Place, RowsConfig, Store
+from siteswitch.config import BlobsConfig, BodyStore, CacheConfig, ConfigError, Place, RowsConfig, Store
 from siteswitch.config.mistakes import suggest
 from siteswitch.stores.base import Bodies, Cache, Casebook, Rows
+from siteswitch.stores.buckets import Buckets
 
 
 @dataclass(frozen=True)
@@ -40,7 +41,9 @@ def connect(place: Place, *, far: bool = False) -> SiteStores:
     if place.content:
         bodies["content"] = _adapter("bodies", place.content, "cassandra:CassandraBodies")(place.content)
     if place.blobs:
-        bodies["blobs"] = _adapter("bodies", place.blobs, "s3:S3Bodies")(place.blobs)
+        shared = _bucket(place.blobs)
+        by_shard = [_bucket(shard.blobs) if shard.blobs else shared for shard in place.rows]
+        bodies["blobs"] = Buckets(by_shard) if any(shard.blobs for shard in place.rows) else shared
     cache = place.cache
     return SiteStores(
         [_shard(shard, number, len(place.rows)) for number, shard in enumerate(place.rows, 1)],
@@ -48,6 +51,10 @@ def connect(place: Place, *, far: bool = False) -> SiteStores:
         [_cache(cache, node, far) for node in cache.nodes] if cache else [],
         _adapter("casebook", place.rows[0], "postgres:PostgresCasebook")(place.rows[0]),
     )
+
+
+def _bucket(config: BlobsConfig) -> Any:
+    return _adapter("bodies", config, "s3:S3Bodies")(config)
 
 
 def _shard(config: RowsConfig, number: int, of: int) -> Any:

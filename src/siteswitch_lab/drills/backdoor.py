@@ -29,8 +29,8 @@ class Backdoor:
             with psycopg.connect(shard["primary"], password=shard["password"], autocommit=True) as connection:
                 connection.execute(statement)
 
-    def bucket(self) -> S3Store:
-        blobs = self._stores["blobs"]
+    def bucket(self, shard: int = 0) -> S3Store:
+        blobs = self._stores["rows"]["shards"][shard].get("blobs", self._stores["blobs"])
         return S3Store(
             blobs["bucket"],
             endpoint=blobs["endpoints"][0],
@@ -41,12 +41,13 @@ class Backdoor:
         )
 
     def blobs(self) -> dict[str, bytes]:
-        bucket, found = self.bucket(), {}
-        for entry in bucket.list().collect():
-            try:
-                found[entry["path"]] = bytes(bucket.get(entry["path"]).bytes())
-            except FileNotFoundError:
-                continue  # Removed since it was listed.
+        shards, found = self._stores["rows"]["shards"], {}
+        for bucket in [self.bucket(n) for n, shard in enumerate(shards) if n == 0 or "blobs" in shard]:
+            for entry in bucket.list().collect():
+                try:
+                    found[entry["path"]] = bytes(bucket.get(entry["path"]).bytes())
+                except FileNotFoundError:
+                    continue  # Removed since it was listed.
         return found
 
     def writes_in_blobs(self) -> set[int]:

@@ -9,6 +9,7 @@ from functools import partial
 
 import msgspec
 
+from siteswitch.network.frames import channel_name
 from siteswitch_lab import http
 from siteswitch_lab.folder import Folder
 from siteswitch_lab.link import conditions
@@ -19,6 +20,7 @@ from siteswitch_lab.link.relay import Caller, Path, limit_buffer
 from siteswitch_lab.plan import HARNESS_ROLES, SITES, Node
 from siteswitch_lab.servers.cassandra import broadcast_host, signature_of
 
+_RECORD_HEADER_BYTES = 5
 _LOGIN_ROUND_TRIPS = 8
 _AFTER_LOGIN_SECONDS = 1
 """For the work that waited behind a login."""
@@ -42,7 +44,9 @@ class Network:
             if node.role == "cache" or (place != node.place and node.role in (*HARNESS_ROLES, *STORES)):
                 route = partial(self._fixed_route, self._path(place, place, node))
                 for service in ("main", "http") if node.role in HARNESS_ROLES else ("main",):
-                    await self._listen(plan.proxy_host(place, node), node, service, route)
+                    by_channel = partial(self._auditor_route, place, node)
+                    chosen = by_channel if (node.role, service) == ("auditor", "main") else route
+                    await self._listen(plan.proxy_host(place, node), node, service, chosen)
         for node in plan.select(role="content"):
             await self._listen(broadcast_host(plan, node), node, "internode", partial(self._cassandra_route, node))
         self._servers.append(await asyncio.start_unix_server(self._answer, conditions.SOCKET_NAME))
@@ -63,8 +67,8 @@ class Network:
         limit_buffer(listener)
         self._servers.append(await asyncio.get_running_loop().create_server(accept, sock=listener, backlog=4096))
 
-    def _path(self, caller: str, place: str, node: Node) -> Path:
-        carries = node.role if node.role in STORES else "control"
+    def _path(self, caller: str, place: str, node: Node, channel: str = "control") -> Path:
+        carries = node.role if node.role in STORES else channel
         if node.role == "cache":
             gate = f"cache at {node.place}" if place == node.place else "control"
         else:
@@ -74,6 +78,13 @@ class Network:
     @staticmethod
     def _fixed_route(path: Path, _greeting: bytes) -> Path:
         return path
+
+    def _auditor_route(self, place: str, node: Node, greeting: bytes) -> Path | None:
+        """Auditors send the stores' data too. The first TLS record of such a connection names its store."""
+        if len(greeting) < _RECORD_HEADER_BYTES + int.from_bytes(greeting[3:_RECORD_HEADER_BYTES]):
+            return None
+        named = (store for store in STORES if channel_name(store).encode() in greeting)
+        return self._path(place, place, node, next(named, "control"))
 
     def _cassandra_route(self, node: Node, greeting: bytes) -> Path | None:
         """A node has one address for all its peers, so only the greeting tells a neighbour from the other site."""

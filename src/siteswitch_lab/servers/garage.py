@@ -41,7 +41,7 @@ class Garage(ClusterMember):
 
     @property
     def _members(self) -> list[Node]:
-        return self.plan.select(self.node.place, "blobs")
+        return next(nodes for nodes in self.plan.blob_clusters(self.node.place) if self.node in nodes)
 
     def command(self) -> list[str]:
         metadata = self.disk / "metadata"

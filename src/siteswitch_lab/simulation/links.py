@@ -8,7 +8,7 @@ from typing import Any, TypeVar, cast
 
 from msgspec import msgpack
 
-from siteswitch.network.calls import Handler, NotRunning, Unreachable
+from siteswitch.network.calls import Handler, NotRunning, Unreachable, describe_failure, failure_from
 from siteswitch.protocol.messages import Call, reply_type
 from siteswitch_lab.simulation.events import Events
 from siteswitch_lab.simulation.loop import Process, VirtualLoop
@@ -83,6 +83,8 @@ class SimulatedNetwork:
     def __init__(self, loop: VirtualLoop, links: Links, events: Events) -> None:
         self._loop, self._links, self._events = loop, links, events
         self.listeners: dict[str, Listener] = {}
+        self.lag_seconds: Callable[[str], float] = lambda store: 0
+        """Calls that carry a store's data between the sites trail as the store does."""
 
     async def call(self, node: str, message: Call[R], timeout_s: float) -> R:
         loop, kind = self._loop, type(message)
@@ -128,11 +130,13 @@ class SimulatedNetwork:
         reply: bytes | Exception
         listener.serving.add(answer)
         try:
+            if call.channel and caller.place != listener.process.place and (lag := self.lag_seconds(call.channel)):
+                await asyncio.sleep(lag)
             if listener.handler is None:
                 raise Unreachable("it is starting")
             reply = _encode(await listener.handler(call))
         except Exception as error:
             self._events.crashed(error)
-            reply = Unreachable(repr(error))
+            reply = failure_from(listener.process.name, describe_failure(error))
         listener.serving.discard(answer)
         self._links.send(listener.process, caller, resolve, answer, reply)

@@ -37,6 +37,7 @@ class World:
         self.links = Links(loop, self.dice("links"), layout.round_trip_seconds)
         self.network = SimulatedNetwork(loop, self.links, events)
         self.storage = Storage(layout, loop, self.links, events, self.dice("storage"))
+        self.network.lag_seconds = lambda store: self.storage.weather.lag_seconds.get(store, 0)
         self.nodes: dict[str, tuple[str, str]] = {
             name: (place_name, role)
             for place_name, place in self.config.places.items()

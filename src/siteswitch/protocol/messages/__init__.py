@@ -9,7 +9,10 @@ Reply = TypeVar("Reply")
 
 
 class Call(Struct, Generic[Reply], tag=True, array_like=True):
-    pass
+    @property
+    def channel(self) -> str:
+        """The store whose data the call carries, if any. Each has a connection of its own."""
+        return ""
 
 
 @cache

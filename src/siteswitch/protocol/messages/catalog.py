@@ -12,9 +12,10 @@ from siteswitch.protocol.messages import (
     relays,
     scribes,
     scrubbing,
+    transfers,
 )
 
-_MODULES = (auditors, controllers, keepers, moves, recovery, relays, scribes, scrubbing)
+_MODULES = (auditors, controllers, keepers, moves, recovery, relays, scribes, scrubbing, transfers)
 
 CALLS: tuple[type[Call[Any]], ...] = tuple(
     call

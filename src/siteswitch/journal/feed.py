@@ -8,11 +8,11 @@ from collections.abc import AsyncIterator
 from dataclasses import dataclass, replace
 from itertools import takewhile
 
+from siteswitch.journal.client import Journal
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.versions import Version, epoch_of, sequence_of
 from siteswitch.runtime.tasks import Signal
-from siteswitch.site import Site
 
 PACE_S = 0.05
 _KEPT_BATCHES = 200
@@ -27,8 +27,8 @@ class _Read:
 
 
 class Feed:
-    def __init__(self, site: Site) -> None:
-        self._journal, self._parts = site.journal, len(site.stores.rows) * site.config.slices
+    def __init__(self, journal: Journal, parts: int) -> None:
+        self._journal, self._parts = journal, parts
         self._start: Version = 0
         self._recent: deque[_Read] = deque()
         self._changed = Signal()

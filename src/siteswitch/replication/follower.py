@@ -12,12 +12,11 @@ import asyncio
 import contextlib
 import math
 from bisect import bisect_right
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
-from siteswitch.auditor.feed import PACE_S, Feed
-from siteswitch.auditor.rebuild import rebuild
 from siteswitch.journal.client import Collected
+from siteswitch.journal.feed import PACE_S, Feed
 from siteswitch.protocol.journal import Intent, Lane
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.scribes import Distrust
@@ -45,8 +44,13 @@ _MOST_REST_S = 1.0
 _REREAD_S = 10.0
 
 
-class LaneRunner:
-    def __init__(self, site: Site, feed: Feed, lane: Lane, shard: int, slice_: int) -> None:
+FullCopy = Callable[[Site, Lane, int, int], Awaitable[None]]
+"""Of one lane, shard and slice."""
+
+
+class Follower:
+    def __init__(self, site: Site, feed: Feed, full_copy: FullCopy, lane: Lane, shard: int, slice_: int) -> None:
+        self._full_copy = full_copy
         self.name = f"{lane} lane {shard}.{slice_}"
         self._site, self._feed, self.lane, self._shard, self._slice = site, feed, lane, shard, slice_
         self._rows, self._part = site.stores.rows[shard], slice_ * len(site.stores.rows) + shard
@@ -90,7 +94,7 @@ class LaneRunner:
             self._stop_going_ahead()
             self._doing = "making or waiting for a full copy"
             if self._slice == 0 or (await rows.marks())[lane][0] >= site.journal.tip.start:
-                await rebuild(site, lane, self._shard, self._slice)
+                await self._full_copy(site, lane, self._shard, self._slice)
         except FAULTS as error:
             self._failure, self._rest_s = str(error) or repr(error), min(2 * self._rest_s + PACE_S, _MOST_REST_S)
             raise

@@ -1,0 +1,61 @@
+"""The call by which one site reads the other's data."""
+
+from enum import IntEnum
+from typing import Literal, Self
+
+from msgspec import Struct
+
+from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.keys import Head, Key, Revision
+from siteswitch.protocol.messages import Call
+from siteswitch.protocol.versions import Version
+
+Copied = Literal["rows", "content", "blobs"]
+
+
+class Wanted(Struct, frozen=True, array_like=True, gc=False):
+    """One write's row, or its body."""
+
+    store: Copied
+    key: Key
+    version: Version
+    size: int
+    """A body's length. For a row it is only a guess."""
+    digest: bytes = b""
+    replace: bool = False
+    """The copy must win over a corrupt one, or over an earlier removal."""
+    span: tuple[int, int] | None = None
+    """The offset and length of the piece that is wanted, if not the whole body."""
+
+    @classmethod
+    def row(cls, write: Intent | Head | Revision) -> Self:
+        rendered = write.body and write.body.store == "content"  # Then the row is likely to be of much the same size.
+        return cls("rows", write.key, write.version, write.body.size if write.body and rendered else 0)
+
+    @classmethod
+    def body(cls, write: Intent | Head | Revision, *, replace: bool = False) -> Self:
+        assert write.body
+        return cls(write.body.store, write.key, write.version, write.body.size, write.body.digest, replace)
+
+
+class Absent(IntEnum):
+    """A store's definite answer that it has no good copy. A read that failed is never this."""
+
+    MISSING = 0
+    CORRUPT = 1
+
+
+Part = Revision | bytes
+
+
+class Fetch(Call[bytes]):
+    """Asks an auditor to read from its own site. The reply is a list of `Part | Absent`, packed and compressed."""
+
+    cell: int
+    wanted: list[Wanted]
+    """All from one store."""
+    max_bytes: int
+
+    @property
+    def channel(self) -> str:
+        return self.wanted[0].store

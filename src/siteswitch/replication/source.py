@@ -1,0 +1,145 @@
+"""Where copies come from: a cell's stores, or the other site's auditors, which read that site's cell on the spot.
+
+Reading a store across the link costs a round trip or more for each body. An auditor sends hundreds in one compressed
+reply. When no auditor answers, the stores are read directly, so a repair needs nothing of the old site but its stores.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+from itertools import accumulate
+from typing import Protocol
+
+import zstandard
+from msgspec import msgpack
+
+from siteswitch.network.calls import StoreFailed, Unreachable
+from siteswitch.payload import Payload
+from siteswitch.protocol.messages.transfers import Absent, Fetch, Part, Wanted
+from siteswitch.runtime.tasks import together
+from siteswitch.site import Site
+from siteswitch.stores.base import ObjectId
+from siteswitch.stores.cell import Cell
+
+_READS_AT_ONCE = {"content": 256, "blobs": 64}
+_READS_ACROSS_THE_LINK = {"content": 128, "blobs": 16}
+"""Each file in flight takes a connection, and so as large a share of the link as the journal has."""
+_HELD_S = 20.0
+_AUDITORS_TRIED = 2
+_PATIENCE_S = 300.0
+"""Replies queue for the link. The network itself notices an auditor that has died."""
+
+_decode_parts = msgpack.Decoder(list[Part | Absent]).decode
+
+
+class Source(Protocol):
+    async def read(self, wanted: Sequence[Wanted], max_bytes: int) -> list[Part | Absent]:
+        """An answer for each of the first few, which are all from one store. Any failure raises.
+
+        It answers at least one, and stops with the one that reaches `max_bytes`.
+        """
+
+
+class CellSource:
+    def __init__(self, cell: Cell, *, far: bool = False) -> None:
+        self._cell = cell
+        limits = _READS_ACROSS_THE_LINK if far else _READS_AT_ONCE
+        self._reading = {store: asyncio.Semaphore(limit) for store, limit in limits.items()}
+        self._held: dict[ObjectId, tuple[asyncio.Task[Payload | Absent], asyncio.TimerHandle]] = {}
+
+    async def read(self, wanted: Sequence[Wanted], max_bytes: int) -> list[Part | Absent]:
+        if wanted[0].store == "rows":
+            return await self._rows(wanted, max_bytes)
+        sizes = [item.span[1] if item.span else item.size for item in wanted]
+        return await together(map(self._part, wanted[: _fitting(sizes, max_bytes)]))
+
+    async def _rows(self, wanted: Sequence[Wanted], max_bytes: int) -> list[Part | Absent]:
+        versions = [item.version for item in wanted]
+        if len(versions) > 1:
+            sizes = await self._cell.rows.sizes(versions)
+            del versions[_fitting([sizes.get(version, 0) for version in versions], max_bytes) :]
+        found = {revision.version: revision for revision in await self._cell.rows.revisions(versions)}
+        return [found.get(version, Absent.MISSING) for version in versions]
+
+    async def _part(self, item: Wanted) -> Part | Absent:
+        body = await (self._hold(item) if item.span else self._load(item))
+        if isinstance(body, Absent):
+            return body
+        return body.piece(*item.span) if item.span else body.read()
+
+    async def _load(self, item: Wanted) -> Payload | Absent:
+        assert item.store != "rows"
+        async with self._reading[item.store]:
+            payload = await self._cell.bodies[item.store].get((item.key, item.version))
+        if payload is None:
+            return Absent.MISSING
+        return payload if payload.digest == item.digest else Absent.CORRUPT
+
+    async def _hold(self, item: Wanted) -> Payload | Absent:
+        """A large body is read and checked once for all its pieces, and waits for the last in a temporary file."""
+        assert item.span
+        object_ = item.key, item.version
+        if object_ in self._held:
+            loading, expiry = self._held[object_]
+            expiry.cancel()
+        else:
+            loading = asyncio.create_task(self._load(item))
+            loading.add_done_callback(lambda task: self._forget_unless_whole(object_, task))
+        held_s = 0 if sum(item.span) >= item.size else _HELD_S
+        self._held[object_] = loading, asyncio.get_running_loop().call_later(held_s, self._forget, object_)
+        return await asyncio.shield(loading)
+
+    def _forget_unless_whole(self, object_: ObjectId, loading: asyncio.Task[Payload | Absent]) -> None:
+        if loading.cancelled() or loading.exception() or isinstance(loading.result(), Absent):
+            self._forget(object_)
+
+    def _forget(self, object_: ObjectId) -> None:
+        with contextlib.suppress(KeyError):
+            self._held.pop(object_)[1].cancel()
+
+
+class Sender:
+    """An auditor's answers to the other site."""
+
+    def __init__(self, site: Site) -> None:
+        self._sources = [CellSource(cell) for cell in site.stores.cells]
+        self._compressor = zstandard.ZstdCompressor(level=1)
+
+    async def fetch(self, call: Fetch) -> bytes:
+        parts = await self._sources[call.cell].read(call.wanted, call.max_bytes)
+        return self._compressor.compress(msgpack.encode(parts))
+
+
+class _PeerSource:
+    def __init__(self, site: Site, cell: int) -> None:
+        self._site, self._cell = site, cell
+        self._stores = CellSource(site.peer.cells[cell], far=True)
+        auditors = list(site.config.places[site.peer_name].auditors)
+        turn = cell % max(len(auditors), 1)
+        self._auditors = (auditors[turn:] + auditors[:turn])[:_AUDITORS_TRIED]
+
+    async def read(self, wanted: Sequence[Wanted], max_bytes: int) -> list[Part | Absent]:
+        site, call = self._site, Fetch(self._cell, list(wanted), max_bytes)
+        # The stores share the work between the auditors, and all the pieces of a body come from the same one.
+        for auditor in self._auditors[:: -1 if call.channel == "content" else 1]:
+            if (breaker := site.breakers[auditor]).allows():
+                try:
+                    reply = await site.network.call(auditor, call, _PATIENCE_S)
+                except StoreFailed:
+                    breaker.succeeded()
+                    raise
+                except Unreachable:
+                    breaker.failed()
+                    continue
+                breaker.succeeded()
+                return _decode_parts(zstandard.decompress(reply))
+        return await self._stores.read(wanted, max_bytes)
+
+
+def peer_source(site: Site, cell: Cell) -> Source:
+    """The other site's copy of this cell."""
+    return _PeerSource(site, cell.index)
+
+
+def _fitting(sizes: Sequence[int], max_bytes: int) -> int:
+    return next((count for count, total in enumerate(accumulate(sizes), 1) if total >= max_bytes), len(sizes))
