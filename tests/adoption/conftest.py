@@ -65,6 +65,11 @@ class App:
             self.writer = result["writer"]
         return result
 
+    def must_refuse(self, command, *arguments):
+        result = self.lab.run(command, *arguments)[1]
+        assert result["outcome"] == "refused", result
+        return result["reason"]
+
     def switch(self):
         return self.must("switch", "--to", self.standby)
 

@@ -76,8 +76,8 @@ async def test_a_standby_with_no_copy_of_observed_tables_does_not_pass_for_one(a
 
 async def test_check_names_the_tables_that_match_and_are_not_adopted(app):
     async with open_site(guard.load_config(app.path_of("east")), "east") as site:
-        [problem] = [problem for problem in await check(site) if problem.where == "adopt.tables"]
-    assert problem.problem == 'Nothing protects Odd "name" %s, posts, users yet.'
+        [problem] = [problem for problem in await check(site) if "protects" in problem.problem]
+    assert problem.problem.startswith('Nothing protects Odd "name" %s, posts, users yet.')
 
 
 async def test_a_stopped_first_copy_is_never_caught_up_and_resumes_under_writes(app):

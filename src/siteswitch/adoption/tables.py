@@ -16,12 +16,13 @@ from siteswitch.guard.transactions import Transactions, check_name
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import LOST
 from siteswitch.protocol.journal import Fate, Intent
+from siteswitch.protocol.layouts import Table
 from siteswitch.protocol.transactions import TABLE, table_of
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.tasks import each, together
 from siteswitch.stores.postgres.columns import from_key, stripe
-from siteswitch.stores.postgres.tables import Table, Tables
+from siteswitch.stores.postgres.tables import Tables
 
 _PAGE = 5_000
 _FIRST_PAGE = 50
@@ -91,6 +92,7 @@ async def adopt(job: Job, plan: Plan) -> None:
     writer, standby, chosen = job.site.name, job.site.peer_name, plan.chosen
     for site, tables in job.sites.items():
         await patiently(tables.install)
+        await patiently(partial(tables.set_patterns, job.site.config.adopt.tables))
         for name, table in chosen[site].items():
             await _take(job, site, table, enforce=True, source=site == writer and name in plan.from_writer)
         await patiently(tables.place_again)  # A migration may just have made room.
@@ -114,7 +116,7 @@ async def adopt(job: Job, plan: Plan) -> None:
 
 
 async def _take(job: Job, site: str, table: Table, *, enforce: bool, source: bool = False) -> None:
-    parity = 1 - job.site.config.sites.index(site)
+    parity = job.site.config.parity_of(site)
     take = partial(
         job.at(site).call, "take", str(table.oid), TABLE + table.name, enforce, source, parity, timeout_s=3600
     )

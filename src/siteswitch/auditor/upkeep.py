@@ -23,6 +23,8 @@ async def install(site: Site) -> None:
     await site.stores.casebook.install()
     for bodies in site.stores.bodies.values():
         await bodies.install()
+    if tables := site.stores.tables():
+        await tables.tend_sequences(site.config.parity_of(site.name))
 
 
 async def close_fence(site: Site) -> None:

@@ -212,6 +212,10 @@ class Config(Section, frozen=True):
     def peer_of(self, site: str) -> str:
         return next(name for name in self.sites if name != site)
 
+    def parity_of(self, site: str) -> int:
+        """The remainder of the numbers that the site's adopted sequences hand out."""
+        return 1 - self.sites.index(site)
+
     def keepers(self) -> dict[str, tuple[str, ...]]:
         """The keepers' names, by place."""
         return {name: tuple(place.keepers) for name, place in self.places.items()}

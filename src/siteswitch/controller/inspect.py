@@ -16,10 +16,10 @@ from siteswitch.protocol.versions import show
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
+from siteswitch.site.layouts import table_divergences
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import is_whole, with_broken_links
 
-_TIMEOUT_S = 4.0
 _STORE_S = 45.0
 """A first look at the other site's stores takes about 40 round trips, most of them to connect. A store that is silent
 does not take this long, since each call has a limit of its own."""
@@ -125,27 +125,16 @@ async def check(site: Site) -> list[Problem]:
                     found.append(Problem("", problem, "Upgrade the auditors of both sites, or undo the change."))
         return found
 
-    async def adopted(stores: Stores) -> list[Problem]:
-        flaw = ""
-        with contextlib.suppress(ConfigError, *FAULTS):  # The check of its rows says why.
-            flaw = await stores.flaw()
-        fix = "Give the tables the same form at both sites, and run `adopt`."
-        return [Problem("", f"{flaw[0].upper()}{flaw[1:]}.", fix)] if flaw else []
+    async def tables() -> list[Problem]:
+        with contextlib.suppress(ConfigError, *FAULTS):  # The check of the rows says why.
+            return [Problem("adopt.tables", problem, "") for problem in await table_divergences(site)]
+        return []
 
-    async def unadopted() -> list[Problem]:
-        names, tables = [], site.stores.tables()
-        if tables and site.config.adopt.tables:
-            with contextlib.suppress(ConfigError, *FAULTS):
-                names = await asyncio.wait_for(tables.unadopted(site.config.adopt.tables), _TIMEOUT_S)
-        fix = "Run `adopt`, or take them out of the configuration."
-        return [Problem("adopt.tables", f"Nothing protects {', '.join(names)} yet.", fix)] if names else []
-
-    checks = [keepers, renderers, hooks, unadopted]
+    checks = [keepers, renderers, hooks, tables]
     checks += [partial(store, f"rows {n}", partial(differences, n)) for n in range(len(site.stores.rows))]
     for name in site.config.sites:
         stores = site.stores_of(name)
         checks += [partial(store, f"{name} rows {index}", rows.problems) for index, rows in enumerate(stores.rows)]
-        checks.append(partial(store, f"{name} adopted data", partial(adopted, stores)))
         checks += [partial(store, f"{name} {kind}", bodies.problems) for kind, bodies in stores.bodies.items()]
         checks += [partial(store, f"{name} cache {index}", cache.problems) for index, cache in enumerate(stores.caches)]
     return [problem for found in await together(one() for one in checks) for problem in found]

@@ -214,11 +214,13 @@ async def _intents(connection: Any) -> tuple[list[Intent], bool]:
     """And whether the transaction has written anything at all."""
     settings = """SELECT current_setting('siteswitch.watched', true) AS a,
                          current_setting('transaction_isolation') AS b,
-                         pg_current_xact_id_if_assigned() IS NOT NULL AS c"""
-    [(watched, isolation, wrote)] = await query(connection, settings)
-    if watched != "on":
-        return [], wrote
-    rows = await query(connection, f"SELECT * FROM siteswitch_tables.checked_changes({MAX_ROWS + 1})")
+                         pg_current_xact_id_if_assigned() IS NOT NULL AS c,
+                         to_regproc('siteswitch_tables.before_commit') IS NOT NULL AS d"""
+    [(watched, isolation, wrote, installed)] = await query(connection, settings)
+    changes = f"SELECT * FROM siteswitch_tables.checked_changes({MAX_ROWS + 1})"
+    rows = await query(connection, changes) if watched == "on" else []
+    if wrote and installed and (refusal := (await query(connection, "SELECT siteswitch_tables.before_commit()"))[0][0]):
+        raise Unavailable(refusal)
     if rows and isolation != "read committed":
         raise InvalidRequest("A transaction that changes an adopted table must be READ COMMITTED.")
     if len(rows) > MAX_ROWS:

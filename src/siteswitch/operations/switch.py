@@ -12,6 +12,7 @@ from siteswitch.protocol.journal import DURABLE, State, Store
 from siteswitch.protocol.messages.moves import Inherit, Inquire, Progress
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist
+from siteswitch.site.layouts import table_divergences
 
 
 async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
@@ -125,8 +126,8 @@ async def _check_standby(run: Run, state: State) -> None:
         why = f"{site.name} has not rejoined since the last failover."
         raise Ended("refused", why, f"Run `rejoin --site {site.name}` first.")
     await check_whole(run)
-    if flaw := await site.stores.flaw():
-        raise Ended("refused", f"{site.name} cannot take over: {flaw}.", "Run `adopt`.")
+    if problems := await table_divergences(site):
+        raise Ended("refused", f"{site.name} cannot take over. {' '.join(problems)}")
     try:
         await site.network.call(state.scribe, Inquire(""), 2.0)
     except Unreachable as error:

@@ -1,8 +1,8 @@
 """The application's own tables, beside the harness's in one database. The rules are in sql/adopted/."""
 
+import asyncio
 import json
 from collections.abc import Sequence
-from fnmatch import fnmatchcase
 from typing import Any
 
 import msgspec
@@ -12,6 +12,7 @@ from msgspec import Struct
 from siteswitch.config import RowsConfig
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Key
+from siteswitch.protocol.layouts import Adopted, Layout, Table
 from siteswitch.protocol.transactions import TABLE, Change, table_of
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.base import Floors, StoreError
@@ -21,7 +22,7 @@ from siteswitch.stores.postgres.schemas import script
 
 _FORMAT = 1
 _SCHEMA = "siteswitch_tables"
-_SCRIPTS = ("tables", "capture", "placing", "replay", "adopt")
+_SCRIPTS = ("tables", "sequences", "watching", "capture", "placing", "replay", "adopt")
 # These functions run in the application's sessions too. The first six settings fix each type's text.
 _SETTINGS = """
     SET TimeZone = UTC SET DateStyle = 'ISO, YMD' SET IntervalStyle = postgres SET extra_float_digits = 1
@@ -74,21 +75,6 @@ class Fitness(Struct, frozen=True):
         if self.floors.tombstones < floors.tombstones or self.floors.rows < floors.rows:
             return "This site's database is still catching up."
         return f"This site's tables are not whole: {self.flaw}." if self.unfilled or flawed else ""
-
-
-class Table(Struct, frozen=True):
-    name: str
-    oid: int
-    shape: list[str]
-    parents: list[str]
-    problems: list[str]
-
-
-class Adopted(Struct, frozen=True):
-    kind: str
-    oid: int | None
-    enforced: bool
-    whole: bool
 
 
 class Tables:
@@ -204,10 +190,29 @@ class Tables:
         sql = f"SELECT kind, relation::oid, enforced, whole FROM {_SCHEMA}.adopted"
         return {row[0]: Adopted(*row) for row in (await self.database.fetch(sql) if await self.installed() else ())}
 
-    async def unadopted(self, patterns: Sequence[str]) -> list[str]:
-        """The tables that match, and that nothing protects."""
-        matching = {name for name in await self.survey() if any(fnmatchcase(name, one) for one in patterns)}
-        return sorted(matching - {table_of(kind) for kind, one in (await self.adopted()).items() if one.enforced})
+    async def in_use(self) -> bool:
+        standing = await self.standing()
+        return standing.tokens is not None or bool(standing.flaw)
+
+    async def layout(self) -> Layout:
+        tables, adopted, standing = await asyncio.gather(self.survey(), self.adopted(), self.standing())
+        layout = Layout(tables, adopted, standing.flaw)
+        if standing.tokens is not None:
+            sql = f"""SELECT ARRAY(TABLE {_SCHEMA}.patterns), ARRAY(TABLE {_SCHEMA}.released),
+                             ARRAY(SELECT kind FROM {_SCHEMA}.unwatched)"""
+            [(layout.patterns, released, unwatched)] = await self.database.fetch(sql)
+            layout.released, layout.unwatched = set(map(table_of, released)), set(map(table_of, unwatched))
+        return layout
+
+    async def set_patterns(self, patterns: Sequence[str]) -> None:
+        sql = f"""WITH gone AS (DELETE FROM {_SCHEMA}.patterns WHERE pattern <> ALL ($1::text[]))
+                  INSERT INTO {_SCHEMA}.patterns SELECT unnest($1::text[]) ON CONFLICT DO NOTHING"""
+        await self.database.fetch(sql, patterns)
+
+    async def tend_sequences(self, parity: int) -> None:
+        for kind, adopted in (await self.adopted()).items():
+            if adopted.enforced and adopted.oid:
+                await self.call("tend_sequences", kind, parity, timeout_s=6 * TIMEOUT_S)
 
     async def expect_copy(self, kind: str) -> None:
         """From here on, this site's first copy of the kind is unfinished. A table is enforced only once it is taken."""

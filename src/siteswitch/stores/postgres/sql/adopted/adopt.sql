@@ -39,29 +39,9 @@ BEGIN
         DELETE FROM adopted WHERE kind = of_kind;
         DELETE FROM bypasses WHERE kind = of_kind;
     END IF;
-    INSERT INTO adopted VALUES (of_kind, of, enforce, enforce AND source, own_parity) ON CONFLICT DO NOTHING;
-END $$;
-
--- Gives each of the table's sequences this site's parity, from above `floors`, and returns where each stands.
-CREATE FUNCTION interleave(of_kind text, floors jsonb) RETURNS jsonb LANGUAGE plpgsql
-WITH SETTINGS SET lock_timeout = '200ms' AS $$
-DECLARE
-    s record;
-    last bigint;
-    result jsonb := '{}';
-BEGIN
-    FOR s IN SELECT q.*, parity FROM adopted JOIN sequences q USING (relation) WHERE kind = of_kind LOOP
-        last := pg_sequence_last_value(s.sequence);
-        IF s.increment <> 2 OR (abs(last % 2) = s.parity AND last + 1 >= coalesce((floors->>s.name)::bigint, 0)) IS NOT TRUE
-        THEN
-            EXECUTE format('ALTER SEQUENCE %s INCREMENT BY 2', s.sequence);  -- It also holds back `nextval`.
-            EXECUTE format('SELECT last_value FROM %s', s.sequence) INTO last;
-            last := greatest(last, (floors->>s.name)::bigint);
-            last := setval(s.sequence, last + abs(last - s.parity) % 2);
-        END IF;
-        result := result || jsonb_build_object(s.name, last);
-    END LOOP;
-    RETURN result;
+    INSERT INTO adopted VALUES (of_kind, of, enforce, enforce AND source, own_parity)
+    ON CONFLICT (kind) DO UPDATE SET parity = own_parity;
+    DELETE FROM released WHERE kind = of_kind;
 END $$;
 
 -- One page of the table, in the order of its primary key: its last name, rows and bytes, and the rows that are not as their
@@ -156,6 +136,7 @@ BEGIN
     END LOOP;
     PERFORM pg_advisory_xact_lock(21335, -20);
     UPDATE adopted SET relation = NULL, enforced = false WHERE kind = of_kind;
+    INSERT INTO released VALUES (of_kind) ON CONFLICT DO NOTHING;
 END $$;
 
 -- Returns the last name that it forgot, or null at the end.

@@ -19,41 +19,29 @@ BEGIN
     RETURN NULL;
 END $$;
 
-CREATE VIEW sequences AS
-SELECT d.refobjid::regclass AS relation, c.name, s.seqrelid::regclass AS sequence, s.seqincrement AS increment
-FROM pg_depend d JOIN pg_sequence s ON s.seqrelid = d.objid
-JOIN columns c ON (c.relation, c.number) = (d.refobjid, d.refobjsubid)
-WHERE d.classid = 'pg_class'::regclass AND d.refclassid = 'pg_class'::regclass AND d.deptype IN ('a', 'i');
-
--- The sites' sequences never meet, since one is odd and one even. This only keeps new numbers above the old, and
--- brings a restored site's sequences back up. Over a short way it counts, as `setval` could undo another's `nextval`.
-CREATE FUNCTION pass_number(sequence regclass, seen bigint, parity integer) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    target bigint := seen - abs(seen - parity) % 2;
-    gap bigint := target - pg_sequence_last_value(sequence);
+-- The functions behind a table's checks, indexes and generated columns may use the application's own unqualified names.
+-- Its sessions' path is not known here, so this has every schema of the table's owner, after the likeliest ones.
+CREATE FUNCTION search_path_of(of regclass) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    IF target > (SELECT seqmax - 2 FROM pg_sequence WHERE seqrelid = sequence) THEN
-        RETURN;
-    ELSIF gap > 10000 THEN
-        PERFORM setval(sequence, target);
-    ELSIF gap > 0 THEN
-        PERFORM nextval(sequence) FROM generate_series(1, (gap + 1) / 2);
-    END IF;
+    RETURN (
+        SELECT concat_ws(', ',
+            (SELECT replace(substr(setting, 13), '"$user"', relowner::regrole::text)
+             FROM pg_db_role_setting, unnest(setconfig) setting
+             WHERE setrole IN (0, relowner) AND starts_with(setting, 'search_path=')
+               AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+             ORDER BY setrole DESC, setdatabase DESC LIMIT 1),
+            relnamespace::regnamespace, 'public',
+            (SELECT string_agg(quote_ident(nspname), ', ' ORDER BY nspname) FROM pg_namespace
+             WHERE nspowner = relowner AND nspname !~ '^(pg_|information_schema$|siteswitch($|_))'),
+            'pg_temp')
+        FROM pg_class WHERE oid = of);
 END $$;
 
-CREATE FUNCTION pass_numbers(of_kind text, names text[], images jsonb[]) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    s record;
+CREATE FUNCTION run_on(of regclass, statement text, names text[], images jsonb[]) RETURNS void LANGUAGE plpgsql
+SET search_path = siteswitch_tables, pg_temp AS $$
 BEGIN
-    FOR s IN
-        SELECT q.name, sequence, parity, (key_sql(q.relation)).ordering = format('t.%I', q.name) AS is_key
-        FROM adopted a, LATERAL (SELECT * FROM sequences WHERE relation = a.relation OFFSET 0) q WHERE kind = of_kind
-    LOOP
-        PERFORM pass_number(s.sequence, max(number::bigint), s.parity)
-        FROM unnest(names, images) r (name, image),
-             LATERAL (SELECT CASE WHEN s.is_key THEN name ELSE image->>s.name END) n (number)
-        WHERE number ~ '^[0-9]{1,18}$';
-    END LOOP;
+    PERFORM set_config('search_path', search_path_of(of), true);
+    EXECUTE statement USING names, images;
 END $$;
 
 -- A column that a revision lacks keeps its value. In a new row it gets what the table's rows got when it was added, or
@@ -61,8 +49,16 @@ END $$;
 CREATE FUNCTION put_rows(of regclass, names text[], images jsonb[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     matching text := (key_sql(of)).matching;
+    renumbered text := (
+        SELECT string_agg(format('t.%I::text <> s.image->>%L', name, name), ' OR ') FROM columns
+        WHERE relation = of AND NOT updatable AND format('t.%I', name) <> (key_sql(of)).ordering);
     part record;
 BEGIN
+    -- An identity column cannot be updated, so a row that was deleted and inserted again gets the same treatment here.
+    IF renumbered IS NOT NULL THEN
+        EXECUTE format('DELETE FROM %s t USING unnest($1, $2) s (name, image) WHERE %s AND (%s)', of, matching, renumbered)
+        USING names, images;
+    END IF;
     FOR part IN
         SELECT shape, array_agg(name) AS names, array_agg(image) AS images
         FROM unnest(names, images) r (name, image),
@@ -72,7 +68,7 @@ BEGIN
         IF part.shape IS NULL THEN
             EXECUTE format('DELETE FROM %s t USING unnest($1) s (name) WHERE %s', of, matching) USING part.names;
         ELSE
-            EXECUTE (
+            PERFORM run_on(of, (
                 SELECT format(
                     'MERGE INTO %s t USING unnest($1, $2) s (name, image) ON %s WHEN MATCHED THEN %s
                      WHEN NOT MATCHED THEN INSERT (%s) OVERRIDING SYSTEM VALUE VALUES (%s)',
@@ -84,10 +80,27 @@ BEGIN
                      LATERAL (SELECT name = ANY (part.shape), array_to_string(attmissingval, '')) g (given, initial),
                      format('(%s)::%s', CASE WHEN given THEN format('s.image->>%L', name) ELSE quote_literal(initial) END,
                             type) value
-                WHERE relation = of AND (given OR atthasmissing))
-            USING part.names, part.images;
+                WHERE relation = of AND (given OR atthasmissing)),
+                part.names, part.images);
         END IF;
     END LOOP;
+END $$;
+
+-- PostgreSQL rounds a value to fit a narrower column, and says nothing. Only a number's trailing zeros may differ.
+CREATE FUNCTION expect_read_back(of regclass, names text[], wanted jsonb[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    zeros constant text := '(\.\d*[1-9])0+\M|\.0+\M';
+    altered text;
+BEGIN
+    SELECT v.key INTO altered
+    FROM unnest(wanted, images(of, names)) r (image, placed),
+         jsonb_each_text(CASE WHEN image <> placed THEN image END) v
+    WHERE placed ? v.key
+      AND regexp_replace(v.value, zeros, '\1', 'g') IS DISTINCT FROM regexp_replace(placed->>v.key, zeros, '\1', 'g')
+    LIMIT 1;
+    IF FOUND THEN
+        RAISE data_exception USING MESSAGE = format('the column %s would not hold its value exactly', altered);
+    END IF;
 END $$;
 
 -- Makes the table hold these rows, and returns those that do not fit. A row that a unique value keeps out loses its
@@ -106,6 +119,7 @@ BEGIN
     END IF;
     BEGIN
         PERFORM put_rows(of, names, images);
+        PERFORM expect_read_back(of, names, images);
         RETURN QUERY SELECT of_kind, name, 'the table lacks the column ' || min(unknown), 'partial', misfit.tried
                      FROM unnest(names, images) r (name, image), jsonb_object_keys(image - known) unknown
                      GROUP BY name;

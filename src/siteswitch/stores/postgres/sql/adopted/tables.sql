@@ -2,7 +2,7 @@
 -- is {"format": 1, "transaction": [first version, rows], "row": {column: text or null}}, with no row for a delete.
 --
 -- The settings of each function that is called from outside are filled in by tables.py.
--- Advisory locks, after those of ../locks.sql:  -20 placing rows,  -21 removals.
+-- Advisory locks, after those of ../locks.sql:  -20 placing rows,  -21 removals,  -22 setting a sequence.
 
 GRANT USAGE ON SCHEMA siteswitch_tables TO PUBLIC;
 
@@ -16,6 +16,11 @@ CREATE TABLE adopted (
     -- The remainder of the numbers that this site's sequences hand out.
     parity integer NOT NULL
 );
+
+-- The `adopt.tables` that `adopt` was last run with, since the nodes' own files need not have them.
+CREATE TABLE patterns (pattern text PRIMARY KEY);
+-- What `adopt --remove` has let go of. The operator knows that nothing protects these.
+CREATE TABLE released (kind text PRIMARY KEY);
 
 -- The token changes whenever a key of the kind is deleted or taken back, so a cache can tell what it may still serve.
 CREATE TABLE removals (kind text PRIMARY KEY, token uuid NOT NULL DEFAULT gen_random_uuid());

@@ -1,0 +1,94 @@
+"""The application's tables at each site, and whether the harness can keep them exactly.
+
+`adopt` refuses for the same reasons as a switch, since a migration can change a table at any time after it is adopted.
+"""
+
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from fnmatch import fnmatchcase
+
+from msgspec import Struct, field
+
+from siteswitch.protocol.transactions import TABLE, table_of
+
+
+class Table(Struct, frozen=True):
+    name: str
+    oid: int
+    shape: list[str]
+    parents: list[str]
+    cascades: list[str]
+    """The tables whose rows change with its own, by a foreign key's action."""
+    problems: list[str]
+
+
+class Adopted(Struct, frozen=True):
+    kind: str
+    oid: int | None
+    enforced: bool
+    whole: bool
+
+
+class Layout(Struct):
+    tables: dict[str, Table]
+    adopted: dict[str, Adopted]
+    flaw: str
+    """What keeps the rows from being a true copy, if anything."""
+    patterns: list[str] = field(default_factory=list)
+    released: set[str] = field(default_factory=set)
+    unwatched: set[str] = field(default_factory=set)
+
+    @property
+    def protected(self) -> set[str]:
+        return {table_of(kind) for kind, one in self.adopted.items() if one.enforced and kind.startswith(TABLE)}
+
+    def matching(self, patterns: Collection[str]) -> set[str]:
+        return {name for name in self.tables if any(fnmatchcase(name, pattern) for pattern in patterns)}
+
+    def moved(self) -> list[str]:
+        """The adopted tables that were dropped, renamed or made anew."""
+        oids = {table_of(kind): one.oid for kind, one in self.adopted.items() if one.oid}
+        return sorted(name for name, oid in oids.items() if name not in self.tables or self.tables[name].oid != oid)
+
+
+def obstacles(table: Table, chosen: Collection[str], released: Collection[str]) -> Iterator[str]:
+    """Why the table cannot be kept exactly, along with the other chosen ones."""
+    yield from (f"{table.name} {problem}" for problem in table.problems)
+    for parent in sorted(set(table.parents).difference(chosen)):
+        yield f"{table.name} refers to {parent}, which would not be copied. Add it to `adopt.tables`."
+    for child in sorted(set(table.cascades).difference(chosen, released)):
+        yield (
+            f"A change to {table.name} cascades to {child}, whose rows would stay as they are at the other site. "
+            "Add it to `adopt.tables`."
+        )
+
+
+def differences(name: str, layouts: Mapping[str, Layout]) -> Iterator[str]:
+    shapes = {site: set(layout.tables[name].shape) for site, layout in layouts.items() if name in layout.tables}
+    for site in layouts.keys() - shapes.keys():
+        yield f"{site} has no table {name}. Run the application's migrations there."
+    shared = set.intersection(*shapes.values()) if shapes else set()
+    if only := [
+        f"only {site} has {', '.join(sorted(shape - shared))}" for site, shape in shapes.items() if shape - shared
+    ]:
+        yield f"{name} differs between the sites: {'; '.join(only)}. Run the same migrations at both."
+
+
+def divergences(layouts: Mapping[str, Layout], patterns: Sequence[str]) -> list[str]:
+    """Each way in which the sites' tables differ or may come to, with its fix. A switch needs there to be none."""
+    protected = set().union(*(layout.protected for layout in layouts.values()))
+    released = set().union(*(layout.released for layout in layouts.values()))
+    wanted = {*patterns, *(pattern for layout in layouts.values() for pattern in layout.patterns)}
+    found = [f"At {site}, {layout.flaw}. Run `adopt`." for site, layout in layouts.items() if layout.flaw]
+    found += [problem for name in sorted(protected) for problem in differences(name, layouts)]
+    for site, layout in layouts.items():
+        moved = layout.moved()
+        found += [f"At {site}, {name} was dropped or renamed. Run `adopt --remove {name}`." for name in moved]
+        found += [
+            f"At {site}, the triggers on {name} have been disabled, so changes may have gone unseen. Run `adopt`."
+            for name in sorted(layout.unwatched.difference(moved))
+        ]
+        for name in sorted(layout.protected & layout.tables.keys()):
+            found += obstacles(layout.tables[name], protected, released)
+    if bare := set().union(*(layout.matching(wanted) for layout in layouts.values())) - protected - released:
+        found.append(f"Nothing protects {', '.join(sorted(bare))} yet. Run `adopt`, or correct `adopt.tables` first.")
+    return list(dict.fromkeys(found))

@@ -1,0 +1,105 @@
+-- One site's sequences hand out odd numbers and the other's even ones, each above all that the site has seen.
+-- Anyone may set a sequence, and a restore or a migration may too, so none is assumed to be as it was left.
+
+CREATE VIEW sequences AS
+SELECT d.refobjid::regclass AS relation, c.name, s.seqrelid::regclass AS sequence, s.seqincrement AS increment
+FROM pg_depend d JOIN pg_sequence s ON s.seqrelid = d.objid
+JOIN columns c ON (c.relation, c.number) = (d.refobjid, d.refobjsubid)
+WHERE d.classid = 'pg_class'::regclass AND d.refclassid = 'pg_class'::regclass AND d.deptype IN ('a', 'i');
+
+CREATE FUNCTION next_number(sequence regclass) RETURNS numeric LANGUAGE plpgsql AS $$
+DECLARE
+    result numeric;
+BEGIN
+    EXECUTE format('SELECT last_value::numeric + CASE WHEN is_called THEN seqincrement ELSE 0 END
+                    FROM %s, pg_sequence WHERE seqrelid = $1', sequence) INTO result USING sequence;
+    RETURN result;
+END $$;
+
+-- Makes the next number one of this parity, above `seen`. Over a short way it counts, as `setval` could undo another's
+-- `nextval`. A change of parity cannot, since the numbers that are drawn meanwhile are of the other parity.
+CREATE FUNCTION pass_number(sequence regclass, seen bigint, parity integer) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    s pg_sequence := (SELECT q FROM pg_sequence q WHERE seqrelid = sequence);
+    upcoming numeric := next_number(sequence);
+    target numeric := greatest(upcoming, seen::numeric + 1);
+BEGIN
+    target := target + abs(target - parity) % 2;
+    IF target = upcoming OR target > s.seqmax THEN
+        RETURN;
+    ELSIF target - upcoming <= 10000 AND (target - upcoming) % s.seqincrement = 0 THEN
+        PERFORM nextval(sequence) FROM generate_series(1, (target - upcoming) / s.seqincrement);
+    ELSE
+        PERFORM pg_advisory_xact_lock(21335, -22);
+        -- Another may have mended it meanwhile.
+        IF next_number(sequence) < target OR abs(next_number(sequence) % 2) <> parity THEN
+            PERFORM setval(sequence, target::bigint, false);
+        END IF;
+    END IF;
+END $$;
+
+CREATE FUNCTION pass_numbers(of_kind text, names text[], images jsonb[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    s record;
+BEGIN
+    FOR s IN
+        SELECT q.name, sequence, parity, (key_sql(q.relation)).ordering = format('t.%I', q.name) AS is_key
+        FROM adopted a, LATERAL (SELECT * FROM sequences WHERE relation = a.relation OFFSET 0) q WHERE kind = of_kind
+    LOOP
+        PERFORM pass_number(s.sequence, max(number::bigint), s.parity)
+        FROM unnest(names, images) r (name, image),
+             LATERAL (SELECT CASE WHEN s.is_key THEN name ELSE image->>s.name END) n (number)
+        WHERE number ~ '^[0-9]{1,18}$';
+    END LOOP;
+END $$;
+
+-- Puts right each of the table's sequences that has the wrong parity or has been set back. Both are rare, and a glance
+-- tells. Only then are the rows read, and with them the tombstones, whose numbers are taken too.
+-- Changing an increment locks the sequence, which could deadlock an application's commit, so `lockable` says where it may.
+CREATE FUNCTION mend_sequences(a adopted, lockable regclass[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    s record;
+    upcoming numeric;
+    seen bigint;
+BEGIN
+    FOR s IN
+        SELECT *, (key_sql(relation)).ordering = format('t.%I', name) AS is_key
+        FROM (SELECT * FROM sequences WHERE relation = a.relation OFFSET 0) q
+    LOOP
+        IF s.increment <> 2 THEN
+            CONTINUE WHEN (s.sequence = ANY (lockable)) IS NOT TRUE;
+            EXECUTE format('ALTER SEQUENCE %s INCREMENT BY 2', s.sequence);
+        END IF;
+        upcoming := next_number(s.sequence);
+        CONTINUE WHEN abs(upcoming % 2) = a.parity AND NOT (s.is_key AND EXISTS (
+            SELECT FROM generate_series(upcoming, upcoming + 15) n,
+                 LATERAL (SELECT FROM heads WHERE key = key_of(a.kind, n::text) OFFSET 0) taken));
+        IF s.is_key THEN
+            SELECT max(name::bigint) INTO seen FROM heads, name_in(key) name
+            WHERE key > key_of(a.kind, '') AND key < convert_to(a.kind, 'UTF8') || '\x01'::bytea AND name ~ '^[0-9]{1,18}$';
+        ELSE
+            EXECUTE format('SELECT max(t.%I::text::bigint) FROM %s t WHERE t.%1$I::text ~ $1', s.name, a.relation)
+            INTO seen USING '^[0-9]{1,18}$';
+        END IF;
+        PERFORM pass_number(s.sequence, seen, a.parity);
+    END LOOP;
+END $$;
+
+-- The parity comes from the caller, since a database may be a copy of the other site's.
+CREATE FUNCTION tend_sequences(of_kind text, own_parity integer) RETURNS void LANGUAGE plpgsql
+WITH SETTINGS SET lock_timeout = '200ms' AS $$
+BEGIN
+    UPDATE adopted SET parity = own_parity WHERE kind = of_kind AND parity <> own_parity;
+    PERFORM mend_sequences(a, ARRAY(SELECT sequence FROM sequences WHERE relation = a.relation))
+    FROM adopted a WHERE kind = of_kind AND enforced;
+END $$;
+
+-- Raises each of the table's sequences to its entry in `floors`, and returns the highest that each has handed out.
+CREATE FUNCTION interleave(of_kind text, floors jsonb) RETURNS jsonb LANGUAGE plpgsql WITH SETTINGS AS $$
+BEGIN
+    PERFORM tend_sequences(kind, parity) FROM adopted WHERE kind = of_kind;
+    PERFORM pass_number(sequence, (floors->>name)::bigint, parity)
+    FROM adopted JOIN sequences USING (relation) WHERE kind = of_kind;
+    RETURN (SELECT coalesce(jsonb_object_agg(name, next_number(sequence) - 2), '{}')
+            FROM sequences WHERE relation = relation_of(of_kind));
+END $$;

@@ -1,0 +1,148 @@
+"""A table is kept exactly, or a commit, `adopt` or a switch is refused. The tests share a lab, and no table."""
+
+import asyncio
+
+import pytest
+
+from siteswitch import guard
+
+SCHEMA = """
+    CREATE SCHEMA util;
+    CREATE FUNCTION util.small(n int) RETURNS boolean LANGUAGE sql AS 'SELECT $1 < 100';
+    CREATE FUNCTION intact(n int) RETURNS boolean LANGUAGE sql AS 'SELECT $1 > 0';
+    CREATE FUNCTION allowed(n int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN intact(n) AND small(n); END';
+    CREATE TABLE app_checked (id int PRIMARY KEY, n int CHECK (allowed(n)));
+    CREATE TABLE app_prices (id int PRIMARY KEY, price numeric(10, 2));
+    CREATE TABLE app_notes (id int PRIMARY KEY);
+    CREATE TABLE app_tickets (name text PRIMARY KEY, number int GENERATED ALWAYS AS IDENTITY);
+    CREATE TABLE app_orders (id serial PRIMARY KEY)"""
+
+
+@pytest.fixture(scope="module", autouse=True)
+def _adopted(app):
+    asyncio.run(app.everywhere(SCHEMA))
+    app.configure('\n[adopt]\ntables = ["app_*"]\n')
+    app.must("adopt")
+
+
+def refusal(app):
+    """Why a switch is refused. Its dry run and `check` must say the same."""
+    reason = app.must_refuse("switch", "--to", app.standby)
+    problems = [found["problem"] for found in app.lab.run("check")[1]["problems"]]
+    assert any(problem in reason for problem in problems), (reason, problems)
+    app.must_refuse("switch", "--to", app.standby, "--dry-run")
+    return reason
+
+
+async def test_a_value_that_the_standby_would_round_is_not_placed(app):
+    widen = "ALTER TABLE app_prices ALTER price TYPE numeric(12, 4)"
+    await app.sql(app.writer, widen)
+    assert "only west has price numeric(10,2)" in refusal(app)
+    await app.write("INSERT INTO app_prices VALUES (1, 1.2345), (2, 7.5)")
+    assert await app.until(lambda: app.rows("west", "SELECT id, price::text FROM app_prices")) == [(2, "7.50")]
+    assert "price would not hold its value exactly" in refusal(app)
+
+    app.fail_over()
+    assert app.report()["app_prices", "1"]["finding"] == "dangling"
+    await app.sql("west", widen)
+    await app.until(lambda: app.rows("west", "SELECT FROM app_prices WHERE id = 1"))
+    app.rejoin()
+    app.must("adopt")
+    assert await app.agree("app_prices") == ["(1,1.2345)", "(2,7.5000)"]
+    app.switch()
+
+
+@pytest.mark.parametrize("change", ["INSERT INTO app_notes VALUES (2)", "DELETE FROM app_notes"])
+async def test_a_commit_is_refused_while_the_triggers_are_disabled(app, change):
+    disable, enable = "ALTER TABLE app_notes DISABLE TRIGGER USER", "ALTER TABLE app_notes ENABLE TRIGGER USER"
+    await app.write("INSERT INTO app_notes VALUES (1) ON CONFLICT DO NOTHING")
+    with pytest.raises(guard.Unavailable, match="app_notes"):
+        await app.write(f"{disable}; {change}; {enable}")
+    await app.sql(app.writer, disable)
+    for statements in (change, f"{change}; INSERT INTO app_orders DEFAULT VALUES"):
+        with pytest.raises(guard.Unavailable, match="app_notes"):
+            await app.write(statements)
+    assert await app.agree("app_notes") == ["(1)"]
+    await app.write("INSERT INTO app_orders DEFAULT VALUES")
+
+    await app.sql(app.writer, enable)
+    await app.write("UPDATE app_notes SET id = 1")
+    assert "triggers on app_notes" in refusal(app)
+    app.must("adopt")
+    app.must("switch", "--to", app.standby, "--dry-run")
+
+
+async def test_a_new_table_that_was_not_adopted_refuses_a_switch(app):
+    """The controllers' own file has no `[adopt]`."""
+    await app.everywhere("CREATE TABLE app_new (id int PRIMARY KEY)")
+    await app.write("INSERT INTO app_new VALUES (1)")
+    assert "Nothing protects app_new" in refusal(app)
+    app.must("adopt")
+    app.switch()
+    assert await app.rows(app.writer, "TABLE app_new") == [(1,)]
+    app.must("adopt", "--remove", "app_new")
+    app.switch()
+    await app.everywhere("DROP TABLE app_new")
+
+
+async def test_a_row_that_is_inserted_again_takes_its_new_identity_along(app):
+    await app.write("INSERT INTO app_tickets VALUES ('a')")
+    before = await app.agree("app_tickets")
+    await app.write("DELETE FROM app_tickets; INSERT INTO app_tickets VALUES ('a')")
+    assert await app.agree("app_tickets") != before
+
+
+async def test_a_check_may_call_unqualified_functions(app):
+    await app.write("SET LOCAL search_path = public, util; INSERT INTO app_checked VALUES (1, 5)")
+    assert await app.agree("app_checked") == ["(1,5)"]
+
+
+@pytest.mark.parametrize(
+    ("table", "problem"),
+    [
+        ("app_other (id int PRIMARY KEY, picture oid)", "large objects"),
+        ("app_other (id int PRIMARY KEY, pictures oid[])", "large objects"),
+        ("outside (id int REFERENCES app_notes ON DELETE CASCADE)", "app_notes cascades to outside"),
+        ("outside (id int REFERENCES app_notes ON DELETE SET NULL)", "app_notes cascades to outside"),
+    ],
+)
+async def test_what_cannot_be_copied_is_refused(app, table, problem):
+    await app.everywhere(f"CREATE TABLE {table}")
+    try:
+        assert problem in app.must("adopt", outcome="refused")["problems"][0]
+        assert table.split()[0] in refusal(app)
+    finally:
+        await app.everywhere(f"DROP TABLE {table.split()[0]}")
+
+
+@pytest.mark.parametrize(
+    "meddling",
+    [
+        "SELECT setval('app_orders_id_seq', (SELECT max(id) FROM app_orders))",
+        "SELECT setval('app_orders_id_seq', (SELECT max(id) + 1 FROM app_orders))",
+        "SELECT setval('app_orders_id_seq', 1, false)",
+        "ALTER SEQUENCE app_orders_id_seq RESTART INCREMENT BY 1",
+    ],
+)
+async def test_no_number_is_issued_twice_after_a_sequence_is_set(app, meddling):
+    insert = "INSERT INTO app_orders SELECT FROM generate_series(1, 5)"
+    await app.write(insert)
+    [(highest,)] = await app.rows(app.writer, "SELECT max(id) FROM app_orders")
+    await app.write(f"DELETE FROM app_orders WHERE id > {highest} - 4")
+    await app.agree("app_orders")
+
+    async def draw(site):
+        rows = await app.rows(site, "SELECT nextval('app_orders_id_seq') FROM generate_series(1, 3)")
+        return {number for (number,) in rows}
+
+    async def mended():
+        """Without the guard, it takes an auditor's round."""
+        drawn = await draw(app.standby)
+        return min(drawn) > highest and {n % 2 for n in drawn} == {app.lab.config().parity_of(app.standby)}
+
+    await app.write(meddling)
+    drawn = await draw(app.writer)
+    assert min(drawn) > highest and {n % 2 for n in drawn} == {app.lab.config().parity_of(app.writer)}
+    await app.sql(app.standby, meddling)
+    await asyncio.sleep(3)
+    await app.until(mended)
