@@ -4,6 +4,7 @@ import pytest
 
 from siteswitch.protocol.journal import LANES, Intent, Loss
 from siteswitch.protocol.keys import Body, Condition, Head, Link, Result, Revision, Verdict, Write
+from siteswitch.protocol.trust import RolledBack, Verified
 from siteswitch.protocol.versions import pack
 from siteswitch.stores.base import Extent, Floors, Garbage
 
@@ -284,6 +285,20 @@ async def test_marks_rise_only_from_where_the_caller_thinks_they_are(rows):
     assert await rows.advance("blobs", None, 0, v(3))
     await rows.rewind("blobs", v(4))
     assert await rows.marks() == {lane: [0, 0] for lane in LANES} | {"blobs": [v(3), v(4)]}
+
+
+async def test_work_that_began_before_a_store_was_rewound_cannot_raise_its_mark(rows):
+    before = await rows.record()
+    assert before.admitted
+    assert await rows.advance("blobs", None, 0, v(4), before.incarnation("blobs"))
+    await rows.rewind("blobs", v(4), owed=v(6))
+    await rows.rewind("blobs", v(4))
+    assert not await rows.advance("blobs", None, v(4), v(7), before.incarnation("blobs"))
+    assert await rows.advance("content", None, 0, v(7), before.incarnation("content"))
+    after = await rows.record()
+    assert after.state("blobs", v(1)) == RolledBack(after.incarnation("blobs"), through=v(4), owed=v(6))
+    assert await rows.advance("blobs", None, v(4), v(6), after.incarnation("blobs"))
+    assert (await rows.record()).state("blobs", v(1)) == Verified(after.incarnation("blobs"), v(6))
 
 
 async def test_the_pulse_rises_only_from_where_the_caller_left_it(rows):

@@ -14,6 +14,7 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Finding, FindingState, Operation, Problem
 from siteswitch.protocol.journal import Intent, Lane, Loss
 from siteswitch.protocol.keys import Head, Key, Revision, Verdict, Write
+from siteswitch.protocol.trust import Record
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.faults import Busy as Busy
 from siteswitch.runtime.faults import StoreError as StoreError
@@ -163,12 +164,15 @@ class Rows(Protocol):
         `Floors` of 0 until a pulse succeeds.
         """
 
-    async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version, life: str = "") -> bool:
-        """Raise a mark, or with no slice all of the lane's, to at least `to`, but only if it has reached `since`, and
-        the shard is still in the `life` in which the work began."""
+    async def record(self) -> Record:
+        """The marks and the stores' states. `replication/watch.py` interprets them."""
 
-    async def rewind(self, lane: Lane, to: Version) -> None:
-        """Lower the lane's marks to at most `to`."""
+    async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version, incarnation: str = "") -> bool:
+        """Raise a mark, or with no slice all of the lane's, to at least `to`, but only if it has reached `since`, and
+        the store is still in the `Record.incarnation`, or the shard in the `life`, in which the work began."""
+
+    async def rewind(self, lane: Lane, to: Version, owed: Version = 0) -> None:
+        """Lower the lane's marks to at most `to`. A body store gets a new incarnation, and owes at least `owed`."""
 
     async def retire(self, deleted_through: Version, superseded_through: Version, keep: int, limit: int) -> int:
         """Remove about `limit` revisions at most, discard their bodies, and return how many.

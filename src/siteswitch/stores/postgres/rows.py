@@ -5,7 +5,8 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from typing import Any
 
-from asyncpg import Connection, Record, UndefinedTableError
+import asyncpg
+from asyncpg import Connection, UndefinedTableError
 from msgspec.structs import replace
 
 from siteswitch.config import BodyStore, RowsConfig
@@ -13,6 +14,7 @@ from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import LANES, Intent, Lane, Loss
 from siteswitch.protocol.keys import Head, Key, Revision, Verdict, Write
 from siteswitch.protocol.transactions import is_row
+from siteswitch.protocol.trust import Record
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.stores.base import Claim, Extent, Floors, Garbage, NotSent, ObjectId, Rows, StoreError
 from siteswitch.stores.postgres import columns, replication
@@ -31,7 +33,9 @@ _PAGE_BYTES = 4 << 20
 _COLUMNS = "version, key, deleted, conditional, store, size, digest, links, data, source, checksum"
 
 
-async def _in_pages(fetch: Callable[..., Awaitable[list[Record]]], source: str, wanted: Sequence[Any]) -> list[Record]:
+async def _in_pages(
+    fetch: Callable[..., Awaitable[list[asyncpg.Record]]], source: str, wanted: Sequence[Any]
+) -> list[asyncpg.Record]:
     """The intact revisions, in version order. Their sizes are not known, and each call must fit its deadline."""
     sql = f"""SELECT {_COLUMNS}, intact(ROW({_COLUMNS})::revisions) FROM (
                   SELECT *, sum(octet_length(data)) OVER (ORDER BY version ROWS UNBOUNDED PRECEDING) AS through
@@ -67,6 +71,7 @@ class PostgresRows:
         marks = f"INSERT INTO marks SELECT *, 0 FROM unnest(ARRAY{list(LANES)}) l, generate_series(0, {slices - 1}) s;"
         await self._primary.install(definitions + marks, _FORMAT)
         await self._primary.fetch("INSERT INTO placement VALUES ($1, $2) ON CONFLICT DO NOTHING", *self._placement)
+        await self._primary.fetch("UPDATE store_states SET life = life_number() WHERE store = 'rows' AND life IS NULL")
         if (stored := len((await self.marks())["rows"])) != slices:
             raise StoreError(f"{self._primary.name} is split into {stored} slices, not {slices}. Set `slices` back.")
         await self.tables.tend()
@@ -262,12 +267,22 @@ class PostgresRows:
             raise NotSent("the database has restarted")
         return bool(intact)
 
-    async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version, life: str = "") -> bool:
-        sql = "SELECT CASE WHEN $5 IN ('', life()) THEN advance($1, $2, $3, $4) END"
-        return bool(await self._primary.value(sql, lane, slice_, since, to, life))
+    async def record(self) -> Record:
+        [row] = await self._primary.fetch(
+            """SELECT life(), (SELECT life = life_number() FROM store_states WHERE store = 'rows'),
+                      ARRAY(SELECT (lane, array_agg(version ORDER BY slice)) FROM marks GROUP BY lane),
+                      ARRAY(SELECT (store, incarnation, owed) FROM store_states)"""
+        )
+        incarnations, owed = ({state[0]: state[column] for state in row[3]} for column in (1, 2))
+        return Record(row[0], bool(row[1]), dict(row[2]), incarnations, owed)
 
-    async def rewind(self, lane: Lane, to: Version) -> None:
-        await self._primary.fetch("SELECT rewind($1, $2)", lane, to)
+    async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version, incarnation: str = "") -> bool:
+        return bool(
+            await self._primary.value("SELECT advance($1, $2, $3, $4, $5)", lane, slice_, since, to, incarnation)
+        )
+
+    async def rewind(self, lane: Lane, to: Version, owed: Version = 0) -> None:
+        await self._primary.fetch("SELECT rewind($1, $2, $3)", lane, to, owed)
 
     async def retire(self, deleted_through: Version, superseded_through: Version, keep: int, limit: int) -> int:
         [row] = await self._page("SELECT retire($2, $3, $4, $1)", limit, deleted_through, superseded_through, keep)
@@ -327,10 +342,10 @@ class PostgresRows:
         if self._replica:
             await self._replica.close()
 
-    async def _batch(self, sql: str, items: Sequence[Any], *args: object, size: int = 0) -> list[Record]:
+    async def _batch(self, sql: str, items: Sequence[Any], *args: object, size: int = 0) -> list[asyncpg.Record]:
         if not items:
             return []
         return await self._primary.fetch(sql, items, *args, timeout_s=TIMEOUT_S + allowance(len(items), size))
 
-    async def _page(self, sql: str, limit: int, *args: object) -> list[Record]:
+    async def _page(self, sql: str, limit: int, *args: object) -> list[asyncpg.Record]:
         return await self._primary.fetch(sql, limit, *args, timeout_s=TIMEOUT_S + allowance(limit))

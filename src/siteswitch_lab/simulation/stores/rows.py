@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import Problem
-from siteswitch.protocol.journal import LANES, Intent, Lane, Loss
+from siteswitch.protocol.journal import DURABLE, LANES, Intent, Lane, Loss, Store
 from siteswitch.protocol.keys import Body, Condition, Head, Key, Result, Revision, Verdict, Write
+from siteswitch.protocol.trust import Record
 from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.stores.base import Claim, Extent, Floors, Garbage, NotSent, ObjectId, Rows
 
@@ -31,6 +32,9 @@ class Tables:
 
     epoch: int = 0
     writable: bool = False
+    admitted_in: int | None = None
+    incarnations: dict[Store, int] = field(default_factory=lambda: dict.fromkeys(DURABLE, 0))
+    owed: dict[Store, Version] = field(default_factory=lambda: dict.fromkeys(DURABLE, 0))
     pulse: Version = 0
     pulse_life: int | None = None
     marks: dict[Lane, list[Version]] = field(default_factory=dict)
@@ -90,6 +94,8 @@ class MemoryRows:
 
     async def install(self, slices: int) -> None:
         self.tables.marks = self.tables.marks or {lane: [0] * slices for lane in LANES}
+        if self.tables.admitted_in is None:
+            self.tables.admitted_in = self._life
 
     async def shape(self) -> dict[str, str]:
         return {}
@@ -209,17 +215,24 @@ class MemoryRows:
             self.tables.pulse, self.tables.pulse_life = max(self.tables.pulse, beat), self._life
         return intact
 
-    async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version, life: str = "") -> bool:
-        marks = self.tables.marks[lane]
+    async def record(self) -> Record:
+        tables, admitted = self.tables, self.tables.admitted_in == self._life
+        return Record(await self.life(), admitted, await self.marks(), dict(tables.incarnations), dict(tables.owed))
+
+    async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version, incarnation: str = "") -> bool:
+        marks, record = self.tables.marks[lane], await self.record()
         slices = range(len(marks)) if slice_ is None else [slice_]
-        if life not in ("", await self.life()) or any(marks[index] < since for index in slices):
+        if incarnation not in ("", record.life, record.incarnation(lane)) or any(marks[i] < since for i in slices):
             return False
         for index in slices:
             marks[index] = max(marks[index], to)
         return True
 
-    async def rewind(self, lane: Lane, to: Version) -> None:
+    async def rewind(self, lane: Lane, to: Version, owed: Version = 0) -> None:
         self.tables.marks[lane] = [min(mark, to) for mark in self.tables.marks[lane]]
+        if lane in ("content", "blobs"):
+            self.tables.incarnations[lane] += 1
+            self.tables.owed[lane] = max(self.tables.owed[lane], owed)
 
     async def retire(self, deleted_through: Version, superseded_through: Version, keep: int, limit: int) -> int:
         tables, retired = self.tables, 0

@@ -177,7 +177,7 @@ BEGIN
 END $$;
 
 -- With no slice, all of the lane's marks move or none does.
-CREATE FUNCTION advance(of_lane text, of_slice integer, since bigint, target bigint)
+CREATE FUNCTION advance(of_lane text, of_slice integer, since bigint, target bigint, began_in text)
 RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM make_durable();
@@ -187,12 +187,20 @@ BEGIN
     THEN
         RETURN false;
     END IF;
+    IF began_in NOT IN ('', life())
+        AND NOT EXISTS (SELECT FROM store_states WHERE store = of_lane AND began_in = life() || '/' || incarnation)
+    THEN
+        RETURN false;
+    END IF;
     UPDATE marks SET version = target WHERE lane = of_lane AND slice = coalesce(of_slice, slice) AND version < target;
     RETURN true;
 END $$;
 
-CREATE FUNCTION rewind(of_lane text, target bigint) RETURNS void LANGUAGE plpgsql AS $$
+-- The marks are locked first, so whoever raises one sees the new incarnation or is rewound with it.
+CREATE FUNCTION rewind(of_lane text, target bigint, new_owed bigint) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM make_durable() FROM marks WHERE lane = of_lane ORDER BY slice FOR UPDATE;
     UPDATE marks SET version = target WHERE lane = of_lane AND version > target;
+    UPDATE store_states SET incarnation = incarnation + 1, owed = greatest(owed, new_owed)
+    WHERE store = of_lane AND store <> 'rows';
 END $$;

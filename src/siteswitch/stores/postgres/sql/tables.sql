@@ -9,6 +9,15 @@ CREATE UNIQUE INDEX ON placement ((true));
 
 CREATE TABLE marks (lane text, slice integer, version bigint NOT NULL, PRIMARY KEY (lane, slice));
 
+-- See protocol/trust.py. For the rows, `life` is the `life_number` in which the shard was admitted.
+CREATE TABLE store_states (
+    store text PRIMARY KEY,
+    incarnation bigint NOT NULL DEFAULT 0,
+    owed bigint NOT NULL DEFAULT 0,
+    life bigint
+);
+INSERT INTO store_states (store) VALUES ('rows'), ('content'), ('blobs');
+
 -- The scribe's last number, and the timeline then if a replica could have taken over with less than was committed.
 -- They are sequences, which leave no dead rows however often they are set.
 CREATE SEQUENCE pulse MINVALUE 0;
