@@ -123,3 +123,10 @@ async def test_the_beacon_is_the_last_version_given(bodies):
 async def test_a_sound_store_has_no_problems_and_installs_again(bodies):
     await bodies.install()
     assert await bodies.problems() == []
+
+
+async def test_a_trial_write_can_be_repeated_and_leaves_nothing(bodies):
+    before = {found async for _, page in bodies.scan() for found in page}
+    for _ in range(2):
+        await bodies.try_write("east-auditor-0 blobs/1")
+    assert {found async for _, page in bodies.scan() for found in page} <= before

@@ -56,6 +56,11 @@ class FolderBodies:
     async def set_beacon(self, version: int, name: str = "") -> None:
         await self._call(lambda: self._write(f"beacon{name}", Payload(b"%d" % version)))
 
+    async def try_write(self, name: str) -> None:
+        stored = f"trial-{name.encode().hex()}"
+        await self._call(lambda: self._write(stored, Payload(b"trial")))
+        await self._call(lambda: self._remove(stored))
+
     async def problems(self) -> list[Problem]:
         if await asyncio.to_thread(os.access, self._root, os.R_OK | os.W_OK):
             return []

@@ -57,7 +57,7 @@ async def test_a_node_that_once_refused_a_login_is_used_again(stores_lab, connec
     link.close()
 
 
-async def test_one_replica_of_three_takes_no_write_and_is_a_problem(stores_lab, connect, kind):
+async def test_one_replica_of_three_takes_no_write_and_fails_the_trial(stores_lab, connect, kind):
     store = connect(stores_lab.config().places["east"].content, keyspace=kind)
     await store._execute(
         "CREATE KEYSPACE {keyspace} WITH replication = {{'class': 'NetworkTopologyStrategy', 'east': 3}}"
@@ -65,8 +65,8 @@ async def test_one_replica_of_three_takes_no_write_and_is_a_problem(stores_lab, 
     await store.install()
     with pytest.raises(StoreError, match="LOCAL_QUORUM"):
         await store.put((("page", "a"), 1), Payload(b"a"))
-    [found] = await store.problems()
-    assert "LOCAL_QUORUM" in found.problem
+    with pytest.raises(StoreError, match="LOCAL_QUORUM"):
+        await store.try_write("test")
 
 
 @pytest.mark.long

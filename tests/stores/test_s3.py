@@ -76,21 +76,6 @@ async def test_a_passing_error_is_tried_again(config, unused_tcp_port):
     assert statuses == []
 
 
-async def test_a_bucket_that_keeps_old_versions_is_a_problem(config, unused_tcp_port):
-    versions = []
-
-    async def handler(request):
-        if request.method == "GET":
-            return web.Response(body=versions[int(request.query["versionId"])], headers={"ETag": '"a"'})
-        versions.append(await request.read())
-        return web.Response(headers={"ETag": '"a"', "x-amz-version-id": str(len(versions) - 1)})
-
-    async with answering(config, handler, unused_tcp_port) as store:
-        [found] = await store.problems()
-    assert "old versions" in found.problem
-    assert await S3Bodies(config).problems() == []
-
-
 @pytest.mark.parametrize(
     ("variable", "value"),
     [

@@ -66,11 +66,11 @@ async def test_shards_listed_in_another_order_or_number_are_refused(shard, kind)
         await admin.close()
 
 
-async def test_a_key_that_may_only_read_is_a_problem(seaweedfs):
+async def test_a_key_that_may_only_read_fails_the_trial(seaweedfs):
     store = S3Bodies(replace(seaweedfs, access_key=Secret("reader")))
     assert await store.beacon() >= 0
-    [problem] = await store.problems()
-    assert "let the key use it" in problem.fix
+    with pytest.raises(StoreError):
+        await store.try_write("reader")
 
 
 async def test_an_endpoint_whose_authority_is_unknown_gets_a_fix_that_names_the_setting():

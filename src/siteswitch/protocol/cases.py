@@ -212,3 +212,5 @@ class Problem(Struct):
     where: str
     problem: str
     fix: str
+    severity: Literal["warning", "blocker", "outage"] = "warning"
+    """Any problem fails `check`. A blocker makes the site unfit to take over, and an outage fails requests now."""

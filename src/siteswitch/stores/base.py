@@ -253,6 +253,10 @@ class Bodies(Protocol):
 
     async def set_beacon(self, version: Version, name: str = "") -> None: ...
 
+    async def try_write(self, name: str) -> None:
+        """Write and read as `put` and `get` would, and leave nothing behind. No `scan` meanwhile shows it. Calls that
+        overlap have different names."""
+
     async def problems(self) -> list[Problem]:
         """Settings of the live store that would break a promise."""
 

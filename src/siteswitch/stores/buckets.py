@@ -58,6 +58,9 @@ class Buckets:
     async def set_beacon(self, version: Version, name: str = "") -> None:
         await together(bucket.set_beacon(version, name) for bucket in self._distinct)
 
+    async def try_write(self, name: str) -> None:
+        await together(bucket.try_write(name) for bucket in self._distinct)
+
     async def problems(self) -> list[Problem]:
         return [problem for found in await together(b.problems() for b in self._distinct) for problem in found]
 

@@ -20,7 +20,6 @@ from acsylla.errors import (  # type: ignore[import-untyped]
     CassErrorLibNoHostsAvailable,
     CassErrorServerOverloaded,
     CassErrorServerReadTimeout,
-    CassErrorServerUnauthorized,
     CassErrorServerWriteTimeout,
     CassException,
 )
@@ -31,7 +30,9 @@ from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import Batcher, batches
 from siteswitch.runtime.tasks import Tasks, each
+from siteswitch.stores import cassandra_checks
 from siteswitch.stores.base import Busy, ObjectId, StoreError
+from siteswitch.stores.cassandra_checks import GRACE_S, has_neighbours
 from siteswitch.stores.cassandra_timestamps import PLAIN, removal_above
 from siteswitch.stores.endpoints import DEADLINE_SECONDS, Connection, Endpoints
 from siteswitch.stores.object_names import name_of, object_of
@@ -46,27 +47,19 @@ _PAGE = 1000
 _LOWEST_TOKEN = -(1 << 63)
 _REOPEN_AFTER_SECONDS = 5.0
 _BUSY = (CassErrorServerOverloaded, CassErrorServerReadTimeout, CassErrorServerWriteTimeout)
-_FORBIDDEN = "forbidden"
 
 TABLES = {
     "bodies_v1": "name text, part int, parts int, bytes blob, PRIMARY KEY (name, part)",
     "beacons_v1": "datacenter text PRIMARY KEY, version bigint",
 }
 
-_GRACE_S = 24 * 3600
-"""How long a tombstone stays. It also limits the life of a hint, by which a replica that was away catches up."""
 _LONE_GRACE_S = 300
 """With one replica in each site nothing rests on hints: the auditors copy and remove each site's bodies themselves."""
-_HINTS_S = 3 * 3600
 
 
 def table_id(keyspace: str, table: str) -> uuid.UUID:
     """Two nodes that create one table at once would otherwise each pick an id, and then disagree for good."""
     return uuid.uuid5(uuid.NAMESPACE_OID, f"siteswitch.{keyspace}.{table}")
-
-
-def _has_neighbours(replication: dict[str, str]) -> bool:
-    return any(copies != "1" for datacenter, copies in replication.items() if datacenter != "class")
 
 
 _closed: deque[Any] = deque(maxlen=64)
@@ -180,8 +173,8 @@ class CassandraBodies:
 
     async def install(self) -> None:
         """The keyspace is the operator's to create, since its replication depends on the cluster."""
-        replication, _ = await self._keyspace()
-        grace_s = _GRACE_S if not replication or _has_neighbours(replication) else _LONE_GRACE_S
+        replication = await self._replication()
+        grace_s = GRACE_S if not replication or has_neighbours(replication) else _LONE_GRACE_S
         for table, columns in TABLES.items():
             id_ = table_id(self._config.keyspace, table)
             await self._execute(
@@ -194,34 +187,13 @@ class CassandraBodies:
             )
 
     async def problems(self) -> list[Problem]:
-        try:
-            replication, durable = await self._keyspace()
-            graces = await self._execute(
-                "SELECT gc_grace_seconds FROM system_schema.tables WHERE keyspace_name = ? AND table_name = ?",
-                self._config.keyspace,
-                "bodies_v1",
-            )
-            syncs = await each(self._hosts, self._commit_log_sync, len(self._hosts))
-            if graces and self._config.datacenter in replication:
-                await self.size((("", "check"), 0))  # The system's tables answer without a quorum, and to any user.
-        except StoreError as error:
-            fix = "Start the nodes, and check their addresses, the password and the user's rights."
-            return [Problem(self._name, str(error), fix)]
-        found, user = [], self._config.user
-        if not (self._config.datacenter in replication and durable):
-            fix = "Create it with NetworkTopologyStrategy, replicas in both sites, and durable writes."
-            found.append(Problem(self._name, "The keyspace has no durable replicas in this datacenter.", fix))
-        if "periodic" in syncs:
-            problem = "Writes are acknowledged before they are on disk."
-            found.append(Problem(self._name, problem, "Set `commitlog_sync` to `group` or `batch` on every node."))
-        if _FORBIDDEN in syncs:
-            problem = "The user may not read the nodes' settings, and by default they acknowledge writes too early."
-            found.append(Problem(self._name, problem, f"Run `GRANT SELECT ON system_views.settings TO {user}`."))
-        if _has_neighbours(replication) and any(grace_s < _HINTS_S for (grace_s,) in graces):
-            problem = "Hints expire early, so a replica that was away keeps deleted bodies and misses new ones."
-            fix = f"Run `ALTER TABLE {self._config.keyspace}.bodies_v1 WITH gc_grace_seconds = {_GRACE_S}`."
-            found.append(Problem(self._name, problem, fix))
-        return found
+        return await cassandra_checks.problems(self._config, [host.execute for host in self._hosts])
+
+    async def try_write(self, name: str) -> None:
+        """A removal takes the same path as a write, to the same quorum, and leaves nothing for a scan to find."""
+        stored = f"trial-v1/{self._config.datacenter}/{name}"
+        await self._execute("DELETE FROM {keyspace}.bodies_v1 USING TIMESTAMP ? WHERE name = ?", PLAIN, stored)
+        await self._part(stored, 0)
 
     async def put(self, object_: ObjectId, payload: Payload, *, replace: bool = False) -> None:
         name, data = name_of(object_), payload.read()
@@ -299,22 +271,10 @@ class CassandraBodies:
                 raise Busy(str(error)) from error
             raise
 
-    async def _commit_log_sync(self, host: _Host) -> str | None:
-        """Each node has its own setting. None if the node does not answer, which its neighbours make up for."""
-        try:
-            async with asyncio.timeout(1):
-                query = "SELECT value FROM system_views.settings WHERE name = 'commitlog_sync'"
-                return str((await host.execute(query, ()))[0][0])
-        except CassErrorServerUnauthorized:
-            return _FORBIDDEN
-        except (CassException, OSError, StoreError):
-            return None
-
-    async def _keyspace(self) -> tuple[dict[str, str], bool]:
-        """Its replication, and whether its writes are durable."""
-        query = "SELECT replication, durable_writes FROM system_schema.keyspaces WHERE keyspace_name = ?"
+    async def _replication(self) -> dict[str, str]:
+        query = "SELECT replication FROM system_schema.keyspaces WHERE keyspace_name = ?"
         rows = await self._execute(query, self._config.keyspace)
-        return rows[0] if rows else ({}, False)
+        return rows[0][0] if rows else {}
 
     async def _beacon(self, name: str) -> tuple[Version, int]:
         query = "SELECT version, writetime(version) FROM {keyspace}.beacons_v1 WHERE datacenter = ?"

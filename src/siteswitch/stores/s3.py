@@ -18,15 +18,16 @@ from siteswitch.payload import CHUNK_BYTES, Payload
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.tasks import each
-from siteswitch.stores import s3_listing
+from siteswitch.stores import s3_checks, s3_listing
 from siteswitch.stores.base import ObjectId, StoreError
 from siteswitch.stores.endpoints import Endpoints, failed
 from siteswitch.stores.object_names import name_of, object_of
 
 Answer = TypeVar("Answer")
 
-_BEACON = "beacon-v1"
-_PROBE = f"{_BEACON}-check"
+_BEACON = s3_checks.RESERVED
+_TRIAL_BYTES = 4096
+"""Garage keeps a smaller object with its metadata, which may be on another disk."""
 _PART_BYTES = 8 << 20
 _PARTS_AT_ONCE = 4
 _READS_AT_ONCE = 256
@@ -124,14 +125,16 @@ class S3Bodies:
         """The bucket is the operator's to create, and needs no schema."""
 
     async def problems(self) -> list[Problem]:
-        try:
-            versioned = await self._keeps_old_versions()
-        except StoreError as error:
-            # The library words a certificate that it distrusts as it does a refused connection.
-            fix = "Start the store, create the bucket, and let the key use it. A private authority needs `ca_file`."
-            return [Problem(self._name, str(error), fix)]
-        problem = "The bucket keeps old versions, so the bytes of a deleted file stay in it."
-        return [Problem(self._name, problem, "Use a bucket without versioning.")] if versioned else []
+        return await s3_checks.problems(self._config)
+
+    async def try_write(self, name: str) -> None:
+        """The object is new each time, since a bucket that has reached its quota may still let one be replaced."""
+        stored, payload = f"{_BEACON}-trial/{name.encode().hex()}", Payload(os.urandom(_TRIAL_BYTES))
+        await self._write(stored, payload)
+        found = await self._read(stored)
+        await self._nodes.call(lambda store: obstore.delete_async(store, stored))
+        if found != payload.read():
+            raise StoreError(f"{self._name} did not return an object that it had just stored")
 
     async def put(self, object_: ObjectId, payload: Payload, *, replace: bool = False) -> None:
         await self._write(name_of(object_), payload)
@@ -238,20 +241,3 @@ class S3Bodies:
             found = None  # A server gives up on an answer that nobody reads.
         async with self._large_digests:
             return await _hash(found or await self._read(name))
-
-    async def _keeps_old_versions(self) -> bool:
-        """Some stores number their versions and keep none, so only reading an old one tells."""
-
-        async def probe(store: S3Store) -> bool:
-            first = os.urandom(8)
-            version = (await obstore.put_async(store, _PROBE, first))["version"]
-            if version is None:
-                return False
-            await obstore.put_async(store, _PROBE, b"")
-            try:
-                old = await obstore.get_async(store, _PROBE, options={"version": version})
-            except FileNotFoundError:
-                return False
-            return bytes(await old.bytes_async()) == first
-
-        return await self._nodes.call(probe)

@@ -15,6 +15,7 @@ _PROBE_EVERY_S = 2.0
 class Replica:
     def __init__(self, database: Database) -> None:
         self._database = database
+        self.urls = database.urls
         self._answering = True
 
     async def fetch(self, sql: str, *args: object, extra_s: float) -> list[Record]:

@@ -20,6 +20,9 @@ class MemoryBlobs:
     async def install(self) -> None:
         pass
 
+    async def try_write(self, name: str) -> None:
+        pass
+
     async def problems(self) -> list[Problem]:
         return []
 

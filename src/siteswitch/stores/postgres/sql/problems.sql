@@ -10,6 +10,14 @@ SELECT problem, fix FROM s, LATERAL (VALUES
     (setting->>'fsync' = 'off',
      'fsync is off, so a power cut can lose acknowledged writes.',
      'Set fsync = on.'),
+    (setting->>'synchronous_commit' NOT IN ('on', 'remote_apply'),
+     'synchronous_commit is ' || (setting->>'synchronous_commit') || ' although the harness asks for on, as when a '
+     'pooler drops that parameter. So a crash can lose acknowledged writes.',
+     'Connect to PostgreSQL directly, or run ALTER ROLE ' || quote_ident(current_user) || ' SET synchronous_commit = on.'),
+    (setting->>'search_path' <> 'siteswitch',
+     'search_path is ' || (setting->>'search_path') || ' although the harness asks for siteswitch, as when a pooler '
+     'drops that parameter.',
+     'Connect to PostgreSQL directly, or through a pooler that passes on a session''s parameters.'),
     (setting->>'full_page_writes' = 'off',
      'full_page_writes is off, so a power cut can corrupt the database.',
      'Set full_page_writes = on.'),

@@ -1,0 +1,49 @@
+"""What is wrong with a shard's database, or with one of its nodes."""
+
+import asyncio
+
+from siteswitch.protocol.cases import Problem
+from siteswitch.runtime.tasks import together
+from siteswitch.stores.base import StoreError
+from siteswitch.stores.postgres.database import Database, script
+
+_ANSWER_S = 3.0
+
+
+async def problems(primary: Database, replica_urls: list[str]) -> list[Problem]:
+    urls = list(dict.fromkeys([*primary.urls, *replica_urls]))
+    settings, nodes = await asyncio.gather(_settings(primary), together(_new_connection(primary, url) for url in urls))
+    # A primary that takes no new connection fails every process that starts, and every pool that grows.
+    return settings + [
+        Problem(primary.name, failure, "Start it, or make room.", "outage" if url == primary.url else "warning")
+        for url, failure in zip(urls, nodes, strict=True)
+        if failure
+    ]
+
+
+async def _settings(primary: Database) -> list[Problem]:
+    try:
+        found = [Problem(primary.name, *row) for row in await primary.fetch(script("problems"), len(primary.urls) > 1)]
+        if await primary.value("SELECT to_regclass('subscription') IS NULL"):
+            fix = "Start this site's auditors, which create them."
+            found.append(Problem(primary.name, "The harness's tables are missing.", fix))
+        elif not await primary.value("SELECT attached AND streaming FROM subscription"):
+            fix = "Check that this site's auditors run and that this server reaches the other site's. See its log."
+            found.append(Problem(primary.name, "Rows are not replicating from the other site.", fix))
+        found += [Problem(primary.name, *row) for row in await primary.fetch(script("connections"))]
+    except StoreError as error:
+        fix = "Start it, or correct its address or password."
+        return [Problem(primary.name, f"Its settings could not be checked: {error}.", fix)]
+    return found
+
+
+async def _new_connection(primary: Database, url: str) -> str:
+    """Why that node takes none, if it does not."""
+    node = Database(url, primary.password, "public", "standby")
+    try:
+        await node.value("SELECT 1", timeout_s=_ANSWER_S)
+    except StoreError as error:
+        return f"A node takes no new connection: {error}."
+    finally:
+        await node.close()
+    return ""

@@ -1,0 +1,14 @@
+-- Stores a row and takes it back, then waits for the disk and the synchronous replica as a commit does.
+DO $$
+DECLARE
+    r revisions := (-1, 'siteswitch trial ' || pg_backend_pid(), false, false, NULL, NULL, NULL, '', '', 'copy', 0);
+BEGIN
+    BEGIN
+        PERFORM allow_changes();
+        PERFORM raise_head(r, NULL);
+        INSERT INTO revisions SELECT (r).*;
+        RAISE SQLSTATE 'SSTRY';
+    EXCEPTION WHEN SQLSTATE 'SSTRY' THEN
+        PERFORM make_durable();
+    END;
+END $$
