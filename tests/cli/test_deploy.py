@@ -66,6 +66,7 @@ def test_curl_through_haproxy_sees_no_error_across_planned_switches(module_lab, 
     listener = socket.create_server(("127.0.0.1", 0))
     url = f"http://127.0.0.1:{listener.getsockname()[1]}/pages/Through"
     text = (DEPLOY / "haproxy.cfg").read_text().replace("bind :8080", f"bind fd@{listener.fileno()}")
+    text = text.replace("parse-resolv-conf", "nameserver unused 127.0.0.1:9")
     for site in ("east", "west"):
         text = text.replace(f"web-0.{site}.example.org:8000", urlsplit(module_lab.urls(site)[0]).netloc)
     (tmp_path / "haproxy.cfg").write_text(text)
