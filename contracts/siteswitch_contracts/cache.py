@@ -21,6 +21,16 @@ async def test_a_fill_never_lowers_the_version(cache):
     assert await cache.get([A]) == (0, [b"again"])
 
 
+async def test_the_versions_are_those_of_the_entries(cache):
+    await fill(cache, A, HIGH, b"a" * 100)
+    await fill(cache, B, 0, b"")
+    await cache.advance(0, LOW)
+    assert await cache.versions([A, ("page", "absent"), B, A]) == (LOW, [HIGH, None, 0, HIGH])
+    await cache.evict([(A, HIGH + 1)])
+    assert await cache.versions([A]) == (LOW, [None])
+    assert await cache.versions([]) == (LOW, [])
+
+
 async def test_readers_share_a_ticket_until_an_eviction_voids_it_for_good(cache):
     await fill(cache, A, HIGH, b"kept")
     [ticket] = await cache.tickets([A])

@@ -87,6 +87,14 @@ for i = 2, #KEYS do values[i - 1] = same and redis.call('GET', KEYS[i]) end
 return values
 """
 
+# KEYS are the run, the mark, the place and the entries. The reply has the two values, and then each entry's version.
+_VERSIONS = f"""
+local found = redis.call('MGET', KEYS[2], KEYS[3])
+if ARGV[1] == 'check' and redis.call('GET', KEYS[1]) ~= {_THIS_RUN} then return {{false, false}} end
+for i = 4, #KEYS do found[i - 1] = redis.call('GETRANGE', KEYS[i], '0', '{_WIDTH - 1}') end
+return found
+"""
+
 _ADVANCE = f"""
 if redis.call('EXISTS', KEYS[1]) == 0 then {_UNSHARED} end
 local run = {_THIS_RUN}
@@ -178,6 +186,16 @@ class ValkeyCache:
             return 0, [None] * len(keys)
         return int(mark or 0), [entry and entry[_WIDTH:] for entry in entries]
 
+    async def versions(self, keys: Sequence[Key]) -> tuple[Version, list[Version | None]]:
+        async def ask(node: Pipeline) -> Any:
+            check = b"check" if await self._may_be_old(node) else b""
+            return await node.call(b"EVAL", _VERSIONS, 3 + len(keys), _RUN, _MARK, _PLACE, *map(_entry, keys), check)
+
+        mark, place, *stamps = await self._call(ask)
+        if (place and place != self._place) or len(stamps) < len(keys):
+            return 0, [None] * len(keys)
+        return int(mark or 0), [int(stamp) if stamp else None for stamp in stamps]
+
     async def keys(self, cursor: str) -> tuple[str, list[Key]]:
         page = await self._call(lambda node: node.call("SCAN", cursor or "0", "MATCH", f"{_ENTRY}*", "COUNT", _BATCH))
         parts = (name.decode(errors="replace").removeprefix(_ENTRY).partition("\0") for name in page[1])
@@ -212,12 +230,15 @@ class ValkeyCache:
     async def close(self) -> None:
         await self._connection.close()
 
-    async def _read(self, node: Pipeline, names: list[bytes]) -> Any:
+    async def _may_be_old(self, node: Pipeline) -> bool:
         """The node may have started from an older copy that lacks evictions. Looking costs the server twice the time
         or more, so a node that has no such copy is spared it."""
         if self._asked[0] is not node:
             self._asked = node, await _keeps_nothing(node)
-        if self._asked[1]:
+        return not self._asked[1]
+
+    async def _read(self, node: Pipeline, names: list[bytes]) -> Any:
+        if not await self._may_be_old(node):
             return await node.call(b"MGET", *names)
         return await node.call(b"EVAL", _GET_IN_RUN, 1 + len(names), _RUN, *names)
 

@@ -21,6 +21,9 @@ class MemoryCache:
     async def get(self, keys: Sequence[Key]) -> tuple[Version, list[bytes | None]]:
         return self.mark, [self.entries[key][1] if key in self.entries else None for key in keys]
 
+    async def versions(self, keys: Sequence[Key]) -> tuple[Version, list[Version | None]]:
+        return self.mark, [self.entries[key][0] if key in self.entries else None for key in keys]
+
     async def keys(self, cursor: str) -> tuple[str, list[Key]]:
         return "", list(self.entries)
 
