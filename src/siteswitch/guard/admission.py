@@ -3,20 +3,24 @@
 import asyncio
 import itertools
 import secrets
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 
 from siteswitch.guard.errors import OutcomeUnknown, Unavailable, WrongSite
 from siteswitch.guard.lease import Lease
 from siteswitch.network.calls import NotDelivered, Restarting, Unreachable
 from siteswitch.protocol.journal import Fate, Intent
+from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
 from siteswitch.protocol.messages.scribes import Admitted, Intend, Settle
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
+from siteswitch.runtime.retry import repeat
 from siteswitch.site import Site
 
 _CALL_S = 3.2
 _SLOW_S = 1.0
+_STORING_S = 0.5
 _NO_SCRIBE_S = 3.5
 _HOLD_S = 15.0
 """How long a site that is about to open, or whose scribe is being restarted, keeps a write waiting."""
@@ -44,14 +48,32 @@ class Admission:
         """If this never arrives, the scribe asks the database."""
         self._fates.submit((version, fate))
 
+    @contextmanager
+    def storing(self, version: Version, size: int) -> Iterator[None]:
+        """A large body is allowed minutes, for which its intent holds up every watermark. So the scribe hears
+        throughout that its writer lives, and gives the write up within seconds if that ends."""
+
+        async def tell() -> None:
+            self._tell_scribes(Settle([], (version,)))
+
+        telling = self._site.tasks.spawn(repeat("storing", tell, _STORING_S)) if size > SLOWEST_BYTES_PER_S else None
+        try:
+            yield
+        finally:
+            if telling:
+                telling.cancel()
+
     def _candidates(self) -> list[str]:
         state = self._holder.state
         return sorted(self._scribes, key=lambda name: not state or name != state.scribe)
 
     async def settle_together(self, fates: list[tuple[Version, Fate]]) -> Sequence[None]:
-        for scribe in self._scribes:
-            self._site.tasks.spawn(self._site.network.call(scribe, Settle(fates), 1.0))
+        self._tell_scribes(Settle(fates))
         return [None] * len(fates)
+
+    def _tell_scribes(self, call: Settle) -> None:
+        for scribe in self._scribes:
+            self._site.tasks.spawn(self._site.network.call(scribe, call, 1.0))
 
     async def admit(self, intents: list[Intent]) -> Sequence[Version]:
         site, started = self._site, clock.now()

@@ -159,7 +159,7 @@ class Writer:
     async def _store_parts(self, write: Write, version: Version, body: Payload | None, links: Sequence[Key]) -> Write:
         revision = replace(write.revision, version=version, conditional=write.condition is not None)
         if body is not None and revision.body:
-            with self._queues[revision.body.store].waiting(body.size):
+            with self._queues[revision.body.store].waiting(body.size), self.admission.storing(version, body.size):
                 await self._stores.bodies[revision.body.store].put((revision.key, version), body)
         if links:
             live = {key: head.version for key, head in (await self._stores.heads(links)).items() if not head.deleted}

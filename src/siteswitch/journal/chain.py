@@ -11,7 +11,7 @@ _NOTHING = Entry(ORIGIN, ORIGIN, intents=0, elapsed_ms=0)
 _PAGE_BYTES = 1 << 20
 _PAGE_ENTRIES = 2_000
 _COLLECT_AT_ONCE = 20_000
-_RECALLED = 100_000
+_RECALLED = 2_000_000
 """How many versions back a starting keeper looks for deletes to tell holders of."""
 
 

@@ -11,6 +11,7 @@ as a keeper would clear it for the relay's own holders, so the argument covers t
 import math
 from collections import deque
 from dataclasses import dataclass, field
+from itertools import takewhile
 from typing import Literal
 
 from siteswitch.protocol import quorum
@@ -27,9 +28,9 @@ _FORGET_S = 60.0
 _FADING_S = 1.2
 """A relay with less of a lease than this is losing touch with the keepers. It grants none, and its guards move on."""
 MAX_DELETES = 100_000
-"""Remembered by a holder. Beyond that, its site's stores must catch up before it serves."""
-MAX_NOTICES = 3_000
-"""Remembered by a keeper, and so sent in one lease. A holder that has missed more must wait for its stores too."""
+"""Remembered by a holder, and by a keeper for new holders. Beyond that, a site's stores must catch up first."""
+PAGE_DELETES = 3_000
+"""Sent in one reply. A holder that has missed more gets no lease until it has asked for the rest."""
 
 
 @dataclass(slots=True)
@@ -96,7 +97,7 @@ class Notices:
         if entry.urgent or entry.delete_fates:
             self._entries.append(Entry(entry.version, entry.previous, 0, 0, b"", entry.deletes, entry.delete_fates))
             self._deletes += len(entry.deletes)
-            while self._deletes > MAX_NOTICES or len(self._entries) > 2 * MAX_NOTICES:
+            while self._deletes > MAX_DELETES or len(self._entries) > 2 * MAX_DELETES:
                 self.forget(self._entries[0].version)
 
     def forget(self, through: Version) -> None:
@@ -108,15 +109,25 @@ class Notices:
         while self._entries and self._entries[-1].version > after:
             self._deletes -= len(self._entries.pop().deletes)
 
-    def lease(self, granted: bool, after: Version, safe: Version, through: Version, state: State) -> Grant:
+    def lease(
+        self, granted: bool, after: Version, safe: Version, through: Version, state: State, refusals: Version = 0
+    ) -> Grant:
+        """A page that is not the last grants nothing. It ends at a safe version, since the holder asks on from it.
+
+        Refusals are told up to `safe`, or up to `refusals` if that is higher.
+        """
         lease = Grant(granted, max(after, self.since), safe, through, [], [], state)
-        for entry in reversed(self._entries):
-            if entry.version <= lease.since:
+        last, refusals = lease.since, max(safe, refusals)
+        for entry in reversed(list(takewhile(lambda entry: entry.version > lease.since, reversed(self._entries)))):
+            if len(lease.deletes) >= PAGE_DELETES and last < entry.version and last <= safe:
+                lease.granted, lease.safe, lease.through = False, last, last
                 break
-            lease.deletes += reversed(entry.deletes)
+            lease.deletes += entry.deletes
             # Until a refusal is safe, a failover may still apply the delete.
-            lease.fates += (fate for fate in entry.delete_fates if fate[1] == Fate.COMMITTED or entry.version <= safe)
-        lease.deletes.reverse()
+            lease.fates += (
+                fate for fate in entry.delete_fates if fate[1] == Fate.COMMITTED or entry.version <= refusals
+            )
+            last = entry.version
         return lease
 
 
@@ -216,9 +227,9 @@ class Sublessor:
         if holder.state is None:
             return None
         # Keepers tell of a refusal only once it is safe, so none need be held back here.
-        lease = self._notices.lease(False, call.safe, holder.seen, holder.seen, holder.state)
-        lease.safe = holder.safe
-        lasting = holder.serves_until > now + _FADING_S
+        lease = self._notices.lease(True, call.safe, holder.safe, holder.seen, holder.state, refusals=holder.seen)
+        lasting = lease.granted and holder.serves_until > now + _FADING_S
+        lease.granted = False
         if call.holder and lasting and self.grantor.grant(call.holder, call.seen, holder.seen, now):
             lease.passed_on = holder.left(arrived_at)
         return lease

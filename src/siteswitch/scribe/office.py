@@ -7,7 +7,17 @@ from functools import partial
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
 from siteswitch.protocol.leases import LEASE_S
-from siteswitch.protocol.messages.scribes import Admitted, Amend, Confirm, Distrust, Lose, Marks, Reported, Standing
+from siteswitch.protocol.messages.scribes import (
+    Admitted,
+    Amend,
+    Confirm,
+    Distrust,
+    Lose,
+    Marks,
+    Reported,
+    Settle,
+    Standing,
+)
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist, repeat
@@ -28,6 +38,8 @@ class Office:
         self._site, self.term, self._changed = site, term, changed
         self._ready = False
         self.yielded = False
+        self._storing: dict[Version, float] = {}
+        """When the writer of each large body last said that it was still at work."""
         # Readers may still hold leases from the voters before, which a quorum of the new ones need not include.
         self._deletes_from = clock.now() + LEASE_S if term.widened else 0
         term.on_end = changed.notify
@@ -89,12 +101,18 @@ class Office:
         if not self.yielded:
             await self._site.stores.fence(self.term.state.epoch, writable=True)
 
+    def hear(self, call: Settle) -> None:
+        self._storing |= dict.fromkeys(call.storing, clock.now())
+        self.term.decide(call.fates)
+
     async def _settle_abandoned(self) -> None:
         now, term = clock.now(), self.term
+        self._storing = {version: at for version, at in self._storing.items() if version in term.open}
         abandoned = [
             intent
             for intent, since in term.open.values()
             if now - since > _ABANDONED_S + (intent.body.size / SLOWEST_BYTES_PER_S if intent.body else 0)
+            or now - self._storing.get(intent.version, now) > _ABANDONED_S
         ]
         await settle(self._site, term, abandoned)
 

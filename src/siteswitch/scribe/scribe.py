@@ -66,8 +66,8 @@ class Scribe:
         match call:
             case Intend(_, attempt):
                 return await (self._admit_once(call) if attempt else self._admit(call))
-            case Settle(fates):
-                return self._office.term.decide(fates) if self._office else None
+            case Settle():
+                return self._office.hear(call) if self._office else None
             case Amend():
                 return await self._office.amend(call) if self._office else None
             case Yield():

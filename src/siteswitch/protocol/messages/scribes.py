@@ -26,6 +26,8 @@ class Intend(Call[Admitted]):
 
 class Settle(Call[None]):
     fates: list[tuple[Version, Fate]]
+    storing: tuple[Version, ...] = ()
+    """Writes whose large bodies are still being stored. One that was named here is given up once it no longer is."""
 
 
 class Amend(Call[Version | None]):
