@@ -27,6 +27,7 @@ from siteswitch.protocol.messages.scrubbing import Suspect
 from siteswitch.protocol.messages.transfers import Fetch
 from siteswitch.replication.follower import Follower, run_cache_node
 from siteswitch.replication.source import Sender
+from siteswitch.replication.transactions import share_keys
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import repeat
 from siteswitch.site import Site
@@ -68,6 +69,7 @@ def _duties(site: Site, lanes: list[Follower], spot_checks: SpotChecks) -> list[
         *(_Duty(f"{store} beacon", partial(upkeep.tend_beacon, site, store), 0.5) for store in site.stores.bodies),
         _Duty("publishing watermarks", publish, 0.1),
         _Duty("installing the schema", partial(upkeep.install, site), 2, while_fenced=True),
+        _Duty("sharing the sealing keys", partial(share_keys, site), 2),
         _Duty("closing the fence", partial(upkeep.close_fence, site), 0.5, while_fenced=True),
         *(_Duty(f"patrolling {store}", partial(patrol, site, store), 0) for store in site.stores.bodies),
         *(_Duty(f"spot checks of {store}", partial(spot_checks.walk, store), 1) for store in site.stores.bodies),

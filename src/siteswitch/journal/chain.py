@@ -78,7 +78,7 @@ class Chain:
                 if entry.version > through:
                     break
                 page.append(entry)
-                size += len(entry.packed)
+                size += len(entry.packed) + sum(len(piece.sealed) for piece in entry.pieces)
                 span = sequence_of(entry.version) - sequence_of(page[0].previous)
                 if span >= limit or size >= _PAGE_BYTES or len(page) >= _PAGE_ENTRIES:
                     break
@@ -89,6 +89,7 @@ class Chain:
         self.notices.forget(min(self._lowest_floor(), self.facts.safe))
         state = (self._log.last(at_most=self.facts.safe, with_state=True) or _NOTHING).state
         if state and not state.failover:
+            self._log.erase(min(state.rows_everywhere(), state.settled))
             verified = min(state.verified_everywhere(), state.settled)
             spare = min(sequence_of(verified) - keep - sequence_of(self.start), _COLLECT_AT_ONCE)
             if spare > 0:

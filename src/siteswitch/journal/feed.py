@@ -78,7 +78,8 @@ class Feed:
         )
 
     def split(self, batch: Batch) -> list[Batch]:
-        parts = [replace(batch, committed=[], refused=[], losses=[]) for _ in range(self._parts)]
+        parts = [replace(batch, committed=[], refused=[], losses=[], transactions=[]) for _ in range(self._parts)]
+        parts[0].transactions = batch.transactions
         for intent in batch.committed:
             parts[key_hash(intent.key) % self._parts].committed.append(intent)
         for intent in batch.refused:
@@ -92,5 +93,6 @@ def _extend(batch: Batch, later: Batch, mark: Version) -> None:
     batch.committed += [intent for intent in later.committed if intent.version > mark]
     batch.refused += [intent for intent in later.refused if intent.version > mark]
     batch.losses += later.losses
+    batch.transactions += [one for one in later.transactions if one.intent.version > mark]
     batch.through, batch.state = later.through, later.state or batch.state
     batch.elapsed_ms = batch.elapsed_ms or later.elapsed_ms

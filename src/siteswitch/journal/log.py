@@ -7,9 +7,10 @@ from pathlib import Path
 
 import msgspec
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from siteswitch.config import ConfigError
-from siteswitch.protocol.journal import Entry
+from siteswitch.protocol.journal import Entry, Piece
 from siteswitch.protocol.versions import NEWER_THAN_ANY, ORIGIN, Version
 
 FORMAT = 1
@@ -20,8 +21,14 @@ CREATE TABLE entries (version INTEGER PRIMARY KEY, has_state INTEGER NOT NULL, e
 CREATE TABLE facts (id INTEGER PRIMARY KEY, facts BLOB NOT NULL);
 PRAGMA user_version = {FORMAT};
 """
+_PIECES = """
+CREATE TABLE IF NOT EXISTS pieces (version INTEGER PRIMARY KEY, pieces BLOB NOT NULL);
+PRAGMA secure_delete = ON;
+"""
+"""Transactions' values lie apart from their entries, since they are erased first."""
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Entry).decode
+_decode_pieces = msgspec.msgpack.Decoder(tuple[Piece, ...]).decode
 
 
 class Facts(Struct):
@@ -44,6 +51,8 @@ class Log:
             self._db.executescript(f"BEGIN; {_SCHEMA} COMMIT")
         elif stored_format != FORMAT:
             raise ConfigError(f"{path} has format {stored_format}; this siteswitch reads {FORMAT}. Upgrade it.")
+        self._db.executescript(_PIECES)
+        self._erased = False
 
     def facts(self) -> Facts:
         row = self._db.execute("SELECT facts FROM facts").fetchone()
@@ -55,6 +64,9 @@ class Log:
             raise self._failure
         self._change("REPLACE INTO facts VALUES (1, ?)", [(_encode(facts),)])
         self._db.commit()
+        if self._erased:  # The write-ahead log still has the bytes.
+            self._db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+            self._erased = False
 
     def _change(self, statement: str, rows: Sequence[tuple[object, ...]]) -> None:
         try:
@@ -73,11 +85,20 @@ class Log:
         self._db.rollback()
 
     def append(self, entries: Sequence[Entry]) -> None:
-        rows = [(entry.version, entry.state is not None, _encode(entry)) for entry in entries]
+        rows = [(entry.version, entry.state is not None, _encode(replace(entry, pieces=()))) for entry in entries]
         self._change("INSERT INTO entries VALUES (?, ?, ?)", rows)
+        if pieces := [(entry.version, _encode(entry.pieces)) for entry in entries if entry.pieces]:
+            self._change("REPLACE INTO pieces VALUES (?, ?)", pieces)
 
     def truncate(self, after: Version) -> None:
         self._change("DELETE FROM entries WHERE version > ?", [(after,)])
+        self._change("DELETE FROM pieces WHERE version > ?", [(after,)])
+
+    def erase(self, through: Version) -> None:
+        """Drop the transactions' values from the entries up to this version, and overwrite their bytes."""
+        before = self._db.total_changes
+        self._change("DELETE FROM pieces WHERE version <= ?", [(through,)])
+        self._erased |= self._db.total_changes > before
 
     def collect(self, through: Version) -> None:
         """Drop entries up to about this version. The first one left has a state."""
@@ -88,8 +109,9 @@ class Log:
         return self._db.execute("SELECT 1 FROM entries WHERE version = ?", (version,)).fetchone() is not None
 
     def entries(self, after: Version) -> Iterator[Entry]:
-        for (entry,) in self._db.execute("SELECT entry FROM entries WHERE version > ? ORDER BY version", (after,)):
-            yield _decode(entry)
+        query = "SELECT entry, pieces FROM entries LEFT JOIN pieces USING (version) WHERE version > ? ORDER BY version"
+        for entry, pieces in self._db.execute(query, (after,)):
+            yield replace(_decode(entry), pieces=_decode_pieces(pieces)) if pieces else _decode(entry)
 
     def last(self, *, at_most: Version = NEWER_THAN_ANY, with_state: bool = False) -> Entry | None:
         query = "SELECT entry FROM entries WHERE version <= ? AND has_state >= ? ORDER BY version DESC LIMIT 1"

@@ -46,6 +46,8 @@ class Intent(Struct, frozen=True, array_like=True, gc=False):
     """For a row of an application's transaction, its place there, from 1. See `transactions`."""
     parts: int = 0
     """How many rows that transaction has."""
+    names: bytes = b""
+    """If the intent stands for the whole transaction, all its rows' keys. The other fields are its first row's."""
 
     @property
     def first_version(self) -> Version:
@@ -89,6 +91,14 @@ class Loss(Struct, frozen=True, array_like=True, gc=False):
     @property
     def finding(self) -> Literal["lost", "maybe_lost"]:
         return "lost" if self.certain and not self.presumed else "maybe_lost"
+
+
+class Piece(Struct, frozen=True, array_like=True, gc=False):
+    """A stretch of a transaction's sealed values."""
+
+    transaction: Version
+    index: int
+    sealed: bytes
 
 
 class Records(Struct, array_like=True):
@@ -172,6 +182,11 @@ class State(Struct, frozen=True):
         """No failover is still making the writer's stores fit to write."""
         return not self.failover or self.failover.promoted
 
+    def rows_everywhere(self) -> Version:
+        """As `verified_everywhere`, for the rows alone."""
+        sites = (site for site in self.sites.values() if site.standing != "abandoned")
+        return min(min(site.marks.get("rows", 0), site.marks.get("tombstones", 0)) for site in sites)
+
     def verified_everywhere(self) -> Version:
         """No site that may still return needs anything up to here, from the journal or from the other site."""
         return min(whole_through(site.marks) for site in self.sites.values() if site.standing != "abandoned")
@@ -196,6 +211,8 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
     """Someone will wait until every lease holder has seen this entry."""
     afresh: bool = False
     """No keeper had the chain up to `previous`, so it counts as collected."""
+    pieces: tuple[Piece, ...] = ()
+    """Keepers erase these long before the rest, as soon as both sites have verified their transactions."""
 
     def records(self) -> Records:
         return _decode_records(self.packed) if self.packed else Records()

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from siteswitch.protocol.journal import UNCONFIRMED, Entry, Fate, Intent, Loss, State
+from siteswitch.protocol.transactions import Carried, left_out
 from siteswitch.protocol.versions import Version
 
 
@@ -26,6 +27,8 @@ class Batch:
     state: State | None = None
     elapsed_ms: int = 0
     """When its first entry was made."""
+    transactions: list[Carried] = field(default_factory=list)
+    """Those of adopted tables that committed, in the order in which to apply them. They are not in `committed`."""
 
 
 class Ledger:
@@ -34,10 +37,11 @@ class Ledger:
         self._started = False
         self.read: Version = mark
         self.open: dict[Version, Intent] = {}
+        self._pieces: dict[Version, dict[int, bytes]] = {}
 
     def fork(self) -> "Ledger":
         other = copy.copy(self)
-        other.open = dict(self.open)
+        other.open, other._pieces = dict(self.open), dict(self._pieces)
         return other
 
     def feed(self, entries: Iterable[Entry]) -> Batch:
@@ -50,8 +54,13 @@ class Ledger:
             for intent in records.intents:
                 if intent.version > self._mark:
                     self.open[intent.version] = intent
+            for piece in entry.pieces:
+                if piece.transaction in self.open:
+                    self._pieces.setdefault(piece.transaction, {})[piece.index] = piece.sealed
             for version, fate in records.fates:
-                if (settled := self.open.pop(version, None)) and fate != Fate.UNKNOWN:
+                if (settled := self.open.pop(version, None)) and settled.names:
+                    self._end_transaction(settled, fate, batch)
+                elif settled and fate != Fate.UNKNOWN:
                     settled = replace(settled, origin=UNCONFIRMED) if fate == Fate.PRESUMED else settled
                     (batch.refused if fate == Fate.REFUSED else batch.committed).append(settled)
             batch.elapsed_ms = batch.elapsed_ms or entry.elapsed_ms
@@ -59,3 +68,10 @@ class Ledger:
             batch.state = entry.state or batch.state
         batch.through = next(iter(self.open)) - 1 if self.open else self.read
         return batch
+
+    def _end_transaction(self, intent: Intent, fate: Fate, batch: Batch) -> None:
+        pieces = self._pieces.pop(intent.version, {})
+        if fate == Fate.COMMITTED:
+            batch.transactions.append(Carried(intent, b"".join(pieces[index] for index in sorted(pieces))))
+        elif fate != Fate.REFUSED:
+            batch.losses += left_out(intent)

@@ -5,12 +5,14 @@ delete, one that deletes is acknowledged only once its fate is safe. So a failov
 which would remove the rows that it deleted without bringing the rows that it added.
 """
 
+import zlib
 from collections.abc import Collection, Hashable, Iterable, Sequence
 from typing import NamedTuple, TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
-from siteswitch.protocol.journal import Intent, Loss
+from siteswitch.protocol.journal import UNCONFIRMED, Fate, Intent, Loss
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version
 
@@ -33,6 +35,81 @@ class Change(NamedTuple):
     below: Version
     request: bytes
     origin: Version
+
+
+LEFT_OUT = "its transaction was never acknowledged, and is left out at both sites"
+_decode_names = msgspec.msgpack.Decoder(list[tuple[str, str, bool]]).decode
+
+
+class Carried(NamedTuple):
+    """A committed transaction, as the journal holds it."""
+
+    intent: Intent
+    sealed: bytes
+    """Its values. They are lacking, or cut short, once both sites have verified them."""
+
+
+def intent_for(rows: Sequence[tuple[str, str, bool]]) -> Intent:
+    """Each row is a kind, a name and whether it is deleted. If any is, the first must be: readers hear only of that."""
+    kind, name, deleted = rows[0]
+    names = zlib.compress(msgspec.msgpack.encode(rows), 1)
+    return Intent((kind, name), deleted=deleted, part=1, parts=len(rows), names=names)
+
+
+def rows_of(intent: Intent) -> list[Intent]:
+    return [
+        Intent((kind, name), intent.version + offset, deleted, part=offset + 1, parts=intent.parts)
+        for offset, (kind, name, deleted) in enumerate(_decode_names(zlib.decompress(intent.names)))
+    ]
+
+
+def left_out(intent: Intent) -> list[Loss]:
+    return [Loss(replace(row, origin=UNCONFIRMED), certain=False) for row in rows_of(intent)]
+
+
+def is_left_out(loss: Loss) -> bool:
+    return bool(loss.intent.part) and loss.intent.origin == UNCONFIRMED and not loss.certain
+
+
+class Order:
+    """The order in which a scribe lets the open transactions' commits into the journal."""
+
+    def __init__(self) -> None:
+        self._placed: dict[Version, bool] = {}
+        """In the order of their places, and whether each is known to have committed."""
+        self._inherited = False
+        self.left_out_through: Version = 0
+        """No transaction above this has been left out."""
+
+    def __contains__(self, version: Version) -> bool:
+        return version in self._placed
+
+    def place(self, version: Version) -> None:
+        """From here on it may commit, so any that is placed later may build on it."""
+        self._placed.setdefault(version, False)
+
+    def inherit(self, versions: Iterable[Version]) -> None:
+        """Those of earlier epochs. One that built on another drew its versions after that one had committed."""
+        self._placed, self._inherited = dict.fromkeys(sorted(versions), False) | self._placed, True
+
+    def decide(self, fates: Iterable[tuple[Version, Fate]], all_open: Iterable[Version]) -> dict[Version, Fate]:
+        """Takes what has become known of some open transactions, and returns the fates to record now, in order."""
+        decided: dict[Version, Fate] = {}
+        for version, fate in fates:
+            if fate == Fate.COMMITTED:
+                self._placed[version] = True
+            elif fate == Fate.REFUSED and not self._placed.get(version):
+                self._placed.pop(version, None)
+                decided[version] = fate
+            else:  # Nobody can say how it ended, nor which of the others built on it.
+                self._placed.clear()
+                decided = dict.fromkeys(all_open, Fate.UNKNOWN) | decided
+                self.left_out_through = max(self.left_out_through, *decided)
+                break
+        while self._inherited and self._placed and self._placed[first := next(iter(self._placed))]:
+            del self._placed[first]
+            decided[first] = Fate.COMMITTED
+        return decided
 
 
 def is_row(key: Key) -> bool:

@@ -16,6 +16,7 @@ from siteswitch.protocol.messages.auditors import StandAside
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.ensure import ensure
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
+from siteswitch.replication.transactions import apply_transactions
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist, repeat
 from siteswitch.runtime.tasks import Signal, Tasks, together
@@ -46,6 +47,7 @@ class Drain:
         self.lives = lives
         """Of the databases, from before the marks were read. The proof holds only for these."""
         self._changed = Signal()
+        self._in_order = asyncio.Lock()
         self._pending: dict[int, Batch] = {}
         self._ledger = Ledger(0)
         self._wanted: Version = 0
@@ -61,7 +63,7 @@ class Drain:
 
     @property
     def behind(self) -> int:
-        return sum(len(batch.committed) for batch in self._pending.values())
+        return sum(len(batch.committed) + len(batch.transactions) for batch in self._pending.values())
 
     async def reach(self, version: Version, timeout_s: float) -> bool:
         """Wait until every write that was known to be committed at this entry is here."""
@@ -83,7 +85,7 @@ class Drain:
     async def _follow(self) -> None:
         self._ledger = Ledger(max(self._site.journal.tip.start, min(self._marks.values())))
         async for batch in self._site.journal.follow(self._ledger, pace_s=_POLL_S, unsafe=True):
-            if batch.committed or batch.losses:
+            if batch.committed or batch.losses or batch.transactions:
                 self._pending[id(batch)] = batch
                 self._tasks.spawn(self._verify(batch))
             self._prefetch.forget(batch.refused)
@@ -94,6 +96,9 @@ class Drain:
             await self._changed.until(lambda: self._ledger.read < self._wanted, _GATHER_S)
 
     async def _verify(self, batch: Batch) -> None:
+        if batch.transactions:
+            async with self._in_order:
+                await self._wait_for("rows", partial(self._transactions, batch))
         await together(
             [
                 self._wait_for("rows", partial(self._rows, batch)),
@@ -117,6 +122,10 @@ class Drain:
         if store == "blobs":
             await self._prefetch.store(batch.committed)
         await ensure(self._site, store, self._above(store, batch), _POLL_S)
+
+    async def _transactions(self, batch: Batch) -> None:
+        lacking = await apply_transactions(self._site, batch.transactions, self._marks["rows"])
+        await ensure(self._site, "rows", lacking, _POLL_S)
 
     async def _rows(self, batch: Batch) -> None:
         stores = self._site.stores

@@ -1,7 +1,6 @@
 """What a scribe does while its term lasts: ready the site, admit intents, settle the abandoned, amend the state."""
 
 import math
-from collections.abc import Sequence
 from functools import partial
 
 from siteswitch.protocol.journal import Fate, Intent
@@ -10,8 +9,12 @@ from siteswitch.protocol.leases import LEASE_S
 from siteswitch.protocol.messages.scribes import (
     Admitted,
     Amend,
+    Carry,
+    Conclude,
     Confirm,
     Distrust,
+    Extend,
+    Intend,
     Lose,
     Marks,
     Reported,
@@ -25,12 +28,14 @@ from siteswitch.runtime.tasks import Signal, together
 from siteswitch.scribe.promotion import Promotion, settle, take_up
 from siteswitch.scribe.pulse import PULSE_S, lacks_a_commit, take_pulse
 from siteswitch.scribe.term import Deposed, Term
+from siteswitch.scribe.transactions import carry_on
 from siteswitch.site import Site
 
 _SAFE_WAIT_S = 2.0
 _MAX_OPEN = 50_000
 _ABANDONED_S = 3.0
 _AUDITORS_S = 1.0
+_SLOWEST_ROWS_PER_S = 5_000
 
 
 class Office:
@@ -107,17 +112,23 @@ class Office:
 
     async def _settle_abandoned(self) -> None:
         now, term = clock.now(), self.term
+
+        def work_s(intent: Intent) -> float:
+            if intent.names and intent.version not in term.order:
+                return intent.parts / _SLOWEST_ROWS_PER_S
+            return intent.body.size / SLOWEST_BYTES_PER_S if intent.body else 0
+
         self._storing = {version: at for version, at in self._storing.items() if version in term.open}
         abandoned = [
             intent
             for intent, since in term.open.values()
-            if now - since > _ABANDONED_S + (intent.body.size / SLOWEST_BYTES_PER_S if intent.body else 0)
+            if now - since > _ABANDONED_S + work_s(intent)
             or now - self._storing.get(intent.version, now) > _ABANDONED_S
         ]
         await settle(self._site, term, abandoned)
 
-    async def admit(self, intents: Sequence[Intent]) -> Admitted:
-        term = self.term
+    async def admit(self, call: Intend | Carry) -> Admitted:
+        term, intents = self.term, call.intents
         if term.ended:
             return Admitted("not_me")
         if term.stalled or len(term.open) > _MAX_OPEN or self._site.journal.is_full(term.state.voters):
@@ -130,6 +141,8 @@ class Office:
             if clock.now() < self._deletes_from:
                 return Admitted("soon")
         first = term.intend(intents)
+        if isinstance(call, Carry) and call.sealed:
+            term.carry(first, 0, call.sealed, last=True)
         try:
             await term.make_safe(first + len(intents) - 1, _SAFE_WAIT_S)
         except Deposed:
@@ -140,9 +153,12 @@ class Office:
 
     async def amend(self, call: Amend) -> Version | None:
         term, state = self.term, self.term.state
-        if isinstance(call, Confirm):  # Also after yielding, since a switch lets the last writes finish.
-            knows_all = self._ready and term.inherited is None and not term.ended
+        # Also after yielding, since a switch lets the last writes finish.
+        knows_all = self._ready and term.inherited is None and not term.ended
+        if isinstance(call, Confirm):
             return await term.confirm(call.version, _SAFE_WAIT_S) if knows_all else None
+        if isinstance(call, Extend | Conclude):
+            return await carry_on(term, call) if knows_all else None
         if self.yielded or term.stalled:
             return None
         match call:

@@ -4,7 +4,7 @@ It is all safe to repeat, since a scribe that dies part way leaves the next one 
 """
 
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -16,9 +16,11 @@ from siteswitch.protocol.transactions import cut_off, transaction_of
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.rows import missing_rows
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
+from siteswitch.replication.transactions import apply_transactions
 from siteswitch.runtime.tasks import each, each_streamed, together
 from siteswitch.scribe.pulse import take_pulse
 from siteswitch.scribe.term import Term
+from siteswitch.scribe.transactions import list_left_out
 from siteswitch.site import Site
 from siteswitch.stores.base import Floors, StoreError
 from siteswitch.stores.sharded import cache_name
@@ -46,7 +48,10 @@ async def settle(site: Site, term: Term, intents: Sequence[Intent]) -> None:
         forgetful = fallen or marks[site.stores.shard_index(intent.key)] < required
         return Fate.PRESUMED if forgetful or intent.version < required else Fate.REFUSED
 
+    transactions, before = [intent for intent, _ in term.open.values() if intent.names], term.order.left_out_through
     term.decide((intent.version, fate(intent)) for intent in intents)
+    if term.order.left_out_through > before and term.state.promoted:
+        await list_left_out(site, transactions)
 
 
 async def take_up(site: Site, term: Term) -> None:
@@ -133,8 +138,19 @@ class Promotion:
 
     async def _replay(self, ledger: Ledger, through: Version, take: Callable[[Batch], Awaitable[None]]) -> None:
         """Only safe entries are read, so the earlier ones need not wait for the last."""
-        batches = self._site.journal.replay(ledger, through)
+        batches = self._with_transactions_applied(self._site.journal.replay(ledger, through))
         await together([self._term.make_safe(through), each_streamed(batches, take, at_once=8)])
+
+    async def _with_transactions_applied(self, batches: AsyncIterator[Batch]) -> AsyncIterator[Batch]:
+        """Rows whose values have left the journal are lost like any other write, but they leave the tables in doubt."""
+        site, term = self._site, self._term
+        async for batch in batches:
+            if lacking := await apply_transactions(site, batch.transactions, self._arrived):
+                batch.committed += lacking
+                doubt = self._failover.doubt or f"{site.name}'s database lacks transactions that it once had"
+                self._failover = replace(self._failover, doubt=doubt)
+                term.amend(failover=replace(term.state.failover or self._failover, doubt=doubt))
+            yield batch
 
     async def _take(self, batch: Batch, *, applied: bool = False) -> None:
         """`applied` says that the auditors have applied its deletes and requests."""
@@ -177,6 +193,8 @@ class Promotion:
     async def _decide(self, intents: list[Intent]) -> None:
         """The old site never said how these ended."""
         stores = self._site.stores
+        self._term.decide((intent.version, Fate.UNKNOWN) for intent in intents if intent.names)
+        intents = [intent for intent in intents if not intent.names]
         here = {revision.version for revision in await stores.revisions(objects_of(intents))}
         begun = {transaction_of(intent) for intent in intents if intent.version in here}
         fates: dict[Version, Fate] = {}

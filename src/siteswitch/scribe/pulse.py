@@ -11,6 +11,7 @@ import math
 from msgspec.structs import replace
 
 from siteswitch.protocol.ledger import Ledger
+from siteswitch.protocol.transactions import rows_of
 from siteswitch.replication.tombstones import objects_of
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
@@ -53,6 +54,7 @@ async def lacks_a_commit(site: Site, term: Term, shard: int, life: str) -> bool:
     through, start = since, site.journal.tip.start
     async for batch in site.journal.replay(Ledger(max(since, start)), end):
         commits = [intent for intent in batch.committed if stores.shard_index(intent.key) == shard]
+        commits += [row for transaction in batch.transactions for row in rows_of(transaction.intent)]
         missing = {intent.version for intent in commits} - await rows.holds(objects_of(commits))
         # A row that the auditors have passed meanwhile may have been collected.
         if missing and max(missing) > await mark():

@@ -14,7 +14,7 @@ from siteswitch.protocol import quorum
 from siteswitch.protocol.election import Mandate, Refusal
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.moves import Handoff, Inherit, Inquire, Seize, Yield
-from siteswitch.protocol.messages.scribes import Admitted, Amend, Intend, Settle
+from siteswitch.protocol.messages.scribes import Admitted, Amend, Carry, Intend, Settle
 from siteswitch.protocol.tips import newest, voting
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
@@ -64,7 +64,7 @@ class Scribe:
 
     async def handle(self, call: Call[Any]) -> Any:
         match call:
-            case Intend(_, attempt):
+            case Intend(_, attempt) | Carry(_, attempt):
                 return await (self._admit_once(call) if attempt else self._admit(call))
             case Settle():
                 return self._office.hear(call) if self._office else None
@@ -86,14 +86,14 @@ class Scribe:
                 return move and move.progress
         raise Unreachable(f"a scribe does not take {type(call).__name__}")
 
-    async def _admit_once(self, call: Intend) -> Admitted:
+    async def _admit_once(self, call: Intend | Carry) -> Admitted:
         if call.attempt not in self._attempts:
             self._attempts[call.attempt] = self._site.tasks.spawn(self._admit(call))
             if len(self._attempts) > _ATTEMPTS_KEPT:
                 self._attempts.popitem(last=False)
         return await asyncio.shield(self._attempts[call.attempt])
 
-    async def _admit(self, call: Intend) -> Admitted:
+    async def _admit(self, call: Intend | Carry) -> Admitted:
         def holding() -> bool:
             return bool(self._heir and self._heir.fenced_at) or bool(self._office and self._office.preparing)
 
@@ -101,7 +101,7 @@ class Scribe:
             return Admitted("soon")
         if self._yielding:
             return Admitted("elsewhere")
-        return await self._office.admit(call.intents) if self._office else Admitted("not_me")
+        return await self._office.admit(call) if self._office else Admitted("not_me")
 
     # Holding office.
 

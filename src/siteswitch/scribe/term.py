@@ -11,8 +11,9 @@ from msgspec.structs import replace
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import quorum
-from siteswitch.protocol.journal import Entry, Fate, Intent, Loss, Records, State
+from siteswitch.protocol.journal import Entry, Fate, Intent, Loss, Piece, Records, State
 from siteswitch.protocol.messages.keepers import Append
+from siteswitch.protocol.transactions import Order
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock, metrics
 from siteswitch.runtime.retry import repeat
@@ -40,6 +41,7 @@ class Term:
         self.changed = Signal()
         self.open: dict[Version, tuple[Intent, float]] = {}
         """Intents with no fate yet, and when each was made."""
+        self.order = Order()
         self.inherited: Version | None = state.settled
         """Until earlier epochs' open intents are in `open`, the settled mark stays here."""
         self.lives: dict[int, str] = {}
@@ -55,6 +57,7 @@ class Term:
         self._next = state.opened
         self._zero_s = clock.now() - base.elapsed_ms / 1000
         self._records = Records()
+        self._pieces: list[Piece] = []
         self._delete_fates: list[tuple[Version, Fate]] = []
         self._amended = self._urgent = True
         self._closed = False
@@ -111,25 +114,51 @@ class Term:
             numbered = replace(intent, version=self._next)
             self._records.intents.append(numbered)
             self.open[self._next] = numbered, now
-            self._next += 1
+            self._next += intent.parts if intent.names else 1
         metrics.INTENTS.inc(self._next - first)
         self._flush_soon()
         return first
 
+    def carry(self, transaction: Version, index: int, sealed: bytes, *, last: bool) -> None:
+        self.open[transaction] = self.open[transaction][0], clock.now()
+        if sealed:
+            self._pieces.append(Piece(transaction, index, sealed))
+        if last:
+            self.order.place(transaction)
+
     def inherit(self, intents: Iterable[Intent]) -> None:
-        self.open = {intent.version: (intent, -math.inf) for intent in intents} | self.open
-        self.inherited = None
+        inherited = {intent.version: (intent, -math.inf) for intent in intents}
+        self.open, self.inherited = inherited | self.open, None
+        self.order.inherit(version for version, (intent, _) in inherited.items() if intent.names)
+        self._decide_transactions([])
 
     def decide(self, fates: Iterable[tuple[Version, Fate]]) -> None:
+        """A transaction that has committed stays open until all those before it have their fates."""
+        of_transactions = []
         for version, fate in fates:
-            if decided := self.open.pop(version, None):
-                self._records.fates.append((version, fate))
-                if decided[0].deleted:
-                    # Readers need only know that it is applied.
-                    self._delete_fates.append((version, Fate.COMMITTED if fate == Fate.PRESUMED else fate))
+            if version in self.open and self.open[version][0].names:
+                of_transactions.append((version, fate))
+            elif version in self.open:
+                self._record_fate(version, fate)
+        if of_transactions:
+            self._decide_transactions(of_transactions)
         self._flush_soon()
         if not self.open:
             self.changed.notify()
+
+    def _decide_transactions(self, fates: list[tuple[Version, Fate]]) -> None:
+        decided = self.order.decide(fates, (intent.version for intent, _ in self.open.values() if intent.names))
+        for version, fate in decided.items():
+            self._record_fate(version, fate)
+        if decided:
+            self._flush_soon()
+            self.changed.notify()
+
+    def _record_fate(self, version: Version, fate: Fate) -> None:
+        self._records.fates.append((version, fate))
+        if self.open.pop(version)[0].deleted:
+            # Readers need only know that it is applied.
+            self._delete_fates.append((version, Fate.COMMITTED if fate == Fate.PRESUMED else fate))
 
     async def confirm(self, version: Version, timeout_s: float) -> Version:
         """Decide that it committed, unless it has a fate. Returns a safe version at or above the entry of that fate."""
@@ -172,7 +201,8 @@ class Term:
 
     def _cut(self, afresh: bool = False) -> Entry:
         records, self._records = self._records, Records()
-        deletes = tuple(intent for intent in records.intents if intent.deleted)
+        pieces, self._pieces = self._pieces, []
+        deletes = tuple(replace(intent, names=b"") for intent in records.intents if intent.deleted)
         intents = self.last.intents + len(records.intents)
         if self._amended:
             settled = next(iter(self.open)) - 1 if self.open else self._next
@@ -188,6 +218,7 @@ class Term:
             state=self.state if self._amended else None,
             urgent=self._urgent or bool(deletes),
             afresh=afresh,
+            pieces=tuple(pieces),
         )
         self._next += 1
         self._delete_fates, self._amended, self._urgent = [], False, False

@@ -24,6 +24,15 @@ class Intend(Call[Admitted]):
     """Names this call, so that a copy of it gets the same answer. A stray copy of a delete could be applied."""
 
 
+class Carry(Call[Admitted]):
+    """As `Intend`, for the one intent of a transaction, which draws a version for each of its rows."""
+
+    intents: list[Intent]
+    attempt: str = ""
+    sealed: bytes | None = None
+    """Its values, with which it takes its place. Those of a large one follow in `Extend`."""
+
+
 class Settle(Call[None]):
     fates: list[tuple[Version, Fate]]
     storing: tuple[Version, ...] = ()
@@ -55,6 +64,23 @@ class Lose(Amend):
 
 class Confirm(Amend):
     """This delete has committed. By the reply it has a safe fate, though an earlier one would stand."""
+
+    version: Version
+
+
+class Extend(Amend):
+    """More of a large transaction's values, which are safe by the reply. The reply is 0 if it is no longer open."""
+
+    version: Version
+    index: int
+    sealed: bytes
+    last: bool
+    """It takes its place now."""
+
+
+class Conclude(Amend):
+    """This transaction has committed. By the reply the journal safely says so, and so has a fate for each one before
+    it. The reply is 0 if its fate was recorded by other means, and must be read there."""
 
     version: Version
 

@@ -24,7 +24,7 @@ from siteswitch.stores.postgres.tables import Tables
 
 _FORMAT = 1
 _SCHEMA = "siteswitch"
-_SCRIPTS = ("tables", "locks", "arrivals", "commits", "losses", "housekeeping", "audit", "replication")
+_SCRIPTS = ("tables", "locks", "arrivals", "commits", "losses", "transactions", "housekeeping", "audit", "replication")
 _COPY_CHUNK = 1000
 _STREAMS = 4
 _SPLIT_FROM = 40
@@ -193,6 +193,15 @@ class PostgresRows:
                 await self._batch("SELECT copy_in($1)", chunk, size=sum(len(row[8]) for row in chunk))
 
         await _side_by_side((stream() for _ in range(_STREAMS)), one_statement=len(rows) <= _COPY_CHUNK)
+
+    async def apply_whole(self, revisions: Sequence[Revision]) -> None:
+        keys, values = [columns.from_key(r.key) for r in revisions], [r.data for r in revisions]
+        sql = "SELECT apply_whole($1, $2, $3)"
+        await self._batch(sql, [r.version for r in revisions], keys, values, size=sum(map(len, values)))
+
+    async def sealing_keys(self, more: Sequence[bytes] = ()) -> list[bytes]:
+        await self._batch("INSERT INTO sealing_keys SELECT unnest($1::bytea[]) ON CONFLICT DO NOTHING", more)
+        return [row[0] for row in await self._primary.fetch("TABLE sealing_keys")]
 
     async def apply(self, committed: Sequence[Intent]) -> None:
         deletes = [Revision(i.key, i.version, True, conditional=bool(i.expected)) for i in committed if i.deleted]

@@ -48,6 +48,7 @@ class Tables:
     requests: dict[bytes, tuple[Version, float]] = field(default_factory=dict)
     refused: dict[Version, float] = field(default_factory=dict)
     losses: dict[Version, Loss] = field(default_factory=dict)
+    sealing_keys: set[bytes] = field(default_factory=set)
     released: set[Version] = field(default_factory=set)
     stranded: dict[Version, Revision] = field(default_factory=dict)
     voids: list[tuple[Version, Version]] = field(default_factory=list)
@@ -159,6 +160,15 @@ class MemoryRows:
     async def copy_in(self, revisions: Sequence[Revision]) -> None:
         for revision in revisions:
             self._add(revision)
+
+    async def apply_whole(self, revisions: Sequence[Revision]) -> None:
+        for revision in revisions:
+            if revision.version not in self.tables.losses and not self._is_void(revision.version):
+                self._add(revision)
+
+    async def sealing_keys(self, more: Sequence[bytes] = ()) -> list[bytes]:
+        self.tables.sealing_keys.update(more)
+        return sorted(self.tables.sealing_keys)
 
     async def apply(self, committed: Sequence[Intent]) -> None:
         for intent in committed:

@@ -1,0 +1,46 @@
+"""Applies the transactions of adopted tables from the journal: each one whole, and in the journal's order."""
+
+from collections.abc import Sequence
+
+from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.keys import Revision
+from siteswitch.protocol.transactions import Carried, rows_of
+from siteswitch.protocol.versions import Version
+from siteswitch.runtime import sealing
+from siteswitch.site import Site
+from siteswitch.stores.carrying import can_carry, carrying
+
+
+async def apply_transactions(site: Site, transactions: Sequence[Carried], above: Version = 0) -> list[Intent]:
+    """Calls must not overlap. Those up to `above` are known to be here.
+
+    Returns the rows that are not here and whose values have left the journal. Both sites had verified those, so only a
+    database that has gone backwards lacks any, or a site that was given up on.
+    """
+    transactions = [one for one in transactions if one.intent.version > above]
+    if not transactions:
+        return []
+    store, rows = carrying(site.stores), [rows_of(one.intent) for one in transactions]
+    held = await site.stores.holds([(row.key, row.version) for some in rows for row in some])
+    if len(held) == sum(map(len, rows)):
+        return []
+    keys, revisions, lacking = await store.sealing_keys(), list[Revision](), list[Intent]()
+    for one, its_rows in zip(transactions, rows, strict=True):
+        if missing := [row for row in its_rows if row.version not in held]:
+            if values := sealing.unseal(keys, one.intent.names, one.sealed):
+                revisions += [Revision(row.key, row.version, row.deleted, values[row.part - 1]) for row in missing]
+            else:
+                lacking += missing
+    await store.apply_whole(revisions)
+    return lacking
+
+
+async def share_keys(site: Site) -> None:
+    """Gives this site the other's sealing keys. The writer makes the first, which the standby has before it is used."""
+    if not can_carry(site.stores):
+        return
+    own, theirs, state = carrying(site.stores), carrying(site.peer), site.journal.state
+    beside = state.sites[site.peer_name].standing in ("member", "rejoining")
+    if not await own.sealing_keys(await theirs.sealing_keys() if beside else ()) and state.writer == site.name:
+        key = sealing.new_key()
+        await own.sealing_keys(await theirs.sealing_keys([key]) if beside else [key])

@@ -1,0 +1,24 @@
+"""What the transactions of adopted tables ask of a site's database, besides `Rows`."""
+
+from collections.abc import Sequence
+from typing import Protocol, cast
+
+from siteswitch.protocol.keys import Revision
+from siteswitch.stores.sharded import Stores
+
+
+class Carrying(Protocol):
+    async def apply_whole(self, revisions: Sequence[Revision]) -> None:
+        """In one transaction, add those that are neither here nor lost. They do not replicate."""
+
+    async def sealing_keys(self, more: Sequence[bytes] = ()) -> list[bytes]:
+        """All of them, once these have been added."""
+
+
+def can_carry(stores: Stores) -> bool:
+    """Another package's adapter need not."""
+    return hasattr(stores.rows[0], "apply_whole")
+
+
+def carrying(stores: Stores) -> Carrying:
+    return cast(Carrying, stores.rows[0])

@@ -1,0 +1,1 @@
+CREATE TABLE sealing_keys (key bytea PRIMARY KEY);

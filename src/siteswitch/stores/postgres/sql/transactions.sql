@@ -1,0 +1,49 @@
+-- Whole transactions of adopted tables. Their revisions travel in the journal, so they are not published.
+
+-- The keys that seal their values in the journal. Each site holds every key that either has made.
+CREATE TABLE sealing_keys (key bytea PRIMARY KEY);
+
+-- Adds revisions that are not here yet, and says whether each lay above its key's head. It takes no key's lock: a large
+-- transaction would need them all, and so stop every other writer. The lock on each head's own row orders it instead.
+CREATE FUNCTION add_rows(arrivals revisions[]) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    on_top boolean;
+BEGIN
+    PERFORM allow_changes();
+    INSERT INTO revisions
+    SELECT version, key, deleted, conditional, store, size, digest, links, data, 'carried', checksum(r)
+    FROM unnest(arrivals) r;
+    WITH raised AS (
+        INSERT INTO heads AS h
+        SELECT key, max(version), (array_agg(deleted ORDER BY version DESC))[1],
+               coalesce(max(version) FILTER (WHERE deleted), 0), NULL, NULL, NULL, '\x90'
+        FROM unnest(arrivals) GROUP BY key ORDER BY stripe(key), key
+        ON CONFLICT (key) DO UPDATE
+        SET version = greatest(h.version, excluded.version),
+            deleted = CASE WHEN excluded.version > h.version THEN excluded.deleted ELSE h.deleted END,
+            last_delete = greatest(h.last_delete, excluded.last_delete)
+        RETURNING key, new.version, new.last_delete, old.version AS earlier
+    ), keys AS (
+        SELECT key, max(version) AS version, max(last_delete) AS last_delete, max(earlier) AS earlier,
+               min(arrived) AS lowest, count(arrived) AS arrived
+        FROM (SELECT key, version, last_delete, earlier, NULL::bigint AS arrived FROM raised
+              UNION ALL SELECT key, NULL, NULL, NULL, version FROM unnest(arrivals)) either GROUP BY key
+    ), queued AS (
+        INSERT INTO retirements
+        SELECT false, version, key FROM keys WHERE earlier IS NOT NULL OR arrived > 1
+        UNION ALL SELECT true, last_delete, key FROM keys WHERE last_delete >= lowest)
+    SELECT bool_and(coalesce(earlier, 0) < lowest) INTO on_top FROM keys;
+    RETURN on_top;
+END $$;
+
+-- The lock keeps out a second auditor with the same transactions, and whoever would record one of them as lost.
+CREATE FUNCTION apply_whole(versions bigint[], keys bytea[], values_ bytea[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM lock_housekeeping();
+    PERFORM make_durable(), add_rows(ARRAY(
+        SELECT ROW(v, k, d = '', false, NULL, NULL, NULL, '\x90', d, NULL, NULL)::revisions
+        FROM unnest(versions, keys, values_) a (v, k, d)
+        WHERE NOT EXISTS (SELECT FROM revisions WHERE version = v OFFSET 0)
+          AND NOT EXISTS (SELECT FROM losses WHERE version = v OFFSET 0)
+          AND NOT EXISTS (SELECT FROM voids WHERE above < v AND v < below)));
+END $$;
