@@ -12,6 +12,8 @@ To see why the system has its shape, read the first four.
 | --- | --- |
 | [research](research.md) | What to take from other systems on fencing, watermarks and tombstones |
 | [one-chain](one-chain.md) | The journal is one chain, and a planned switch needs no election. |
+| [findings](findings.md) | A finding has one table of transitions, and damage that comes back opens its line again. |
+| [checksums](checksums.md) | A keeper checks all that it reads, and mends a damaged file from one peer. |
 | [read-leases](read-leases.md) | Deletes travel with the read leases, so none waits for a lagging store. |
 | [losses](losses.md) | A failover writes its losses into the journal, and `rejoin` does not compare the sites. |
 | [pulse](pulse.md) | The scribe writes to each database ten times a second, to notice one that has gone backwards. |

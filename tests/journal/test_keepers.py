@@ -2,19 +2,22 @@
 
 import itertools
 import json
+import sqlite3
 import time
 import urllib.error
 import urllib.request
+
+import pytest
 
 from siteswitch_lab.plan import PRODUCT_ROLES
 
 _texts = (f"text {number}" for number in itertools.count())
 
 
-def request(lab, method, title, text=None):
+def request(lab, method, title, text=None, site="east"):
     body = None if text is None else json.dumps({"text": text}).encode()
     headers = {"Content-Type": "application/json", "Accept": "application/json"}
-    sent = urllib.request.Request(f"{lab.urls('east')[0]}/pages/{title}", body, headers, method=method)
+    sent = urllib.request.Request(f"{lab.urls(site)[0]}/pages/{title}", body, headers, method=method)
     try:
         with urllib.request.urlopen(sent, timeout=30) as answer:
             return answer.status, answer.read()
@@ -33,9 +36,9 @@ def write(lab, title):
     return text
 
 
-def text_of(lab, title):
+def text_of(lab, title, site="east"):
     deadline = time.monotonic() + 30
-    while (answer := request(lab, "GET", title))[0] != 200 and time.monotonic() < deadline:
+    while (answer := request(lab, "GET", title, site=site))[0] != 200 and time.monotonic() < deadline:
         time.sleep(0.2)
     return json.loads(answer[1])["text"]
 
@@ -73,3 +76,52 @@ def test_a_keeper_whose_disk_is_full_acknowledges_nothing_and_comes_back_by_itse
     assert (text_of(lab, "before"), text_of(lab, "after")) == (before, after)
     assert request(lab, "GET", "refused")[0] == 404
     assert lab.pid("witness-keeper-0") == keeper
+
+
+def damage(lab, keeper, change):
+    """While it is stopped. Opening the file first moves its write-ahead log into it."""
+    lab.kill(keeper)
+    path = lab.data_dir(keeper) / "journal.sqlite"
+    sqlite3.connect(path).execute("PRAGMA wal_checkpoint").connection.close()
+    before = path.read_bytes()
+    path.write_bytes(after := change(before))
+    assert after != before
+
+
+def flip_a_delete(data):
+    return data.replace(b"Flip-12", b"Flip-13")
+
+
+@pytest.mark.parametrize("move", ["switch", "failover"])
+def test_a_flipped_bit_in_a_keepers_file_is_mended_and_never_acted_on(make_lab, move):
+    lab = make_lab()
+    texts = {title: write(lab, title) for title in ("Flip-12", "Flip-13")}
+    time.sleep(1)
+    lab.pause(*(node.name for node in lab.nodes("west", "auditor")))
+    lab.stall("rows")
+    assert request(lab, "DELETE", "Flip-12")[0] == 204
+    time.sleep(1)
+    damage(lab, "west-keeper-0", flip_a_delete)
+    if move == "failover":
+        lab.kill("east")  # So it can only be mended. As a new member it could not vote.
+    lab.start("west-keeper-0")
+    lab.resume(*(node.name for node in lab.nodes("west", "auditor")))
+    lab.unstall("rows")
+    time.sleep(4)
+    assert lab.run(move, "--to", "west")[1]["outcome"] == "done"
+    assert (text_of(lab, "Flip-13", "west"), request(lab, "GET", "Flip-12", site="west")[0]) == (texts["Flip-13"], 404)
+    if move == "failover":
+        lab.start("east")
+        assert lab.run("rejoin", "--site", "east")[1]["outcome"] == "done"
+
+    # A file that SQLite itself refuses is replaced too. Without the witness, the last move needs that keeper's vote.
+    damage(lab, "west-keeper-0", lambda data: b"X" + data[1:])
+    lab.start("west-keeper-0")
+    deadline = time.monotonic() + 60
+    while "voting" not in lab.log("west-keeper-0").read_text().rpartition("as a new member")[2]:
+        assert time.monotonic() < deadline
+        time.sleep(0.2)
+    time.sleep(5)
+    lab.kill("witness")
+    assert lab.run("switch", "--to", "east")[1]["outcome"] == "done"
+    assert (text_of(lab, "Flip-13"), request(lab, "GET", "Flip-12")[0]) == (texts["Flip-13"], 404)

@@ -1,5 +1,6 @@
 """A keeper's copy of the journal: how entries join it, and what it knows of its own end."""
 
+import itertools
 from collections.abc import Sequence
 
 from siteswitch.journal.log import Log
@@ -11,6 +12,7 @@ _NOTHING = Entry(ORIGIN, ORIGIN, intents=0, elapsed_ms=0)
 _PAGE_BYTES = 1 << 20
 _PAGE_ENTRIES = 2_000
 _COLLECT_AT_ONCE = 20_000
+_SCRUBBED_AT_ONCE = 64
 _RECALLED = 2_000_000
 """How many versions back a starting keeper looks for deletes to tell holders of."""
 
@@ -20,6 +22,7 @@ class Chain:
         self._log = log
         self.facts = log.facts()
         self.start: Version = ORIGIN
+        self._scrubbed: Version = 0
         self.last = _NOTHING
         self.state: State | None = None
         self._find_ends()
@@ -42,10 +45,12 @@ class Chain:
         return version == self.last.version or version <= self.start or self._log.has(version)
 
     def merge(self, entries: Sequence[Entry], *, afresh: bool = False) -> bool:
-        """Add a run of entries, dropping any of ours that they contradict. False if they do not join our chain.
+        """Add a run of entries, dropping any of ours that they contradict. False if they are damaged or do not join.
 
         `afresh` says that everything before them has been collected, so they may replace a chain that falls short.
         """
+        if not all(entry.intact for entry in entries):
+            return False
         while entries and entries[0].previous != self.last.version and self.has(entries[0].version):
             entries = entries[1:]
         if not entries:
@@ -101,6 +106,11 @@ class Chain:
         while (later := next(self._log.entries(version), None)) and sequence_of(later.version) <= sequence:
             version = pack(epoch_of(later.version), sequence)
         return version
+
+    def scrub(self) -> None:
+        """Read on through the disk, round and round, so that damage is found while the peers can still make it good."""
+        page = list(itertools.islice(self._log.entries(self._scrubbed), _SCRUBBED_AT_ONCE))
+        self._scrubbed = page[-1].version if len(page) == _SCRUBBED_AT_ONCE else 0
 
     def sync(self) -> None:
         self._log.sync(self.facts)

@@ -169,6 +169,8 @@ class Journal:
                 page = await self.network.call(keeper, call, call.wait_s + 1.5)
             except Unreachable:
                 page = None
+            if page and not all(entry.intact for entry in page.entries):
+                page = None
             if page and call.after < page.start:
                 # Keepers collect at their own pace, so another may still have it.
                 collected = Collected(f"the journal starts at {show(page.start)}, after {show(call.after)}")
@@ -194,7 +196,7 @@ class Journal:
         if not (page and page.entries):
             page = await self.network.call(max(tips, key=lambda keeper: tips[keeper].last), call, 2.0)
         with contextlib.suppress(BrokenChain):
-            if page and page.entries:
+            if page and page.entries and all(entry.intact for entry in page.entries):
                 return ledger.feed(page.entries)
         raise Unreachable("a new epoch has replaced the end of the journal")
 

@@ -64,9 +64,10 @@ class Keeper:
         self._pulling: asyncio.Task[None] | None = None
         self._keep = config.retention.journal_records
         self._failed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        disk.on_damage = self._fail
 
     async def run(self) -> None:
-        """Raises if the disk fails: what is in memory is then ahead of it, and only a restart is honest."""
+        """Raises if the disk fails or is damaged. Its memory then differs from the disk, so it must restart."""
         try:
             self._tasks.spawn(self._live())
             await self._failed
@@ -124,11 +125,16 @@ class Keeper:
             with metrics.SYNC_SECONDS.time():
                 self._chain.sync()
         except Exception as error:
-            self._failed.set_exception(error)
+            self._fail(error)
         else:
             self._syncing = None
             waiters.set_result(None)
             self._changed.notify()
+
+    def _fail(self, error: Exception) -> None:
+        if not self._failed.done():
+            self._failed.set_exception(error)
+        self._sync_soon()  # It never ends, so no reply that waits for the disk leaves.
 
     async def _synced(self) -> None:
         if self._syncing:
@@ -270,6 +276,7 @@ class Keeper:
         self._facts.tick += 1
         if self._facts.tick % 4 == 0:
             self._chain.collect(self._keep)
+            self._chain.scrub()
             metrics.ROOM_BYTES.labels(self._name).set(room := self._disk.room())
             self._full = room <= 0
         self._sync_soon()

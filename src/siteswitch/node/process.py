@@ -16,10 +16,12 @@ from siteswitch import api
 from siteswitch.config import Config, Node
 from siteswitch.controller.controller import Controller
 from siteswitch.journal.keeper import Keeper
-from siteswitch.journal.log import Log
+from siteswitch.journal.log import Damaged, Log
+from siteswitch.journal.mending import Mender
 from siteswitch.network import answerer
 from siteswitch.network.caller import TlsNetwork
 from siteswitch.node.services import SERVICES, Service
+from siteswitch.runtime import metrics
 from siteswitch.scribe.scribe import Scribe
 from siteswitch.site.wiring import open_site
 
@@ -55,17 +57,24 @@ async def _serve(config: Config, name: str, data_dir: Path) -> None:
             await _host(config, node, SERVICES[role](site, name))
         return
     data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
-    links = TlsNetwork(config)
+    links, path, damaged = TlsNetwork(config), data_dir / "journal.sqlite", False
     while True:
         try:
-            with contextlib.closing(Log(data_dir / "journal.sqlite")) as disk:
+            if damaged:
+                await _host(config, node, Mender(config, name, links, path))
+                damaged = False
+            with contextlib.closing(Log(path)) as disk:
                 await _host(config, node, Keeper(config, name, links, disk))
+        except Damaged as error:
+            logging.error("%s is damaged (%s), so this keeper mends it from its peers", path, error)
+            metrics.DAMAGE.inc()
+            damaged = True
         except sqlite3.OperationalError as error:
             logging.error("the disk failed (%s), so this keeper starts again from what it holds", error)
             await asyncio.sleep(1)
 
 
-async def _host(config: Config, node: Node, service: Keeper | Service) -> None:
+async def _host(config: Config, node: Node, service: Keeper | Mender | Service) -> None:
     desk = service if isinstance(service, Controller) else None
     async with answerer.serve(config, node, service.handle) as leave, api.serve(config, node, desk):
         if isinstance(service, Scribe):

@@ -4,6 +4,8 @@ The journal is a chain of entries. Each names the version of the one before it, 
 entries in that epoch, so two keepers that hold one version hold the same chain up to it.
 """
 
+import struct
+import zlib
 from enum import IntEnum
 from typing import Literal
 
@@ -213,6 +215,18 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
     """No keeper had the chain up to `previous`, so it counts as collected."""
     pieces: tuple[Piece, ...] = ()
     """Keepers erase these long before the rest, as soon as both sites have verified their transactions."""
+    checksum: int | None = None
+    """Of its place in the chain and its records, from the scribe to each reader. Release 0.3.0 sends and keeps none."""
+
+    def sealed(self) -> "Entry":
+        return msgspec.structs.replace(self, checksum=self._checksum())
+
+    @property
+    def intact(self) -> bool:
+        return self.checksum is None or self.checksum == self._checksum()
+
+    def _checksum(self) -> int:
+        return zlib.crc32(self.packed, zlib.crc32(struct.pack(">qqq", self.version, self.previous, self.intents)))
 
     def records(self) -> Records:
         return _decode_records(self.packed) if self.packed else Records()

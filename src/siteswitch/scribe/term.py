@@ -219,7 +219,7 @@ class Term:
             urgent=self._urgent or bool(deletes),
             afresh=afresh,
             pieces=tuple(pieces),
-        )
+        ).sealed()
         self._next += 1
         self._delete_fates, self._amended, self._urgent = [], False, False
         self._unsafe.append((self.last, clock.now()))

@@ -29,3 +29,4 @@ class Disk(Log):
 
     def restore(self, backup: sqlite3.Connection) -> None:
         backup.backup(self._db)
+        self.rollback()
