@@ -62,6 +62,8 @@ class Lorewiki(http.Front):
         body, etag = found.body or _EMPTY, http.etag(found.version)
         if kind == "media":
             headers = views.file_headers(name)
+            if encoding := found.headers and found.headers.get("Content-Encoding"):
+                headers = {**headers, "Content-Encoding": encoding}
         else:
             headers = views.JSON_HEADERS if views.wants_json(request.headers.get("Accept", "")) else views.HTML_HEADERS
         # A cache in between must ask each time, or it could show a page after its delete.

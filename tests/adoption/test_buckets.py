@@ -1,10 +1,12 @@
 """Buckets with more in them than plain names and bytes."""
 
+import gzip
 import runpy
 from functools import partial
 from pathlib import Path
 from urllib.parse import quote
 
+import aiohttp
 import obstore
 import pytest
 from msgspec.structs import replace
@@ -44,26 +46,69 @@ async def test_a_deleted_file_cannot_be_read_under_a_name_with_a_slash(app, buck
                 await opened.get("media", name)
 
 
-async def test_a_file_that_both_sites_fetched_is_no_conflict_unless_one_changed_it(app, bucket):
-    names = "read.txt", "changed.txt"
+async def test_a_read_that_fetches_a_file_again_makes_no_conflict(app, bucket):
+    names = "read.txt", "changed.txt", "twice.txt"
     for name in names:
         await obstore.put_async(bucket, name, b"original")
     app.lab.stall("rows")
     try:
         async with app.guard() as opened:
-            for name in names:
-                await opened.get("media", name)
-            await opened.put("media", "changed.txt", body=guard.Payload(b"changed!"))
+            await opened.get("media", "read.txt")
+            for name in names[1:]:
+                await opened.put("media", name, body=guard.Payload(b"changed!"))
         app.fail_over()
         async with app.guard() as opened:
             for name in names:
                 await app.until(partial(opened.get, "media", name))
+            await opened.put("media", "twice.txt", body=guard.Payload(b"changed again"))
     finally:
         app.lab.unstall("rows")
     app.rejoin()
-    assert [app.report()["media", name]["state"] for name in names] == ["restored", "conflict"]
-    app.must("conflicts", "resolve", "media", "changed.txt", "--keep", "stranded")
+    assert [app.report()["media", name]["state"] for name in names] == ["restored", "restored", "conflict"]
+    async with app.guard() as opened:
+        bodies = [(await opened.get("media", name)).body.read() for name in names]
+    assert bodies == [b"original", b"changed!", b"changed again"]
+    app.must("conflicts", "resolve", "media", "twice.txt", "--keep", "stranded")
     app.switch()
+
+
+async def test_what_old_code_does_to_files_that_the_guard_has_read_is_followed(app, bucket):
+    for name in ("replaced.txt", "deleted.txt", "both.txt"):
+        await obstore.put_async(bucket, name, b"old")
+    async with app.guard() as opened:
+        for name in ("replaced.txt", "deleted.txt"):
+            assert (await opened.get("media", name)).body.read() == b"old"
+        await opened.put("media", "both.txt", body=guard.Payload(b"guarded"))
+    for name in ("replaced.txt", "both.txt"):
+        await obstore.put_async(bucket, name, b"new")
+    await obstore.delete_async(bucket, "deleted.txt")
+    [problem] = app.must("adopt", outcome="needs_attention")["problems"]
+    assert problem.startswith("1 files of media were written both") and "'both.txt'" in problem
+    await obstore.delete_async(bucket, "both.txt")
+    app.must("adopt")
+
+    await obstore.delete_async(bucket, "replaced.txt")  # The copy is finished, so the bucket may be emptied.
+    app.must("adopt")
+    for site in ("east", "west"):
+        async with app.guard(site) as opened:
+            assert (await opened.get("media", "replaced.txt")).body.read() == b"new"
+            assert (await opened.get("media", "both.txt")).body.read() == b"guarded"
+            with pytest.raises(guard.NotFound):
+                await opened.get("media", "deleted.txt")
+
+
+async def test_a_file_keeps_the_headers_that_say_how_to_read_it(app, bucket):
+    packed, headers = gzip.compress(b"body {}"), {"Content-Type": "text/css", "Content-Encoding": "gzip"}
+    await obstore.put_async(bucket, "style", packed, attributes=headers)
+    app.must("adopt")
+    await obstore.delete_async(bucket, "style")
+    async with app.guard(app.standby) as opened:
+        found = await opened.get("media", "style")
+    assert (found.data, found.body.read(), found.headers) == (b"", packed, headers)
+    async with aiohttp.request("GET", f"{app.lab.urls(app.standby)[0]}/media/style") as response:
+        assert await response.read() == b"body {}"
+    app.must("adopt", "--remove")
+    assert (await obstore.get_async(bucket, "style")).attributes == headers
 
 
 async def test_removal_keeps_headers_and_writes_no_file_over_another(app, bucket):

@@ -1,16 +1,19 @@
 """The example Django site in a browser, from before its adoption to after it. The tests share a lab, in order."""
 
+import gzip
 import html
 import re
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import aiohttp
 import pytest
 
 from siteswitch.guard import NotFound
 
+EXAMPLE = Path(__file__).parents[2] / "examples" / "django_site"
 TOKEN = "t" * 32
 
 
@@ -147,6 +150,53 @@ async def test_a_delete_voids_a_cached_number_but_not_a_counter(app, django_site
     assert django_site.shell("east", code).split() == ["True", "6", "4", "None", "5"]
 
 
+@pytest.mark.parametrize(
+    "read",
+    [
+        "cursor.execute('SELECT secret_text() FROM wiki_edit LIMIT 1')",
+        """cursor.execute('SELECT "secret_text"() FROM "wiki_edit" LIMIT 1')""",
+        """cursor.execute('SELECT "secrets"."text" FROM "wiki_edit", "secrets" LIMIT 1')""",
+        "cursor.callproc('secret_text')",
+    ],
+)
+async def test_the_cache_serves_no_deleted_row_that_a_function_or_a_view_had_read(app, django_site, read):
+    await app.sql(
+        "east",
+        """CREATE VIEW secrets AS SELECT text FROM wiki_page WHERE title = 'Hidden'; GRANT SELECT ON secrets TO PUBLIC;
+           CREATE FUNCTION secret_text() RETURNS text LANGUAGE sql AS 'TABLE secrets'""",
+    )
+    code = f"""if True:
+        from django.core.cache import cache
+        from django.db import connection
+        from siteswitch.django import reading
+        Page.objects.create(title="Hidden", text="secret")
+        with reading(), connection.cursor() as cursor:
+            {read}
+            cache.set("hidden", cursor.fetchone()[0])
+            print(cache.get("hidden"))
+        Page.objects.filter(title="Hidden").delete()
+        with reading():
+            print(cache.get("hidden"))"""
+    try:
+        assert django_site.shell("east", code).split() == ["secret", "None"]
+    finally:
+        await app.sql("east", "DROP FUNCTION secret_text; DROP VIEW secrets")
+
+
+def test_a_worker_s_add_succeeds_once_and_its_next_job_can_cache_again(django_site):
+    code = """if True:
+        from django.core.cache import cache
+        from django.db import close_old_connections
+        text = Page.objects.create(title="Job", text="secret").text
+        Page.objects.filter(title="Job").delete()
+        print(cache.add("lock", "mine"), cache.add("lock", "mine"), cache.add("hits", 0), cache.incr("hits"))
+        cache.set("text", text)
+        print(cache.get("text"))
+        close_old_connections()
+        print(cache.get_or_set("text", lambda: Page.objects.filter(title="Job").count()), cache.get("text"))"""
+    assert django_site.shell("east", code).split() == ["True", "False", "True", "1", "None", "0", "0"]
+
+
 def test_a_store_that_dies_during_a_read_makes_it_unavailable_and_a_bug_does_not(django_site):
     code = """if True:
         from django.core.handlers.exception import convert_exception_to_response
@@ -253,3 +303,19 @@ async def test_a_folder_of_a_bucket_is_adopted_whatever_its_objects_are_called(a
         assert {name: (await standby.get("media", name)).body.read() for name in files} == files
         with pytest.raises(NotFound):
             await standby.get("media", "s")
+
+
+def test_a_compressed_file_is_served_with_its_headers_and_opened_as_before(app, django_site):
+    headers = {"ContentType": "text/css", "ContentEncoding": "gzip"}
+    django_site.s3().put_object(Bucket="uploads", Key="folder/style", Body=gzip.compress(b"body{}"), **headers)
+    app.must("adopt")
+    code = """if True:
+        import gzip
+        from django.core.files.storage import default_storage
+        from django.test import Client
+        from siteswitch.django.storage import Storage
+        response = Client().get(default_storage.url("style"))
+        print(response["Content-Type"], response["Content-Encoding"], gzip.decompress(response.getvalue()).decode())
+        print(Storage("media", gzip=True).open("style", "r").read())"""
+    django_site.code = EXAMPLE
+    assert django_site.shell(app.writer, code).split() == ["text/css", "gzip", "body{}", "body{}"]

@@ -14,19 +14,22 @@ from django.core.cache.backends.base import DEFAULT_TIMEOUT
 
 from siteswitch.django.scope import current, token_of
 
-_FORMAT = 1
+_FORMAT = 2
 _ABSENT = object()
 _SWAP = "if redis.call('GET', KEYS[1]) == ARGV[1] then redis.call('SET', KEYS[1], ARGV[2], 'KEEPTTL') end"
+_DROP = "if redis.call('GET', KEYS[1]) == ARGV[1] then redis.call('DEL', KEYS[1]) end"
 
 
 class _Entry(NamedTuple):
     pickled: bytes
     sources: dict[str, str]
+    added: bool
+    """It came from `add`, so it may be a lock, and keeps its key even when void."""
 
 
-def _wrap(value: Any) -> Any:
+def _wrap(value: Any, *, added: bool = False) -> Any:
     pickled = pickle.dumps(value, pickle.HIGHEST_PROTOCOL)  # First, since pickling a query set runs its query.
-    return tuple(_Entry(pickled, current().sources))
+    return tuple(_Entry(pickled, current().sources, added))
 
 
 def _unwrap(stored: Any) -> Any:
@@ -63,7 +66,7 @@ class RedisCache(redis.RedisCache):
             stored = self._cache._serializer.loads(raw)  # type: ignore[attr-defined]
             if type(stored) is int:
                 return super().incr(key, delta, version)
-            if (value := _unwrap(stored)) is _ABSENT:
+            if (value := pickle.loads(stored[0]) if _Entry(*stored).added else _unwrap(stored)) is _ABSENT:
                 break
             client.eval(_SWAP, 1, name, raw, operator.index(value))
         raise ValueError(f"Key '{key}' not found.")
@@ -75,6 +78,16 @@ class RedisCache(redis.RedisCache):
         return super().set_many({key: _wrap(value) for key, value in data.items()}, timeout, version)
 
     def add(self, key: Any, value: Any, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> bool:
-        if (stored := super().get(key, _ABSENT, version)) is not _ABSENT and _unwrap(stored) is _ABSENT:
-            self.delete(key, version)
-        return super().add(key, _wrap(value), timeout, version)
+        name = self.make_and_validate_key(key, version)
+        client = self._cache.get_client(name, write=True)
+        if (raw := client.get(name)) is not None:
+            stored = self._cache._serializer.loads(raw)  # type: ignore[attr-defined]
+            if _unwrap(stored) is _ABSENT and not _Entry(*stored).added:
+                client.eval(_DROP, 1, name, raw)
+        return super().add(key, _wrap(value, added=True), timeout, version)
+
+    def get_or_set(self, key: Any, default: Any, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> Any:
+        """Django's would `add`, and the key would then stay empty from a delete until its timeout."""
+        if (value := self.get(key, _ABSENT, version)) is _ABSENT:
+            self.set(key, value := default() if callable(default) else default, timeout, version)
+        return value

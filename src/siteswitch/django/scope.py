@@ -2,7 +2,6 @@
 
 import functools
 import hashlib
-import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
@@ -13,13 +12,12 @@ from typing import TypeVar
 from django.conf import settings
 from django.core.exceptions import ImproperlyConfigured
 
+from siteswitch.django.sources import kinds_read
 from siteswitch.guard import GuardError, SyncGuard, View, connect_sync, load_config
-from siteswitch.protocol.transactions import TABLE
 
 T = TypeVar("T")
 
 _EVERYTHING = "*"
-_RELATION = re.compile(r'\b(?:FROM|JOIN)\s+([\w".]+)', re.IGNORECASE)
 
 
 @functools.cache
@@ -56,9 +54,8 @@ class Scope:
         self.sources = {kind: token_of(view, kind) for kind in kinds} | self.sources
 
     def read_sql(self, sql: str) -> None:
-        """A view, a function or a table that is not adopted may hide any other."""
-        view, (relations, words) = self.view(), _names_in(sql)
-        kinds = words & view.tokens.keys() if relations and relations <= view.tokens.keys() else {_EVERYTHING}
+        view = self.view()
+        kinds = kinds_read(sql, view.tokens) or [_EVERYTHING]
         self.sources = {kind: token_of(view, kind) for kind in kinds} | self.sources
 
 
@@ -68,13 +65,6 @@ def token_of(view: View, kind: str) -> str:
     return view.tokens.get(kind, "")
 
 
-@functools.lru_cache(maxsize=1000)
-def _names_in(sql: str) -> tuple[frozenset[str], frozenset[str]]:
-    """As kinds: what follows FROM or JOIN, and every word."""
-    relations = frozenset(TABLE + name.replace('"', "") for name in _RELATION.findall(sql))
-    return relations, relations.union(TABLE + word for word in re.findall(r"\w+", sql))
-
-
 _scope: ContextVar[Scope] = ContextVar("siteswitch")
 
 
@@ -82,6 +72,12 @@ def current() -> Scope:
     if (scope := _scope.get(None)) is None:
         _scope.set(scope := Scope())
     return scope
+
+
+def end_job() -> None:
+    """Outside `reading`, nothing else says that what has been read will not be cached any more."""
+    if not (scope := current()).pinned:
+        scope.sources = {}
 
 
 @contextmanager

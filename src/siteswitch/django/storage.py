@@ -4,7 +4,8 @@ import contextlib
 import io
 import mimetypes
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from gzip import GzipFile
 from typing import Any
 
 from django.core import signing
@@ -19,11 +20,22 @@ from siteswitch.guard import Condition, ConditionFailed, InvalidRequest, Missing
 from siteswitch.payload import CHUNK_BYTES
 
 
+def _spool(chunks: Iterable[bytes]) -> Any:
+    file = tempfile.SpooledTemporaryFile(CHUNK_BYTES)  # noqa: SIM115 - the caller closes it
+    for chunk in chunks:
+        file.write(chunk)
+    file.seek(0)
+    return file
+
+
 @deconstructible(path="siteswitch.django.storage.Storage")
 class Storage(storage.Storage):
-    def __init__(self, kind: str, url_seconds: int | None = 3600) -> None:
-        """A file's URL is signed, and lasts `url_seconds`. With None, whoever knows its name may fetch it."""
-        self.kind, self.url_seconds = kind, url_seconds
+    def __init__(self, kind: str, url_seconds: int | None = 3600, gzip: bool = False) -> None:
+        """A file's URL is signed, and lasts `url_seconds`. With None, whoever knows its name may fetch it.
+
+        With `gzip`, as in django-storages, `open` decompresses a file that its old bucket held compressed.
+        """
+        self.kind, self.url_seconds, self.gzip = kind, url_seconds, gzip
         self.signer = signing.TimestampSigner(salt=f"siteswitch {kind}")
 
     @contextlib.contextmanager
@@ -39,14 +51,20 @@ class Storage(storage.Storage):
     def _open(self, name: str, mode: str = "rb") -> "File[Any]":
         if set(mode) - set("rbt"):
             raise ValueError("A stored file cannot be changed in place. Save it again.")
-        with self._reading(name):
-            body = guard().get(self.kind, name).body or Payload()
-        file: Any = tempfile.SpooledTemporaryFile(CHUNK_BYTES)  # noqa: SIM115 - the caller closes it
-        file.writelines(body.chunks())
-        file.seek(0)
+        file, headers = self.fetch(name)
+        if self.gzip and headers.get("Content-Encoding") == "gzip":
+            with file, GzipFile(fileobj=file) as unpacked:
+                file = _spool(iter(lambda: unpacked.read(CHUNK_BYTES), b""))
         opened = File(file if "b" in mode else io.TextIOWrapper(file, encoding="utf-8"), name)
-        opened.size = body.size
+        opened.size = file.seek(0, io.SEEK_END)
+        file.seek(0)
         return opened
+
+    def fetch(self, name: str) -> tuple[Any, dict[str, str]]:
+        """The stored bytes, and the headers that they had in an adopted bucket."""
+        with self._reading(name):
+            found = guard().get(self.kind, name)
+        return _spool((found.body or Payload()).chunks()), found.headers or {}
 
     def _save(self, name: str, content: "File[Any]") -> str:
         body = Payload.collect(chunk.encode() if isinstance(chunk, str) else chunk for chunk in content.chunks())
@@ -95,10 +113,13 @@ def serve(request: HttpRequest, kind: str, name: str) -> FileResponse:
         signed = name + request.GET.get("signature", "")
         if not store or (store.url_seconds is not None and store.signer.unsign(signed, store.url_seconds) != name):
             raise FileNotFoundError(name)
-        file = store.open(name)
+        file, headers = store.fetch(name)
     except (FileNotFoundError, signing.BadSignature) as error:
         raise Http404 from error
-    response = FileResponse(file, content_type=mimetypes.guess_type(name)[0] or "application/octet-stream")
+    content_type = mimetypes.guess_type(name)[0] or "application/octet-stream"
+    response = FileResponse(file, content_type=content_type, filename=name)
+    for header, value in headers.items():
+        response[header] = value
     # Users' files come from the site's own origin, so they must not run as its pages.
     response["Content-Security-Policy"] = "sandbox"
     response["X-Content-Type-Options"] = "nosniff"

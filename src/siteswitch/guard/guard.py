@@ -20,6 +20,7 @@ from siteswitch.guard.views import View, Viewer
 from siteswitch.guard.writes import Receipt, Writer
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Body, Condition, Key, Revision, Write
+from siteswitch.protocol.originals import is_original
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.site.wiring import open_site
@@ -120,6 +121,8 @@ class Guard:
             raise InvalidRequest(f"Content may have at most {MAX_CONTENT_BYTES} bytes. Use a kind that is in `blobs`.")
         if len(data) > MAX_DATA_BYTES or len(links) > MAX_LINKS:
             raise InvalidRequest(f"A row may have at most {MAX_DATA_BYTES} bytes and {MAX_LINKS} links.")
+        if is_original(data):
+            raise InvalidRequest("The row's data begins with the mark that siteswitch gives an adopted file.")
         revision = Revision(key, 0, data=data, body=Body(store, body.size, body.digest) if body and store else None)
         write = Write(revision, condition, _request("put", key, idempotency_key))
         return await self._writer.write(write, body, [self._key(*link) for link in links])

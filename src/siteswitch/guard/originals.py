@@ -3,6 +3,7 @@
 import contextlib
 import mimetypes
 import re
+import zlib
 from collections.abc import AsyncIterator, Sequence
 from typing import Any
 
@@ -14,6 +15,7 @@ from obstore.store import S3Store
 from siteswitch.config import Config
 from siteswitch.guard.errors import (
     ConditionFailed,
+    NotFound,
     OutcomeUnknown,
     Overtaken,
     Unavailable,
@@ -21,12 +23,14 @@ from siteswitch.guard.errors import (
     asking_the_database,
 )
 from siteswitch.guard.writes import Writer
-from siteswitch.payload import Payload
+from siteswitch.payload import CHUNK_BYTES, Payload
 from siteswitch.protocol.keys import Body, Condition, Key, Revision, Write
+from siteswitch.protocol.originals import Original
+from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.endpoints import failed
-from siteswitch.stores.s3 import S3Bodies
+from siteswitch.stores.s3 import S3Bodies, _open
 
 _PAGE = 1000
 _NEVER_WRITTEN = Condition(below=1)
@@ -47,6 +51,7 @@ class Bucket(S3Bodies):
         assert blobs
         super().__init__(replace(blobs, bucket=source.bucket))
         self._prefix = f"{source.prefix.strip('/')}/".lstrip("/")
+        self.source = zlib.crc32(f"{source.bucket}/{self._prefix}".encode())
 
     async def pages(self) -> AsyncIterator[list["obstore.ObjectMeta"]]:
         """Each `path` is a name, without the prefix."""
@@ -63,18 +68,27 @@ class Bucket(S3Bodies):
         except (BaseError, OSError) as error:
             raise failed(self._name, error) from error
 
-    async def read(self, name: str) -> Payload | None:
-        return await self._get(self._prefix + name) if is_reachable(name) else None
+    async def read(self, name: str) -> tuple[Original, Payload] | None:
+        response = (
+            await self._nodes.call(lambda store: _open(store, self._prefix + name)) if is_reachable(name) else None
+        )
+        if response is None:
+            return None
+        original = Original(self.source, response.meta["e_tag"] or "", dict(response.attributes))
+        try:
+            return original, await Payload.gather(response.stream(CHUNK_BYTES))
+        except (BaseError, OSError) as error:
+            raise failed(self._name, error) from error
 
-    async def write(self, name: str, payload: Payload | None) -> None:
-        """An object that is right already is left alone, since an upload would drop its headers and access rights."""
+    async def write(self, name: str, payload: Payload | None, original: Original | None) -> None:
+        """An object that is right already is left alone, since an upload would drop its access rights."""
         assert is_reachable(name)
         path = self._prefix + name
         if payload is None:
             await self._nodes.call(lambda store: obstore.delete_async(store, path))
         elif await self._digest(path) != payload.digest:
             type_ = mimetypes.guess_type(name)[0] or "application/octet-stream"
-            await self._write(path, payload, {"Content-Type": type_})
+            await self._write(path, payload, original.headers if original else {"Content-Type": type_})
 
 
 class Originals:
@@ -99,11 +113,19 @@ class Originals:
         except (StoreError, OutcomeUnknown, WrongSite) as error:
             raise Unavailable(f"The first copy of {kind} is not finished, and lacks this key.") from error
 
-    async def copy(self, key: Key) -> bool:
-        """False if there is no such object, or the key has been written or deleted."""
-        if payload := await self.buckets[key[0]].read(key[1]):
-            revision = Revision(key, 0, body=Body("blobs", payload.size, payload.digest))
-            with contextlib.suppress(ConditionFailed, Overtaken):
-                await self._writer.write(Write(revision, _NEVER_WRITTEN), payload)
-                return True
+    async def copy(self, key: Key, over: Version = 0) -> bool:
+        """Makes the key as its bucket has it, if it was never written, or is still the original of version `over`.
+
+        Returns whether that changed it.
+        """
+        found = await self.buckets[key[0]].read(key[1])
+        condition = Condition(one_of=(over,)) if over else _NEVER_WRITTEN
+        with contextlib.suppress(ConditionFailed, NotFound, Overtaken):
+            if found:
+                original, payload = found
+                revision = Revision(key, 0, data=original.data(), body=Body("blobs", payload.size, payload.digest))
+                await self._writer.write(Write(revision, condition), payload)
+            elif over:
+                await self._writer.write(Write(Revision(key, 0, deleted=True), condition))
+            return bool(found or over)
         return False

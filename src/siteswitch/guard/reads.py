@@ -17,6 +17,7 @@ from siteswitch.guard.lease import Lease
 from siteswitch.guard.transit import Transit
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Head, Key, Link, Revision
+from siteswitch.protocol.originals import original_of
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
@@ -41,6 +42,15 @@ class Found(Struct, frozen=True, gc=False):
     links: tuple[Key, ...]
     size: int = 0
     """Of the body."""
+    headers: dict[str, str] | None = None
+    """For a file that is still as it was in an adopted bucket, its `Content-Type`, `Content-Encoding` and the like."""
+
+    @classmethod
+    def of(cls, head: Head, data: bytes, body: Payload | None) -> "Found":
+        links, size = tuple(link.key for link in head.links), head.body.size if head.body else 0
+        if original := original_of(data):
+            return cls(head.version, b"", body, links, size, original.content_headers)
+        return cls(head.version, data, body, links, size)
 
 
 class CachedRow(Struct, array_like=True, gc=False, tag=1):
@@ -140,11 +150,9 @@ class Reader:
                 await self._stores.evict([(key, head.version + 1)], failed=set())
         if data is None or (with_body and head.body and body is None):
             return None
-        links: tuple[Key, ...] = ()
         if head.links:
             await each([link for link in head.links if link.version], self._check_link, at_once=64)
-            links = tuple(link.key for link in head.links)
-        return Found(head.version, data, body, links, head.body.size if head.body else 0)
+        return Found.of(head, data, body)
 
     async def _row(
         self, key: Key, use_cache: bool = True, *, with_body: bool = False

@@ -5,12 +5,30 @@ from collections.abc import Callable
 from typing import Any
 
 from django.db import transaction
+from django.db.backends import utils
 from django.db.backends.postgresql import base
 
-from siteswitch.django.scope import current, guard
+from siteswitch.django.scope import current, end_job, guard
 
 _WRITE = re.compile(r"\s*(INSERT|UPDATE|DELETE|MERGE|WITH)\b", re.IGNORECASE)
 _CONTROL = re.compile(r"\s*(SAVEPOINT|RELEASE|ROLLBACK|SET)\b", re.IGNORECASE)
+
+
+class _Cursor(utils.CursorWrapper):
+    """Django's wrappers see only `execute`, and these read too."""
+
+    def callproc(self, *args: Any, **kwargs: Any) -> Any:
+        current().read_sql("")
+        return super().callproc(*args, **kwargs)
+
+    def __getattr__(self, name: str) -> Any:
+        if name in ("copy", "stream"):
+            current().read_sql("")
+        return super().__getattr__(name)
+
+
+class _DebugCursor(_Cursor, utils.CursorDebugWrapper):
+    pass
 
 
 class DatabaseWrapper(base.DatabaseWrapper):
@@ -26,6 +44,17 @@ class DatabaseWrapper(base.DatabaseWrapper):
         """Only `migrate` calls this. It must run at a site that cannot serve reads until it has run."""
         self._migrating = True
         super().prepare_database()
+
+    def close_if_unusable_or_obsolete(self) -> None:
+        """`close_old_connections` calls this, as task queues do between jobs."""
+        end_job()
+        super().close_if_unusable_or_obsolete()
+
+    def make_cursor(self, cursor: Any) -> utils.CursorWrapper:
+        return _Cursor(cursor, self)
+
+    def make_debug_cursor(self, cursor: Any) -> utils.CursorDebugWrapper:
+        return _DebugCursor(cursor, self)
 
     def _execute(self, execute: Callable[..., Any], sql: Any, *rest: Any) -> Any:
         text = sql if isinstance(sql, str) else sql.as_string(self.connection)

@@ -87,6 +87,7 @@ class _Service(Front):
             return web.Response(status=304, headers=headers)
         links = msgspec.json.encode(found.links) if found.links else b""
         headers |= {_DATA_LENGTH: str(len(found.data)), _LINKS_LENGTH: str(len(links))}
+        headers |= {f"Siteswitch-{name}": value for name, value in (found.headers or {}).items()}
         headers["Content-Type"] = "application/octet-stream"
         return await bodies.send(request, headers, found.body or _EMPTY, found.data + links)
 

@@ -9,10 +9,13 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
 from siteswitch.guard.errors import ConditionFailed
+from siteswitch.guard.writes import Receipt
+from siteswitch.payload import Payload
 from siteswitch.protocol.cases import DAMAGE, LOST, Finding, FindingState
 from siteswitch.protocol.findings import OPEN, Ending, conflict_over, end
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
+from siteswitch.protocol.originals import is_original
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.repair.means import SMALL_BYTES, Means, request_for, runs_of_rows
 from siteswitch.replication.bodies import body_size
@@ -132,13 +135,14 @@ async def replay_write(means: Means, revision: Revision, intent: Intent, later: 
     origin = (intent.request and intent.origin) or intent.first_version
     # With a later stranded write waiting, only a resend can have restored this one: the condition cannot hold.
     condition = Condition(one_of=()) if later else Condition(below=revision.version)
+    write = Write(revision, condition, intent.request or request_for("replay", origin), origin)
     try:
-        receipt = await means.write(
-            Write(revision, condition, intent.request or request_for("replay", origin), origin), body
-        )
+        receipt = await _write_over_original(means, write, body)
     except ConditionFailed:
-        if await _is_there_again(means, revision, intent):
-            return Ending("restored", "the key has the same bytes again")
+        if is_original(revision.data):
+            return Ending(
+                "restored", "it was only a copy of the adopted bucket's file, and the key has a later version"
+            )
         if revision.body and body:
             await stores.bodies[revision.body.store].put((revision.key, revision.version), body)
         await stores.copy_in([revision])
@@ -146,9 +150,15 @@ async def replay_write(means: Means, revision: Revision, intent: Intent, later: 
     return Ending("restored", f"{show(revision.version)} was replayed") if receipt else None
 
 
-async def _is_there_again(means: Means, revision: Revision, intent: Intent) -> bool:
-    """A bare file is, if each site fetched it from an adopted bucket. There is nothing to choose between the two."""
-    if not revision.body or revision.data or revision.links or intent.request:
-        return False
-    newest = (await means.site.stores.shard(revision.key).history(revision.key))[:1]
-    return [(r.body, r.data, r.links) for r in newest] == [(revision.body, b"", ())]
+async def _write_over_original(means: Means, write: Write, body: Payload | None) -> Receipt | None:
+    """A key that has only been copied from its adopted bucket since is unchanged."""
+    try:
+        return await means.write(write, body)
+    except ConditionFailed:
+        revision = write.revision
+        if is_original(revision.data) or not (write.condition and write.condition.below):
+            raise
+        newest = (await means.site.stores.shard(revision.key).history(revision.key))[:1]
+        if not newest or not is_original(newest[0].data):
+            raise
+        return await means.write(replace(write, condition=Condition(one_of=(newest[0].version,))), body)

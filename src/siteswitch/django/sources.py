@@ -1,0 +1,85 @@
+"""Which adopted tables a query can have read.
+
+A view, a function or a table that is not adopted may hide any other. So only a query in which every word is known is
+believed: the kind that Django's own compiler writes.
+"""
+
+import functools
+import re
+from collections.abc import Collection
+
+from siteswitch.protocol.transactions import TABLE
+
+_TOKEN = re.compile(
+    r"""  AS\s+"[^"]*" | %s | \d+ | '[^'\\]*' | [\s(),*=<>+-]
+        | [A-Z]\d+\b (?:\."[^"]*")?                            # An alias that Django made up, and its column
+        | "(?P<table>[^"]*)" (?:\."[^"]*")? (?!\s*[.(])
+        | (?P<other>\w+|.)""",
+    re.VERBOSE,
+)
+_WORDS = frozenset(
+    [
+        "SELECT",
+        "DISTINCT",
+        "FROM",
+        "WHERE",
+        "INNER",
+        "LEFT",
+        "OUTER",
+        "JOIN",
+        "ON",
+        "AND",
+        "OR",
+        "NOT",
+        "IN",
+        "IS",
+        "NULL",
+        "TRUE",
+        "FALSE",
+        "LIKE",
+        "BETWEEN",
+        "EXISTS",
+        "CASE",
+        "WHEN",
+        "THEN",
+        "ELSE",
+        "END",
+        "GROUP",
+        "HAVING",
+        "ORDER",
+        "BY",
+        "ASC",
+        "DESC",
+        "NULLS",
+        "FIRST",
+        "LAST",
+        "LIMIT",
+        "OFFSET",
+        "UNION",
+        "ALL",
+        "FOR",
+        "COUNT",
+        "SUM",
+        "MIN",
+        "MAX",
+        "AVG",
+        "COALESCE",
+        "UPPER",
+        "LOWER",
+        "UPDATE",
+    ]
+)
+
+
+@functools.lru_cache(maxsize=1000)
+def _named(sql: str) -> frozenset[str]:
+    tokens = [match.group("table", "other") for match in _TOKEN.finditer(sql.replace("::text", ""))]
+    if any(other and other not in _WORDS for _, other in tokens):
+        return frozenset()
+    return frozenset(TABLE + table for table, _ in tokens if table is not None)
+
+
+def kinds_read(sql: str, adopted: Collection[str]) -> frozenset[str] | None:
+    """None if it may have read anything."""
+    kinds = _named(sql)
+    return kinds if kinds and all(kind in adopted for kind in kinds) else None

@@ -1,0 +1,35 @@
+"""An original is an adopted bucket's object, as the harness first copied it.
+
+Whenever it is copied, it stands for the time before every write through the guard. So only a key that was never written
+gets one, any write may replace it, a lost one included, and only an original follows a change in its bucket.
+"""
+
+import msgspec
+from msgspec import Struct
+
+_MARK = b"\0siteswitch original\0"
+
+
+class Original(Struct, frozen=True, array_like=True):
+    """Its row's data."""
+
+    source: int
+    """A checksum of the bucket's name and prefix."""
+    etag: str
+    headers: dict[str, str]
+
+    def data(self) -> bytes:
+        return _MARK + msgspec.msgpack.encode(self)
+
+    @property
+    def content_headers(self) -> dict[str, str]:
+        """Those that say how to read the bytes."""
+        return {name: value for name, value in self.headers.items() if name.startswith("Content-")}
+
+
+def is_original(data: bytes) -> bool:
+    return data.startswith(_MARK)
+
+
+def original_of(data: bytes) -> Original | None:
+    return msgspec.msgpack.decode(data[len(_MARK) :], type=Original) if is_original(data) else None
