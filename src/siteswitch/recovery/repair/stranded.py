@@ -8,6 +8,8 @@ import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from siteswitch.guard.errors import ConditionFailed
 from siteswitch.guard.writes import Receipt
 from siteswitch.payload import Payload
