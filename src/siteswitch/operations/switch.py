@@ -126,7 +126,7 @@ async def _check_standby(run: Run, state: State) -> None:
         why = f"{site.name} has not rejoined since the last failover."
         raise Ended("refused", why, f"Run `rejoin --site {site.name}` first.")
     await check_whole(run)
-    if problems := await table_divergences(site):
+    if problems := await table_divergences(site, leaving=state.writer):
         raise Ended("refused", f"{site.name} cannot take over. {' '.join(problems)}")
     try:
         await site.network.call(state.scribe, Inquire(""), 2.0)

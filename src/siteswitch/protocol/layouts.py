@@ -33,6 +33,8 @@ class Layout(Struct):
     adopted: dict[str, Adopted]
     flaw: str
     """What keeps the rows from being a true copy, if anything."""
+    unfilled: bool
+    """Some table has yet to get its rows, so none is served or changed here."""
     patterns: list[str] = field(default_factory=list)
     released: set[str] = field(default_factory=set)
     unwatched: set[str] = field(default_factory=set)
@@ -73,12 +75,18 @@ def differences(name: str, layouts: Mapping[str, Layout]) -> Iterator[str]:
         yield f"{name} differs between the sites: {'; '.join(only)}. Run the same migrations at both."
 
 
-def divergences(layouts: Mapping[str, Layout], patterns: Sequence[str]) -> list[str]:
-    """Each way in which the sites' tables differ or may come to, with its fix. A switch needs there to be none."""
+def divergences(layouts: Mapping[str, Layout], patterns: Sequence[str], leaving: str = "") -> list[str]:
+    """Each way in which the sites' tables differ or may come to, with its fix.
+
+    With `leaving`, those that rule out a switch away from that site. What it lacks itself is no reason to stay there.
+    """
+    flaws = {site: layout.flaw for site, layout in layouts.items() if layout.flaw and site != leaving}
+    found = [f"At {site}, {flaw}. Run `adopt`." for site, flaw in flaws.items()]
+    if leaving and layouts[leaving].unfilled:
+        return found
     protected = set().union(*(layout.protected for layout in layouts.values()))
     released = set().union(*(layout.released for layout in layouts.values()))
     wanted = {*patterns, *(pattern for layout in layouts.values() for pattern in layout.patterns)}
-    found = [f"At {site}, {layout.flaw}. Run `adopt`." for site, layout in layouts.items() if layout.flaw]
     found += [problem for name in sorted(protected) for problem in differences(name, layouts)]
     for site, layout in layouts.items():
         moved = layout.moved()

@@ -196,7 +196,7 @@ class Tables:
 
     async def layout(self) -> Layout:
         tables, adopted, standing = await asyncio.gather(self.survey(), self.adopted(), self.standing())
-        layout = Layout(tables, adopted, standing.flaw)
+        layout = Layout(tables, adopted, standing.flaw, bool(standing.unfilled))
         if standing.tokens is not None:
             sql = f"""SELECT ARRAY(TABLE {_SCHEMA}.patterns), ARRAY(TABLE {_SCHEMA}.released),
                              ARRAY(SELECT kind FROM {_SCHEMA}.unwatched)"""
