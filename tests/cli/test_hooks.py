@@ -41,17 +41,24 @@ def test_hooks_gate_a_switch_hear_of_its_end_and_never_stop_a_failover(lab, wiki
     log, jam = tmp_path / "events", tmp_path / "jam"
     # While `jam` exists, the gate starts a child, notes its pid there, and hangs.
     gate = 'if [ -e "$0" ]; then sleep 600 & echo $! > "$0"; wait; fi'
+    daemon = '(sleep 3; echo later; touch "$0") & echo started'
     hooks = {
         "gate": {"when": ["before"], "command": ["sh", "-c", gate, str(jam)], "timeout_s": 3},
         "log": {"when": ["before", "after"], "command": ["tee", "-a", str(log)]},
         "pager": {"when": ["abort"], "url": f"http://127.0.0.1:{webhook.server_port}/"},
+        "daemon": {"when": ["after"], "command": ["sh", "-c", daemon, str(tmp_path / "alive")], "timeout_s": 2},
         "missing": {"when": ["after"], "operations": ["failover"], "command": [str(tmp_path / "missing")]},
     }
     install(lab, hooks, wait_for)
 
     assert lab.run("switch", "--to", "west", "--dry-run")[1]["hooks"] == []
     why = f"$(touch {tmp_path}/ran); `touch {tmp_path}/ran`"
-    assert lab.run("switch", "--to", "west", "--why", why)[0] == 0
+    code, switched = lab.run("switch", "--to", "west", "--why", why)
+    assert (code, [hook["detail"] for hook in switched["hooks"] if hook["name"] == "daemon"]) == (
+        0,
+        ["exit 0: started"],
+    )
+    wait_for((tmp_path / "alive").exists)
     events = [json.loads(line) for line in log.read_text().splitlines()]
     assert [(each["when"], each["writer"], each["outcome"], each["order"]["why"]) for each in events] == [
         ("before", "east", None, why),

@@ -97,7 +97,7 @@ def test_a_flipped_bit_in_a_keepers_file_is_mended_and_never_acted_on(make_lab, 
     lab = make_lab()
     texts = {title: write(lab, title) for title in ("Flip-12", "Flip-13")}
     time.sleep(1)
-    lab.pause(*(node.name for node in lab.nodes("west", "auditor")))
+    lab.kill(*(auditors := [node.name for node in lab.nodes("west", "auditor")]))
     lab.stall("rows")
     assert request(lab, "DELETE", "Flip-12")[0] == 204
     time.sleep(1)
@@ -105,9 +105,10 @@ def test_a_flipped_bit_in_a_keepers_file_is_mended_and_never_acted_on(make_lab, 
     if move == "failover":
         lab.kill("east")  # So it can only be mended. As a new member it could not vote.
     lab.start("west-keeper-0")
-    lab.resume(*(node.name for node in lab.nodes("west", "auditor")))
-    lab.unstall("rows")
     time.sleep(4)
+    lab.start(*auditors)
+    time.sleep(3)
+    lab.unstall("rows")
     assert lab.run(move, "--to", "west")[1]["outcome"] == "done"
     assert (text_of(lab, "Flip-13", "west"), request(lab, "GET", "Flip-12", site="west")[0]) == (texts["Flip-13"], 404)
     if move == "failover":

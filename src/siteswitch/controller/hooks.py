@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import os
 import signal
+import tempfile
 from collections.abc import Awaitable, Callable
 
 import aiohttp
@@ -20,6 +21,7 @@ from siteswitch.protocol.cases import HookResult, Moment
 from siteswitch.runtime import clock
 
 _KEPT_BYTES = 300
+_PIPE_BYTES = 1 << 20
 
 
 async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
@@ -87,21 +89,36 @@ async def _post(url: str, event: bytes) -> tuple[bool, str]:
 
 
 async def _execute(command: list[str], event: bytes) -> tuple[bool, str]:
-    pipe = asyncio.subprocess.PIPE
-    process = await asyncio.create_subprocess_exec(
-        *command, stdin=pipe, stdout=pipe, stderr=asyncio.subprocess.STDOUT, start_new_session=True
-    )
-    assert process.stdin and process.stdout
+    """The hook has ended when its process has. A daemon that it leaves may keep its input and output open."""
+    output = _Output()
+    with tempfile.TemporaryFile() as stdin, output.sink:
+        stdin.write(event + b"\n")
+        stdin.seek(0)
+        process = await asyncio.create_subprocess_exec(
+            *command, stdin=stdin, stdout=output.sink, stderr=output.sink, start_new_session=True
+        )
     try:
-        with contextlib.suppress(ConnectionError, RuntimeError):  # It may end without reading.
-            process.stdin.write(event + b"\n")
-            process.stdin.close()
-        tail = b""
-        while chunk := await process.stdout.read(1 << 16):
-            tail = (tail + chunk)[-_KEPT_BYTES:]
         code = await process.wait()
     except asyncio.CancelledError:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)
         raise
-    return code == 0, ": ".join([f"exit {code}", *tail.decode(errors="replace").strip().splitlines()[-1:]])
+    output.read()
+    return code == 0, ": ".join([f"exit {code}", *output.tail.decode(errors="replace").strip().splitlines()[-1:]])
+
+
+class _Output:
+    """A pipe that is read until its last writer has gone, so that none of them blocks or gets a SIGPIPE."""
+
+    def __init__(self) -> None:
+        source, sink = os.pipe()
+        os.set_blocking(source, False)
+        self._source, self.sink, self.tail = os.fdopen(source, "rb", 0), os.fdopen(sink, "wb"), b""
+        asyncio.get_running_loop().add_reader(source, self.read)
+
+    def read(self) -> None:
+        if not self._source.closed and (chunk := self._source.read(_PIPE_BYTES)) is not None:
+            self.tail = (self.tail + chunk)[-_KEPT_BYTES:]
+            if not chunk:
+                asyncio.get_running_loop().remove_reader(self._source.fileno())
+                self._source.close()
