@@ -242,7 +242,9 @@ async def _evict(site: Site, objects: list[ObjectId]) -> None:
     failed: set[str] = set()
     await site.stores.evict(objects, failed)
     if failed:
-        if len(failed) == len({index for key, _ in objects for index in site.stores.cache_homes(key)}):
+        others = [cache for index, cache in enumerate(site.stores.caches) if cache_name(index) not in failed]
+        answers = await asyncio.gather(*(cache.get([]) for cache in others), return_exceptions=True)
+        if all(isinstance(answer, BaseException) for answer in answers):
             raise StoreError("no cache node answers")
         versions = await together(site.journal.amend(Distrust(site.name, name)) for name in sorted(failed))
         await site.journal.await_cleared(max(versions), site.journal.state.voters, 5.0)

@@ -7,7 +7,6 @@ reply. When no auditor answers, the stores are read directly, so a repair needs 
 import asyncio
 import contextlib
 from collections.abc import Sequence
-from itertools import accumulate
 from typing import Protocol
 
 import zstandard
@@ -16,6 +15,7 @@ from msgspec import msgpack
 from siteswitch.network.calls import StoreFailed, Unreachable
 from siteswitch.payload import Payload
 from siteswitch.protocol.messages.transfers import Absent, Fetch, Part, Wanted
+from siteswitch.runtime.batcher import fitting
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import ObjectId
@@ -51,13 +51,13 @@ class CellSource:
         if wanted[0].store == "rows":
             return await self._rows(wanted, max_bytes)
         sizes = [item.span[1] if item.span else item.size for item in wanted]
-        return await together(map(self._part, wanted[: _fitting(sizes, max_bytes)]))
+        return await together(map(self._part, wanted[: fitting(sizes, max_bytes)]))
 
     async def _rows(self, wanted: Sequence[Wanted], max_bytes: int) -> list[Part | Absent]:
         versions = [item.version for item in wanted]
         if len(versions) > 1:
             sizes = await self._cell.rows.sizes(versions)
-            del versions[_fitting([sizes.get(version, 0) for version in versions], max_bytes) :]
+            del versions[fitting([sizes.get(version, 0) for version in versions], max_bytes) :]
         found = {revision.version: revision for revision in await self._cell.rows.revisions(versions)}
         return [found.get(version, Absent.MISSING) for version in versions]
 
@@ -139,7 +139,3 @@ class _PeerSource:
 def peer_source(site: Site, cell: Cell) -> Source:
     """The other site's copy of this cell."""
     return _PeerSource(site, cell.index)
-
-
-def _fitting(sizes: Sequence[int], max_bytes: int) -> int:
-    return next((count for count, total in enumerate(accumulate(sizes), 1) if total >= max_bytes), len(sizes))

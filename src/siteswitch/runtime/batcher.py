@@ -2,8 +2,11 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from typing import Generic, TypeVar
+from functools import partial
+from itertools import accumulate
+from typing import Any, Generic, TypeVar
 
+from siteswitch.runtime.faults import StoreError
 from siteswitch.runtime.tasks import Tasks
 
 T = TypeVar("T")
@@ -27,8 +30,16 @@ def runs_of(items: Iterable[T], size: Callable[[T], int], full: int) -> list[lis
     return runs
 
 
+def fitting(sizes: Sequence[int], full: int) -> int:
+    """How many the first of those runs would have."""
+    return next((count for count, total in enumerate(accumulate(sizes), 1) if total >= full), len(sizes))
+
+
 class Batcher(Generic[T, R]):
-    """Sends items that arrive close together as one call. An item never joins a call that has already begun."""
+    """Sends items that arrive close together as one call. An item never joins a call that has already begun.
+
+    A call has at most `size` items, and ends with the one that brings what they `weigh` to `max_bytes`.
+    """
 
     def __init__(
         self,
@@ -38,12 +49,15 @@ class Batcher(Generic[T, R]):
         at_once: int,
         size: int = 500,
         linger_s: float = 0,
+        weigh: Callable[[T], int] | None = None,
+        max_bytes: int = 1 << 20,
     ) -> None:
         self._tasks, self._send = tasks, send
         self._at_once, self._size, self._linger_s = at_once, size, linger_s
+        self._weigh, self._max_bytes = weigh, max_bytes
         self._queue: list[tuple[T, asyncio.Future[R]]] = []
         self._senders = 0
-        self._gathering = False
+        self._gathering: list[tuple[T, asyncio.Future[R]]] | None = None
 
     def submit(self, item: T) -> asyncio.Future[R]:
         future: asyncio.Future[R] = asyncio.get_running_loop().create_future()
@@ -52,25 +66,41 @@ class Batcher(Generic[T, R]):
         return future
 
     def _start(self) -> None:
-        if self._queue and not self._gathering and self._senders < self._at_once:
-            self._gathering = True
+        if self._queue and self._gathering is None and self._senders < self._at_once:
+            self._gathering = batch = []
             self._senders += 1
-            self._tasks.spawn(self._flush())
+            self._tasks.spawn(self._flush(batch)).add_done_callback(partial(self._flushed, batch))
 
-    async def _flush(self) -> None:
+    async def _flush(self, batch: list[tuple[T, asyncio.Future[R]]]) -> None:
         if self._linger_s and len(self._queue) < self._size:
             await asyncio.sleep(self._linger_s)
-        batch, self._queue = self._queue[: self._size], self._queue[self._size :]
-        self._gathering = False
+        batch += self._queue[: self._size]
+        if self._weigh:
+            del batch[fitting([self._weigh(item) for item, _ in batch], self._max_bytes) :]
+        del self._queue[: len(batch)]
+        self._gathering = None
         self._start()
         try:
             for (_, future), result in zip(batch, await self._send([item for item, _ in batch]), strict=True):
                 if not future.done():
                     future.set_result(result)
         except Exception as error:
-            for _, future in batch:
-                if not future.done():
-                    future.set_exception(error)
-        finally:
-            self._senders -= 1
+            _fail(batch, error)
+
+    def _flushed(self, batch: list[tuple[T, asyncio.Future[R]]], task: asyncio.Task[None]) -> None:
+        """A store's driver may let a cancellation out. The callers were not cancelled, so to them it is a failure."""
+        self._senders -= 1
+        if self._gathering is batch:
+            self._gathering = None
+        if task.cancelled():
+            _fail(batch, StoreError("the call was broken off"))
+            if task.cancelling():  # Its owner is stopping, so nothing more is to be sent.
+                _fail(self._queue, StoreError("the call was given up"))
+                self._queue = []
         self._start()
+
+
+def _fail(batch: Sequence[tuple[object, asyncio.Future[Any]]], error: Exception) -> None:
+    for _, future in batch:
+        if not future.done():
+            future.set_exception(error)

@@ -73,6 +73,16 @@ async def together(work: Iterable[Awaitable[T]]) -> list[T]:
             task.cancel()
 
 
+async def regardless(work: Iterable[Awaitable[T]]) -> list[T]:
+    """Like `together`, but each runs to its end whatever becomes of the others. Then the first failure is raised."""
+    items = list(work)
+    if len(items) == 1:
+        return [await items[0]]
+    tasks = [asyncio.ensure_future(item) for item in items]
+    await asyncio.gather(*tasks, return_exceptions=True)
+    return [task.result() for task in tasks]
+
+
 async def each(items: Iterable[T], work: Callable[[T], Awaitable[R]], at_once: int) -> list[R]:
     """Do `work` for every item, a bounded number at a time. The answers keep their order."""
     pending = list(items)

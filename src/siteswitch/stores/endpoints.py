@@ -5,9 +5,10 @@ import contextlib
 import math
 import random
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
+from siteswitch.runtime.breaker import Breaker
 from siteswitch.stores.base import NodeSilent, StoreError
 
 Client = TypeVar("Client")
@@ -19,7 +20,9 @@ answering other requests, so overload does not multiply the load."""
 PATIENCE_SECONDS = 2.0
 """And after this long, whatever else its node is answering."""
 DEADLINE_SECONDS = 10.0
-SHUN_SECONDS = 2.0
+REST_SECONDS = 2.0
+"""A node that has failed is asked last for so long. It is given a write first only once it has answered again."""
+_FIRST_REOPEN_SECONDS, _MOST_REOPEN_SECONDS = 0.05, 1.0
 _QUEUED_SECONDS = 0.01
 SLOW_BYTES_PER_SECOND = 200_000
 
@@ -28,7 +31,7 @@ SLOW_BYTES_PER_SECOND = 200_000
 class _Node(Generic[Client]):
     client: Client
     answered_at: float = -math.inf
-    shunned_until: float = -math.inf
+    breaker: Breaker = field(default_factory=lambda: Breaker(REST_SECONDS, REST_SECONDS))
 
 
 class Endpoints(Generic[Client]):
@@ -57,7 +60,7 @@ class Endpoints(Generic[Client]):
         loop = asyncio.get_running_loop()
         now = loop.time()
         deadline = now + DEADLINE_SECONDS + sending_seconds
-        untried = sorted(self._nodes, key=lambda node: (node.shunned_until < now, random.random()))
+        untried = sorted(self._nodes, key=lambda node: (not node.breaker.is_resting, random.random()))
         tries: dict[asyncio.Future[Answer], _Node[Client]] = {}
         failure: BaseException = TimeoutError("no answer")
         node, started, next_is_due = untried[-1], now, True
@@ -73,11 +76,13 @@ class Endpoints(Generic[Client]):
                     error = task.exception()
                     if not isinstance(error, self._errors):
                         finished.answered_at = now
+                        finished.breaker.succeeded()
                         if finished is node:
                             for overtaken in tries.values():
-                                overtaken.shunned_until = now + SHUN_SECONDS
+                                overtaken.breaker.failed()
                         return task.result()
-                    failure, finished.shunned_until = error, now + SHUN_SECONDS
+                    failure = error
+                    finished.breaker.failed()
                 waited = now - started - sending_seconds / 10
                 silent = min(waited, now - node.answered_at) >= SILENCE_SECONDS
                 next_is_due = bool(done) or silent or waited >= PATIENCE_SECONDS
@@ -101,14 +106,14 @@ class Endpoints(Generic[Client]):
         started = loop.time()
         # A burst keeps a healthy node from answering anything for a while.
         allowed = SILENCE_SECONDS / 4 + min(PATIENCE_SECONDS, len(self._unbroken) * _QUEUED_SECONDS)
-        untried = sorted(self._nodes, key=lambda node: (node.shunned_until <= node.answered_at, random.random()))
+        untried = sorted(self._nodes, key=lambda node: (not node.breaker.is_open, random.random()))
 
         async def in_turn() -> Answer:
             while True:
                 try:
                     return await self._noting(untried[-1], request)
                 except self._errors as error:
-                    untried.pop().shunned_until = loop.time() + SHUN_SECONDS
+                    untried.pop().breaker.failed()
                     if not untried:
                         raise failed(self._store, error) from error
 
@@ -122,13 +127,14 @@ class Endpoints(Generic[Client]):
                 raise failed(self._store, TimeoutError("no answer"))
             silent = now - max(started + sending_seconds / 10, node.answered_at) > allowed
             if silent and len(self._nodes) > 1 and await self._left_behind(node, probe, sending):
-                node.shunned_until = loop.time() + SHUN_SECONDS
+                node.breaker.failed()
                 raise NodeSilent(f"{self._store}: the node that was asked has fallen silent")
         return await asyncio.shield(sending)
 
     async def _noting(self, node: _Node[Client], request: Callable[[Client], Awaitable[Answer]]) -> Answer:
         answer = await request(node.client)
         node.answered_at = asyncio.get_running_loop().time()
+        node.breaker.succeeded()
         return answer
 
     async def _left_behind(
@@ -157,19 +163,28 @@ class Endpoints(Generic[Client]):
 
 
 class Connection(Generic[Client]):
-    """A client that is opened on first use, once for all callers, and again if opening failed."""
+    """A client that is opened on first use, once for all callers, and again after a rest if opening failed."""
 
     def __init__(self, open_: Callable[[], Coroutine[Any, Any, Client]], close: Callable[[Client], Awaitable[None]]):
         self._open = open_
         self._close = close
         self._opening: asyncio.Task[Client] | None = None
+        self._breaker = Breaker(_FIRST_REOPEN_SECONDS, _MOST_REOPEN_SECONDS)
 
     async def get(self) -> Client:
         opening = self._opening
-        if opening is None or (opening.done() and opening.exception()):
+        if opening is None or (opening.done() and (opening.cancelled() or opening.exception())):
+            if not self._breaker.allows() and opening and not opening.cancelled():
+                raise ConnectionError(repr(opening.exception()))
             opening = self._opening = asyncio.create_task(self._open())
-            opening.add_done_callback(_ignore_outcome)
+            opening.add_done_callback(self._opened)
         return opening.result() if opening.done() else await asyncio.shield(opening)
+
+    def _opened(self, opening: asyncio.Task[Client]) -> None:
+        if opening.cancelled() or opening.exception():
+            self._breaker.failed()
+        else:
+            self._breaker.succeeded()
 
     async def close(self) -> None:
         opening, self._opening = self._opening, None

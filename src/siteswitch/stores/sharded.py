@@ -10,7 +10,7 @@ from siteswitch.protocol.cases import Finding, FindingState
 from siteswitch.protocol.journal import LANES, Lane, Loss
 from siteswitch.protocol.keys import Head, Key, Revision, key_hash
 from siteswitch.protocol.versions import Version
-from siteswitch.runtime.tasks import together
+from siteswitch.runtime.tasks import regardless, together
 from siteswitch.stores.base import Bodies, Garbage, ObjectId, Rows, StoreError
 from siteswitch.stores.buckets import Buckets
 from siteswitch.stores.cell import Cell
@@ -79,7 +79,7 @@ class Stores:
     ) -> list[R]:
         sharded = len(self.rows) > 1
         parts = _split(items, lambda item: self.shard_index(key_of(item))) if sharded else {0: list(items)}
-        return await together(work(self.rows[index], part) for index, part in parts.items() if part)
+        return await regardless(work(self.rows[index], part) for index, part in parts.items() if part)
 
     async def heads(self, keys: Iterable[Key]) -> dict[Key, Head]:
         found = await self.by_shard(dict.fromkeys(keys), lambda key: key, lambda rows, part: rows.heads(part))
@@ -121,7 +121,7 @@ class Stores:
         await self.by_shard(garbage, lambda item: item.object[0], lambda rows, part: rows.discard(part))
 
     async def fence(self, epoch: int, *, writable: bool) -> bool:
-        return all(await together(rows.fence(epoch, writable=writable) for rows in self.rows))
+        return all(await regardless(rows.fence(epoch, writable=writable) for rows in self.rows))
 
     async def lives(self) -> list[str]:
         return await together(rows.life() for rows in self.rows)
@@ -132,7 +132,7 @@ class Stores:
         await asyncio.gather(*calls, return_exceptions=True)
 
     async def advance(self, lane: Lane, since: Version, to: Version, lives: Sequence[str]) -> None:
-        await together(rows.advance(lane, None, since, to, life) for rows, life in zip(self.rows, lives, strict=True))
+        await regardless(rows.advance(lane, None, since, to, life) for rows, life in zip(self.rows, lives, strict=True))
 
     async def evict(self, objects: Sequence[ObjectId], failed: set[str] | None = None) -> list[Key]:
         """The keys that were dropped. With `failed`, a node that does not answer is added to it and passed over."""
