@@ -74,7 +74,10 @@ async def test_adapters_that_are_closed_leave_nothing_open(lab, role):
         await persist(asking(site, role), 60)
         await site.close()
         counts.append(resources())
-    await asyncio.sleep(3)
+    for _ in range(100):
+        if resources() < counts[0] + 16:
+            break
+        await asyncio.sleep(0.1)
     assert resources() < counts[0] + 16
 
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 from urllib.parse import quote
 
 import pytest
@@ -10,7 +10,10 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from siteswitch.payload import Payload
+from siteswitch.protocol.keys import Body, Revision
+from siteswitch.stores.base import Busy, Unreadable
 from siteswitch.stores.s3 import S3Bodies
+from siteswitch.stores.wholeness import flaws
 from siteswitch_lab.http import put_to_s3
 
 
@@ -21,14 +24,18 @@ def config(stores_lab):
 
 @pytest.mark.parametrize("size", [16_000, 3 << 20])
 @pytest.mark.parametrize("damage", [lambda block: block.unlink(), lambda block: block.write_bytes(b"rot")])
-async def test_damage_on_the_stores_disk_reads_as_corrupt_and_can_be_replaced(stores_lab, config, kind, size, damage):
+async def test_damage_on_the_stores_disk_is_unreadable_and_can_be_replaced(stores_lab, config, kind, size, damage):
     store, object_, payload = S3Bodies(config), ((kind, "a"), 1), Payload(os.urandom(size))
     blocks = stores_lab.data_dir("west-blobs-0") / "blocks"
     before = set(blocks.glob("*/*/*"))
     await store.put(object_, payload)
     damage(min(set(blocks.glob("*/*/*")) - before))
-    assert (await store.digests([object_]))[0] not in (None, payload.digest)
-    assert (await store.get(object_)).digest != payload.digest
+    await store.put((object_[0], 2), Payload(b"whole"))
+    bodies = {1: payload, 2: Payload(b"whole"), 3: payload}
+    writes = [Revision(object_[0], n, body=Body("blobs", body.size, body.digest)) for n, body in bodies.items()]
+    assert await flaws(store, writes) == {1: "unreadable", 3: "absent"}
+    with pytest.raises(Unreadable):
+        await store.get(object_)
     await store.put(object_, payload, replace=True)
     assert await store.digests([object_]) == [payload.digest]
 
@@ -63,6 +70,24 @@ async def answering(config, handler, port):
         yield S3Bodies(replace(config, endpoints=(f"http://127.0.0.1:{port}",)))
     finally:
         await runner.cleanup()
+
+
+@pytest.mark.parametrize("refusals", [9, 1_000])
+async def test_a_store_that_asks_for_fewer_requests_is_given_time_and_then_called_busy(
+    config, unused_tcp_port, refusals
+):
+    seen = []
+
+    async def handler(request):
+        seen.append(request)
+        if len(seen) <= refusals:
+            return web.Response(status=503, text="<Error><Code>SlowDown</Code></Error>")
+        return web.Response(headers={"ETag": '"a"'})
+
+    async with answering(config, handler, unused_tcp_port) as store:
+        with pytest.raises(Busy) if refusals > 100 else nullcontext():
+            await store.put((("media", "a"), 1), Payload(b"a"))
+    assert 10 <= len(seen) <= 18
 
 
 async def test_a_passing_error_is_tried_again(config, unused_tcp_port):

@@ -16,7 +16,7 @@ from siteswitch.site.pacing import Pacer
 from siteswitch.stores.base import Garbage, ObjectId, Rows
 from siteswitch.stores.damage import record_damage
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.wholeness import in_runs, load_body
+from siteswitch.stores.wholeness import flaws, load_body
 
 _AT_ONCE = {"content": 384, "blobs": 96}
 """Small bodies in flight. More would only queue in the blob store, ahead of the application's own uploads."""
@@ -50,8 +50,7 @@ async def uncollected(site: Site, intents: Sequence[Intent]) -> list[Intent]:
 
 async def flawed_bodies(stores: Stores, store: BodyStore, intents: Sequence[Intent]) -> dict[Version, bool]:
     """Whether each body that is not as it should be is corrupt, rather than absent."""
-    digests = await in_runs(stores.bodies[store].digests, (((i.key, i.version), i.body) for i in intents))
-    return {i.version: bool(d) for i, d in zip(intents, digests, strict=True) if i.body and d != i.body.digest}
+    return {version: flaw != "absent" for version, flaw in (await flaws(stores.bodies[store], intents)).items()}
 
 
 async def missing_bodies(stores: Stores, store: BodyStore, intents: Sequence[Intent]) -> list[Intent]:

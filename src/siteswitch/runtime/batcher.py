@@ -67,7 +67,8 @@ class Batcher(Generic[T, R]):
 
     def _start(self) -> None:
         if self._queue and self._gathering is None and self._senders < self._at_once:
-            self._gathering = batch = []
+            batch: list[tuple[T, asyncio.Future[R]]] = []
+            self._gathering = batch
             self._senders += 1
             self._tasks.spawn(self._flush(batch)).add_done_callback(partial(self._flushed, batch))
 

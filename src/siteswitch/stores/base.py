@@ -31,6 +31,16 @@ class NotSent(StoreError):
     """The request certainly had no effect: it never left, or the store rolled it back."""
 
 
+class Unreadable(StoreError):
+    """The store began to send a body and broke off, each time. A store that finds its copy damaged does that, and so
+    does a bad link. So a good copy may be put in its place, but nothing may be concluded or given up."""
+
+    def __init__(self, message: str, objects: Sequence[ObjectId] = ()) -> None:
+        super().__init__(message)
+        self.objects = objects
+        """Those of a call to `digests` that it struck."""
+
+
 class Floors(Struct, frozen=True):
     """A shard's lowest `tombstones` and `rows` marks. They travel with its data, so a restore takes them back too."""
 

@@ -7,6 +7,7 @@ A body is a partition of parts, and exists once part 0 does, which is written la
 """
 
 import asyncio
+import contextlib
 import hashlib
 import socket
 import uuid
@@ -28,6 +29,7 @@ from siteswitch.config import ContentConfig, authority, split_address
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher, batches
 from siteswitch.runtime.tasks import Tasks, each
 from siteswitch.stores import cassandra_checks
@@ -43,9 +45,12 @@ _NAMES_PER_READ = 50
 _READS_AT_ONCE = 16
 _GETS_PER_READ = 16
 _REMOVALS_AT_ONCE = 2
+_TIMESTAMP_READS_AT_ONCE = 6
 _PAGE = 1000
 _LOWEST_TOKEN = -(1 << 63)
 _REOPEN_AFTER_SECONDS = 5.0
+_LINGER_SECONDS = 5.0
+"""Longer than the driver waits for a connection."""
 _BUSY = (CassErrorServerOverloaded, CassErrorServerReadTimeout, CassErrorServerWriteTimeout)
 
 TABLES = {
@@ -62,13 +67,24 @@ def table_id(keyspace: str, table: str) -> uuid.UUID:
     return uuid.uuid5(uuid.NAMESPACE_OID, f"siteswitch.{keyspace}.{table}")
 
 
-_closed: deque[Any] = deque(maxlen=64)
+_closed: deque[tuple[float, Any]] = deque()
 
 
 async def _close(session: Any) -> None:
-    """The driver aborts the process if a session is freed while it is still giving up a reconnection."""
-    _closed.append(session)
-    await session.close()
+    """The driver aborts the process if a session is freed while it is still giving up a reconnection. Until it is
+    freed it keeps its threads and descriptors."""
+    try:
+        await session.close()
+    finally:
+        _free_closed()
+        _closed.append((clock.now() + _LINGER_SECONDS, session))
+        asyncio.get_running_loop().call_later(_LINGER_SECONDS + 0.1, _free_closed)
+
+
+def _free_closed() -> None:
+    with contextlib.suppress(IndexError):
+        while _closed[0][0] < clock.now():
+            _closed.popleft()
 
 
 class _Host:
@@ -76,6 +92,8 @@ class _Host:
         self._consistency = consistency
         self._address = address
         self._config = config
+        self._clusters: dict[str, Any] = {}
+        """By IP address. Each holds four descriptors until it is destroyed, so every session uses the same one."""
         self._session = self._new_session()
         self._dropped: dict[Connection[Any], asyncio.Task[None]] = {}
         self._prepared: dict[str, Any] = {}
@@ -87,9 +105,22 @@ class _Host:
     async def _open(self) -> Any:
         host, port = split_address(self._address)
         found = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
-        ip = str(found[0][4][0])
+        if (ip := str(found[0][4][0])) not in self._clusters:
+            self._clusters[ip] = self._cluster(ip, port)
+        session = await self._clusters[ip].create_session()
+        try:
+            # LOCAL_QUORUM means the coordinator's datacenter, so a host of the other site would verify the wrong copy.
+            local = await session.execute(acsylla.create_statement("SELECT data_center FROM system.local"))
+            if (datacenter := local.first().as_tuple()[0]) != self._config.datacenter:
+                raise StoreError(f"{self._address} is in datacenter {datacenter!r}, not {self._config.datacenter!r}")
+        except Exception:
+            await _close(session)
+            raise
+        return session
+
+    def _cluster(self, ip: str, port: int) -> Any:
         ca_file = self._config.ca_file
-        cluster = acsylla.create_cluster(
+        return acsylla.create_cluster(
             [ip],
             port,
             whitelist_hosts=ip,
@@ -114,13 +145,6 @@ class _Host:
             max_schema_wait_time_ms=3000,
             log_level="disabled",
         )
-        session = await cluster.create_session()
-        # LOCAL_QUORUM means the coordinator's datacenter, so a host of the other site would verify the wrong copy.
-        local = await session.execute(acsylla.create_statement("SELECT data_center FROM system.local"))
-        if (datacenter := local.first().as_tuple()[0]) != self._config.datacenter:
-            await session.close()
-            raise StoreError(f"{self._address} is in datacenter {datacenter!r}, not {self._config.datacenter!r}")
-        return session
 
     async def execute(self, query: str, values: Sequence[Any]) -> list[tuple[Any, ...]]:
         session, prepared = await self._session.get(), self._prepared
@@ -153,11 +177,13 @@ class _Host:
         await session.close()
 
     async def close(self) -> None:
-        dropped, self._dropped = self._dropped, {}
+        dropped, self._dropped, self._prepared = self._dropped, {}, {}  # A statement keeps its session.
         for closing in dropped.values():
             closing.cancel()
         for session in (self._session, *dropped):
             await session.close()
+        while self._clusters:
+            self._clusters.popitem()[1].destroy()
 
 
 class CassandraBodies:
@@ -170,6 +196,7 @@ class CassandraBodies:
         self._gets = Batcher(Tasks(), self._first_parts, at_once=1_000, size=_GETS_PER_READ)
         # For all callers together. With a limit each, many shards' lanes swamp the nodes, time out and start over.
         self._checking = asyncio.Semaphore(_READS_AT_ONCE)
+        self._timing = asyncio.Semaphore(_TIMESTAMP_READS_AT_ONCE)
 
     async def install(self) -> None:
         """The keyspace is the operator's to create, since its replication depends on the cluster."""
@@ -314,7 +341,31 @@ class CassandraBodies:
         return b"".join(piece or b"" for (piece,) in rows)
 
     async def _timestamps(self, names: list[str]) -> dict[str, int]:
-        """The highest write timestamp of each body that has any part stored."""
-        query = "SELECT name, writetime(bytes) FROM {keyspace}.bodies_v1 WHERE name IN ?"  # `max` would log a warning.
-        found = await each(batches(names, _NAMES_PER_READ), partial(self._execute, query), _READS_AT_ONCE)
-        return dict(sorted((name, timestamp or 0) for rows in found for name, timestamp in rows))
+        """The highest write timestamp of each body that has any part stored.
+
+        A node loads a part's bytes to tell their timestamp, so no query may cover more than a few parts.
+        """
+        columns = "SELECT name, part, parts, writetime(bytes) FROM {keyspace}.bodies_v1"  # `max` would log a warning.
+        highest: dict[str, int] = {}
+
+        async def first_parts(batch: Sequence[str]) -> None:
+            async with self._timing:
+                rows = await self._execute(f"{columns} WHERE name IN ? PER PARTITION LIMIT 1", batch)
+            for name, part, parts, timestamp in rows:
+                highest[name] = timestamp or 0
+                if parts != 1:
+                    await later_parts(name, part)
+
+        async def later_parts(name: str, after: int) -> None:
+            while True:
+                async with self._timing:
+                    rows = await self._execute(
+                        f"{columns} WHERE name = ? AND part > ? LIMIT {_PARTS_AT_ONCE}", name, after
+                    )
+                highest[name] = max([highest[name], *(timestamp or 0 for *_, timestamp in rows)])
+                if len(rows) < _PARTS_AT_ONCE:
+                    return
+                after = rows[-1][1]
+
+        await each(batches(names, _NAMES_PER_READ), first_parts, _TIMESTAMP_READS_AT_ONCE)
+        return highest

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import os
+import random
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from datetime import timedelta
 from functools import cache, cached_property, partial
@@ -19,7 +20,7 @@ from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.tasks import each
 from siteswitch.stores import s3_checks, s3_listing
-from siteswitch.stores.base import ObjectId, StoreError
+from siteswitch.stores.base import Busy, ObjectId, StoreError, Unreadable
 from siteswitch.stores.endpoints import Endpoints, failed
 from siteswitch.stores.object_names import name_of, object_of
 
@@ -34,8 +35,9 @@ _READS_AT_ONCE = 256
 _LARGE_READS_AT_ONCE = 8
 _LOOKS_AT_ONCE = 8
 _REMOVALS_AT_ONCE = 2  # They share one write lock with the uploads, which somebody is waiting for.
-_READS_TO_CALL_CORRUPT = 3
-_NOTHING = Payload()
+_READS = 3
+_SLOW_DOWN_S = (0.1, 0.2, 0.4, 0.8, 1.6)
+"""The longest rests before each further try, when the store asks for fewer requests."""
 _RETRIES: "obstore.store.RetryConfig" = {
     "max_retries": 2,
     "backoff": {"init_backoff": timedelta(milliseconds=10), "max_backoff": timedelta(milliseconds=50)},
@@ -56,16 +58,25 @@ async def _open(store: S3Store, name: str) -> "obstore.GetResult | None":
         raise
 
 
-class _BrokenOff(StoreError):
-    """The store began to send an object, and stopped."""
-
-
-async def _unless_corrupt(read: Callable[[], Awaitable[Answer]], corrupt: Answer) -> Answer:
-    """A store that finds its copy damaged has answered 200 by then, so it can only break off, each time."""
-    for _ in range(_READS_TO_CALL_CORRUPT):
-        with contextlib.suppress(_BrokenOff):
+async def _again_if_broken(read: Callable[[], Awaitable[Answer]]) -> Answer:
+    for _ in range(_READS - 1):
+        with contextlib.suppress(Unreadable):
             return await read()
-    return corrupt
+    return await read()
+
+
+async def _patiently(request: Callable[[], Awaitable[Answer]]) -> Answer:
+    """The library's own retries must be brief, since they also hold up the turn to another node."""
+    rests = iter(_SLOW_DOWN_S)
+    while True:
+        try:
+            return await request()
+        except StoreError as error:
+            if not any(sign in str(error.__cause__) for sign in ("<Code>SlowDown</Code>", "429 Too Many Requests")):
+                raise
+            if (rest_s := next(rests, None)) is None:
+                raise Busy(str(error)) from error
+        await asyncio.sleep(random.uniform(rest_s / 2, rest_s))
 
 
 async def _hash(found: bytes | AsyncIterator[bytes] | None) -> bytes | None:
@@ -132,7 +143,7 @@ class S3Bodies:
         stored, payload = f"{_BEACON}-trial/{name.encode().hex()}", Payload(os.urandom(_TRIAL_BYTES))
         await self._write(stored, payload)
         found = await self._read(stored)
-        await self._nodes.call(lambda store: obstore.delete_async(store, stored))
+        await self._call(lambda store: obstore.delete_async(store, stored))
         if found != payload.read():
             raise StoreError(f"{self._name} did not return an object that it had just stored")
 
@@ -140,7 +151,7 @@ class S3Bodies:
         await self._write(name_of(object_), payload)
 
     async def get(self, object_: ObjectId) -> Payload | None:
-        return await _unless_corrupt(partial(self._get, name_of(object_)), _NOTHING)
+        return await _again_if_broken(partial(self._get, name_of(object_)))
 
     async def size(self, object_: ObjectId) -> int | None:
         async def head(store: S3Store) -> int | None:
@@ -151,10 +162,22 @@ class S3Bodies:
                 response = await _open(store, name_of(object_))
                 return response.meta["size"] if response else None
 
-        return await self._nodes.call(head)
+        return await self._call(head)
 
     async def digests(self, objects: Sequence[ObjectId]) -> list[bytes | None]:
-        return await each([name_of(object_) for object_ in objects], self._digest, _READS_AT_ONCE)
+        broken: dict[ObjectId, Unreadable] = {}
+
+        async def digest(object_: ObjectId) -> bytes | None:
+            try:
+                return await self._digest(name_of(object_))
+            except Unreadable as error:
+                broken[object_] = error
+                return None
+
+        found = await each(objects, digest, _READS_AT_ONCE)
+        if broken:
+            raise Unreadable(str(next(iter(broken.values()))), list(broken))
+        return found
 
     async def remove(self, objects: Sequence[ObjectId]) -> None:
         async def remove_one(object_: ObjectId) -> None:
@@ -167,7 +190,7 @@ class S3Bodies:
 
     async def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
         while after != s3_listing.END:
-            after, names = await self._nodes.call(partial(s3_listing.next_page, after=after), s3_listing.PAGE * 400)
+            after, names = await self._call(partial(s3_listing.next_page, after=after), s3_listing.PAGE * 400)
             if page := [object_of(name) or name for name in names if not name.startswith(_BEACON)]:
                 yield after, page
 
@@ -181,6 +204,9 @@ class S3Bodies:
     async def close(self) -> None:
         if nodes := self.__dict__.pop("_nodes", None):
             await nodes.close()
+
+    async def _call(self, request: Callable[[S3Store], Awaitable[Answer]], sent_bytes: int = 0) -> Answer:
+        return await _patiently(partial(self._nodes.call, request, sent_bytes))
 
     async def _write(self, name: str, payload: Payload, headers: dict[str, str] | None = None) -> None:
         """In Garage an upload displaces an earlier one of its name just before it ends. If it then breaks off, or is
@@ -199,7 +225,7 @@ class S3Bodies:
                 max_concurrency=_PARTS_AT_ONCE,
             )
 
-        await self._nodes.call_unbroken(write, lambda store: _open(store, _BEACON), payload.size)
+        await _patiently(partial(self._nodes.call_unbroken, write, lambda store: _open(store, _BEACON), payload.size))
 
     async def _read(self, name: str) -> bytes | AsyncIterator[bytes] | None:
         """A small object whole, or a large one as a stream from the first node that answered."""
@@ -213,16 +239,16 @@ class S3Bodies:
             try:
                 return bytes(await response.bytes_async())
             except _ERRORS as error:
-                raise _BrokenOff(failed(self._name, error)) from error
+                raise Unreadable(str(failed(self._name, error))) from error
 
-        return await self._nodes.call(read)
+        return await self._call(read)
 
     async def _chunks(self, stream: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
         try:
             async for chunk in stream:
                 yield chunk
         except _ERRORS as error:
-            raise _BrokenOff(failed(self._name, error)) from error
+            raise Unreadable(str(failed(self._name, error))) from error
 
     async def _get(self, name: str) -> Payload | None:
         found = await self._read(name)
@@ -231,7 +257,7 @@ class S3Bodies:
         return None if found is None else await Payload.gather(found)
 
     async def _digest(self, name: str) -> bytes | None:
-        return await _unless_corrupt(partial(self._read_digest, name), _NOTHING.digest)
+        return await _again_if_broken(partial(self._read_digest, name))
 
     async def _read_digest(self, name: str) -> bytes | None:
         found = await self._read(name)

@@ -1,16 +1,19 @@
 """Whether a site holds what a row names: its body, and the keys that it lists."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from typing import Literal
 
 from siteswitch.payload import Payload
-from siteswitch.protocol.journal import Lane, Store
-from siteswitch.protocol.keys import Body, Head, Key, Link
+from siteswitch.protocol.journal import Intent, Lane, Store
+from siteswitch.protocol.keys import Body, Head, Key, Link, Revision
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import runs_of
 from siteswitch.runtime.tasks import each
-from siteswitch.stores.base import ObjectId
+from siteswitch.stores.base import Bodies, ObjectId, Unreadable
 from siteswitch.stores.sharded import Stores
+
+Flaw = Literal["absent", "corrupt", "unreadable"]
 
 _SHARED_ABOVE_BYTES = 1 << 20
 _RUN_BYTES = 8 << 20
@@ -31,15 +34,43 @@ async def in_runs(
     return [digest for run in runs for digest in await digests([object_ for object_, _ in run])]
 
 
+async def flaws(bodies: Bodies, writes: Sequence[Intent | Head | Revision]) -> dict[Version, Flaw]:
+    """What is wrong with each of these writes' bodies, if anything. Only the first two flaws are definite answers."""
+    found: dict[Version, Flaw] = {}
+
+    async def digests(objects: list[ObjectId]) -> list[bytes | None]:
+        try:
+            return await bodies.digests(objects)
+        except Unreadable as error:
+            if not error.objects:
+                raise
+            found.update(dict.fromkeys((version for _, version in error.objects), "unreadable"))
+            rest = [object_ for object_ in objects if object_[1] not in found]
+            read = dict(zip(rest, await digests(rest), strict=True))
+            return [read.get(object_) for object_ in objects]
+
+    stored = await in_runs(digests, (((write.key, write.version), write.body) for write in writes))
+    for write, digest in zip(writes, stored, strict=True):
+        if write.body and digest != write.body.digest:
+            found.setdefault(write.version, "corrupt" if digest else "absent")
+    return found
+
+
 def verified(heads: Iterable[Head], marks: dict[Lane, Version]) -> list[Head]:
     """Those whose bodies their store's watermark vouches for."""
     return [head for head in heads if head.body and head.version <= marks[head.body.store]]
 
 
 async def is_whole(stores: Stores, object_: ObjectId, body: Body | None) -> bool:
+    """Whether it can be served from here."""
+    try:
+        return body is None or await _matches(stores, object_, body)
+    except Unreadable:
+        return False
+
+
+async def _matches(stores: Stores, object_: ObjectId, body: Body) -> bool:
     """A large body takes seconds to hash, so those who ask about it meanwhile share the answer."""
-    if body is None:
-        return True
     if body.size <= _SHARED_ABOVE_BYTES:
         return await load_body(stores, object_, body) is not None
     bodies = stores.bodies[body.store]

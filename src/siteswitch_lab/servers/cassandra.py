@@ -164,6 +164,7 @@ class Cassandra(ClusterMember):
             "auto_snapshot": False,
             "block_for_peers_timeout_in_secs": 0,
             "inter_dc_tcp_nodelay": True,
+            "internode_compression": "dc",
             "commitlog_sync": "batch",
             # A compressed log is appended to. A plain one is mapped, and each sync then rewrites far more than is new.
             "commitlog_compression": {"class_name": "LZ4Compressor"},

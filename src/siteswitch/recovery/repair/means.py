@@ -18,6 +18,7 @@ from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import runs_of
 from siteswitch.runtime.tasks import Tasks
 from siteswitch.site import Site
+from siteswitch.stores.base import Unreadable
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import load_body
 
@@ -80,9 +81,15 @@ class Means:
             return None
         if (rendered := self.render(revision)) and rendered.matches(revision.body):
             return rendered
+        unreadable = None
         for stores in self.everywhere:
-            if payload := await load_body(stores, (revision.key, revision.version), revision.body):
-                return payload
+            try:
+                if payload := await load_body(stores, (revision.key, revision.version), revision.body):
+                    return payload
+            except Unreadable as error:
+                unreadable = error
+        if unreadable:  # It may be whole, so nothing may be given up for want of it.
+            raise unreadable
         return None
 
     def render(self, revision: Revision) -> Payload | None:
