@@ -1,16 +1,16 @@
-"""Adopted tables through failovers: what is lost together, reported together and replayed together."""
+"""Adopted tables through failovers: every acknowledged transaction is kept, and any other is whole or absent."""
 
 import asyncio
 import contextlib
 import random
+from pathlib import Path
 
 import asyncpg
 import pytest
 
 from siteswitch import guard
-from siteswitch.protocol.journal import Intent
-from siteswitch.protocol.versions import NEWER_THAN_ANY
-from siteswitch.stores.postgres import PostgresRows
+from siteswitch.guard.carrying import Transactions
+from siteswitch.runtime import sealing
 
 SCHEMA = """
     CREATE TABLE accounts (id serial PRIMARY KEY, owner text UNIQUE, balance integer NOT NULL DEFAULT 100);
@@ -32,6 +32,13 @@ async def caught_up(app):
         return app.must("status")["at_risk_keys"] == 0
 
     await app.until(nothing_at_risk)
+
+
+def pause_auditors(app):
+    """The standby's, which alone apply what the journal carries."""
+    names = [node.name for node in app.lab.nodes(app.standby, "auditor")]
+    app.lab.pause(*names)
+    return names
 
 
 def lose_the_writer(app, **options):
@@ -56,265 +63,165 @@ async def test_adopting(app):
     assert len(await app.agree(*TABLES)) == 320
 
 
-async def test_lost_transactions_are_replayed_whole_or_kept_whole_as_conflicts(app):
+def conflicts(app):
+    return {key for key, line in app.report().items() if line["state"] == "conflict"}
+
+
+async def test_a_failover_keeps_every_acknowledged_transaction_though_rows_are_stalled(app):
     app.lab.stall("rows")
+    auditors = pause_auditors(app)
     await app.write(
         transfer(1, 2),
-        transfer(3, 4),
-        transfer(4, 5),
+        transfer(2, 3),
         "INSERT INTO accounts (owner) VALUES ('parent')",
         "INSERT INTO cards (account, note) SELECT id, 'child' FROM accounts WHERE owner = 'parent'",
-        "INSERT INTO accounts (owner) VALUES ('taken')",
-        "INSERT INTO cards (account, note) VALUES (250, 'orphan')",
         "UPDATE accounts SET owner = 'spare' WHERE id = 6",
         "UPDATE accounts SET owner = '6' WHERE id = 7",
         "UPDATE accounts SET owner = '7' WHERE id = 6",
-        "DELETE FROM accounts WHERE id = 8",
+        f"DELETE FROM accounts WHERE id = 8; {transfer(4, 5)}",
     )
-    lost = dict(await app.rows(app.writer, "SELECT owner, id FROM accounts WHERE id > 300"))
-    [(orphan,)] = await app.rows(app.writer, "SELECT id FROM cards WHERE note = 'orphan'")
-    lose_the_writer(app)
-
-    report = app.report()
-    assert await balances(app, 1, 2, 3, 4, 5, 8) == [100] * 5
-    assert {report["accounts", str(n)]["finding"] for n in (*range(1, 8), *lost.values())} == {"lost"}
-    assert (report["accounts", "8"]["finding"], report["cards", "8"]["finding"]) == ("resurrected", "lost")
-    assert report["accounts", "8"]["note"] == report["cards", "8"]["note"] != report["accounts", "1"]["note"]
-
-    await app.write(
-        transfer(5, 9), "INSERT INTO accounts (owner) VALUES ('taken')", "DELETE FROM accounts WHERE id = 250"
-    )
-    [(new,)] = await app.rows(app.writer, "SELECT id FROM accounts WHERE owner = 'taken'")
-    assert new not in lost.values()
-    bring_it_back(app)
-
-    await app.agree(*TABLES)
-    assert await balances(app, 1, 2, 3, 4, 5, 8, 9) == [99, 101, 100, 100, 99, 101]
-    assert await app.rows(app.writer, "SELECT owner FROM accounts WHERE id IN (6, 7) ORDER BY id") == [("7",), ("6",)]
-    assert await app.rows(app.writer, "SELECT account FROM cards WHERE id = 8 OR note > '' ORDER BY id") == [
-        (None,),
-        (lost["parent"],),
-    ]
-    conflicts = {key: line["note"] for key, line in app.report().items() if line["state"] == "conflict"}
-    assert conflicts.keys() == {*(("accounts", str(n)) for n in (3, 4, 5, lost["taken"])), ("cards", str(orphan))}
-    assert "accounts_owner_key" in conflicts["accounts", str(lost["taken"])]
-    assert "cards_account_fkey" in conflicts["cards", str(orphan)]
-    assert "stranded writes" in app.must("adopt", "--remove", outcome="refused")["problems"][0]
-
-    taken = "table:accounts", str(lost["taken"])
-    assert (
-        "accounts_owner_key"
-        in app.must("conflicts", "resolve", *taken, "--keep", "stranded", outcome="refused")["reason"]
-    )
-    await app.write(f"UPDATE accounts SET owner = 'moved' WHERE id = {new}")
-    app.must("conflicts", "resolve", *taken, "--keep", "stranded")
-    assert await app.rows(app.writer, "SELECT id FROM accounts WHERE owner = 'taken'") == [(lost["taken"],)]
-    await app.agree(*TABLES)
-    app.must("adopt")
-
-
-async def test_transactions_that_share_a_row_that_one_deleted_stand_or_fall_together(app):
-    await caught_up(app)
-    app.lab.stall("rows")
-    for card, first in ((8000, 80), (8001, 84)):
-        await app.write(
-            f"{transfer(first, first + 1)}; INSERT INTO cards VALUES ({card})",
-            f"DELETE FROM cards WHERE id = {card}; {transfer(first + 2, first + 3)}",
-        )
-    lose_the_writer(app)
-    await app.write(transfer(80, 88))
-    bring_it_back(app)
-    await app.agree(*TABLES)
-    assert await balances(app, *range(80, 88)) == [99, 100, 100, 100, 99, 101, 99, 101]
-    assert {key for (_, key), line in app.report().items() if line["state"] == "conflict"} == {"80", "81", "82", "83"}
-    assert await app.rows(app.writer, "SELECT FROM cards WHERE id IN (8000, 8001)") == []
-
-
-def conflicts(app):
-    return {int(key) for (_, key), line in app.report().items() if line["state"] == "conflict"}
-
-
-def exchange_a_card(old, new, first):
-    """Both rows of the transaction in the middle end up deleted."""
-    return (
-        f"{transfer(first, first + 1)}; INSERT INTO cards VALUES ({old})",
-        f"DELETE FROM cards WHERE id = {old}; INSERT INTO cards VALUES ({new})",
-        f"DELETE FROM cards WHERE id = {new}; {transfer(first + 2, first + 3)}",
-    )
-
-
-async def test_a_transaction_whose_rows_are_all_deleted_joins_its_neighbours(app):
-    await caught_up(app)
-    app.lab.stall("rows")
-    await app.write(
-        *exchange_a_card(8100, 8101, 260),
-        *exchange_a_card(8103, 8102, 264),
-        *exchange_a_card(8104, 8105, 268),
-        f"{transfer(260, 261)}; INSERT INTO cards VALUES (8106)",
-        f"{transfer(268, 269)}; INSERT INTO cards VALUES (8107)",
-        "DELETE FROM cards WHERE id IN (8106, 8107)",  # Nothing of it is lost, so it joins nothing.
-    )
-    lose_the_writer(app)
-    await app.write(transfer(260, 264))
-    bring_it_back(app)
-    await app.agree(*TABLES)
-    assert await balances(app, *range(260, 272)) == [99, 100, 100, 100, 101, 100, 100, 100, 98, 102, 99, 101]
-    assert conflicts(app) == set(range(260, 268))
-
-
-async def test_a_row_that_was_deleted_twice_still_joins_its_transactions(app):
-    await caught_up(app)
-    app.lab.stall("rows")
-    await app.write(*exchange_a_card(8111, 8110, 272), "INSERT INTO cards VALUES (8111)")
-    await app.write("DELETE FROM cards WHERE id = 8111")
-    lose_the_writer(app)
-    await app.write(transfer(272, 276))
-    # As the auditors do in their own time. It leaves only the second tombstone.
-    await app.sql(app.writer, f"SET search_path = siteswitch; SELECT retire({NEWER_THAN_ANY}, 0, 1, 10000)")
-    bring_it_back(app)
-    await app.agree(*TABLES)
-    assert await balances(app, *range(272, 276)) == [99, 100, 100, 100]
-    assert conflicts(app) == set(range(272, 276))
-
-
-async def test_giving_up_replays_no_transaction_that_deleted_a_row_of_one_that_is_gone(app):
-    await caught_up(app)
-    app.lab.stall("rows")
-    await app.write(*exchange_a_card(8120, 8121, 280))
-    here, there = (PostgresRows(app.lab.config().places[site].rows[0]) for site in (app.writer, app.standby))
-    await there.copy_in([(await here.history(("table:accounts", str(id_))))[0] for id_ in (282, 283)])
-    await asyncio.gather(here.close(), there.close())
-    lose_the_writer(app)
-    counts = app.must("reconcile", "--give-up-on", app.standby)["counts"]
-    bring_it_back(app)
-    await app.agree(*TABLES)
-    assert (counts["conflict"], await balances(app, *range(280, 284))) == (2, [100] * 4)
-
-
-async def test_rows_that_arrive_in_any_order_are_kept_and_a_failover_leaves_whole_transactions(app):
-    await caught_up(app)
-    app.lab.stall("rows")
-    await app.write(
-        transfer(20, 21),
-        "UPDATE accounts SET owner = 'spare' WHERE id = 22; UPDATE accounts SET owner = '22' WHERE id = 23",
-        transfer(21, 24),
-    )
-    here, there = (PostgresRows(app.lab.config().places[site].rows[0]) for site in (app.writer, app.standby))
-
-    async def copy(*ids):
-        """As an auditor does when replication is slow."""
-        await there.copy_in([(await here.history(("table:accounts", str(id_))))[0] for id_ in ids])
-
+    with pytest.raises(asyncpg.UniqueViolationError):
+        await app.write(f"{transfer(10, 11)}; INSERT INTO accounts (owner) VALUES ('parent')")
+    query = "SELECT t::text FROM accounts t UNION ALL SELECT t::text FROM cards t ORDER BY 1"
+    acknowledged = await app.rows(app.writer, query)
     async with app.guard(app.standby) as standby:
-        await copy(23)
-        with pytest.raises(guard.Unavailable, match="accounts_owner_key"):
+        with pytest.raises(guard.Unavailable, match="deleted"):
             await standby.expect_read()
-        await copy(22)
-        await standby.expect_read()
-    assert await app.rows(app.standby, "SELECT owner FROM accounts WHERE id = 23") == [("22",)]
-    await copy(20, 21, 24)  # It lacks only the first transaction's change to 21.
-    await asyncio.gather(here.close(), there.close())
+    assert await app.rows(app.standby, "SELECT sum(balance), count(*) FROM accounts") == [(30_000, 300)]
 
     lose_the_writer(app)
-    assert await balances(app, 20, 21, 24) == [100, 100, 100]
-    assert {key for _, key in app.report()} == {"20", "21", "22", "23", "24"}
+    assert (await app.rows(app.writer, query), app.report()) == (acknowledged, {})
+    app.lab.resume(*auditors)
+    await app.write(transfer(1, 9))
     bring_it_back(app)
     await app.agree(*TABLES)
-    assert await balances(app, 20, 21, 24) == [99, 100, 101]
+    assert await balances(app, 1, 2, 3, 4, 5, 9, 10) == [98, 100, 101, 99, 101, 101, 100]
 
 
-async def build_on_a_transaction_that_stays_undecided(app, first, second, third):
-    """Its guard dies just after the commit. The next one's fate is known, so an auditor copies that one alone."""
-    await caught_up(app)
-    app.lab.stall("rows")
-    here, there = (PostgresRows(app.lab.config().places[site].rows[0]) for site in (app.writer, app.standby))
+async def test_the_standby_shows_no_part_of_a_transaction_that_trades_many_unique_values(app):
+    done = asyncio.Event()
 
-    async def say_nothing(*_):
-        pass
+    async def look():
+        seen = set()
+        async with app.connect(app.standby) as connection:
+            while not done.is_set():
+                seen.add(tuple(await connection.fetchrow("SELECT sum(balance), count(*) FROM accounts")))
+                await asyncio.sleep(0.002)
+        return seen
 
-    async with app.guard() as dying, app.guard() as healthy, app.connect() as connection:
-        dying.transactions.settle = say_nothing
-        for opened, statements in ((dying, transfer(first, second)), (healthy, transfer(second, third))):
-            async with opened.transaction(connection):
+    expected, looking = (
+        await app.rows(app.writer, "SELECT sum(balance), count(*) FROM accounts"),
+        asyncio.create_task(look()),
+    )
+    mirror = """UPDATE accounts SET owner = '-' || owner WHERE id BETWEEN 50 AND 300;
+                UPDATE accounts SET owner = 350 + owner::integer WHERE id BETWEEN 50 AND 300"""
+    await app.write(*(transfer(n, n + 1) for n in range(20, 30)), mirror)
+    await app.agree(*TABLES)
+    await app.write(mirror)
+    await app.agree(*TABLES)
+    done.set()
+    assert await looking == set(expected)
+
+
+async def leave_two_undecided(app, statements, later):
+    """The first one's guard dies just after the commit. The second builds on it, and so cannot be acknowledged."""
+
+    async def die(*_, **__):
+        raise guard.OutcomeUnknown
+
+    async def commit(opened, statements):
+        with pytest.raises(guard.OutcomeUnknown):
+            async with app.connect(site) as connection, opened.transaction(connection):
                 await connection.execute(statements)
-        await there.copy_in([(await here.history(("table:accounts", str(id_))))[0] for id_ in (second, third)])
-        lose_the_writer(app)
-    await asyncio.gather(here.close(), there.close())
+
+    site = app.writer
+    async with app.guard() as dying, app.guard() as healthy:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Transactions, "conclude", die)
+            await commit(dying, statements)
+        waiting = asyncio.create_task(commit(healthy, later))
+        await asyncio.sleep(0.5)
+        assert not waiting.done()
+        await asyncio.to_thread(lose_the_writer, app)
+        await waiting
 
 
-async def test_a_transaction_is_not_kept_without_an_undecided_one_that_it_built_on(app):
-    await build_on_a_transaction_that_stays_undecided(app, 70, 71, 72)
-    found = await balances(app, 70, 71, 72), {key for _, key in app.report()}
+async def test_undecided_transactions_are_listed_and_undone_with_their_deletes(app):
+    before = await app.agree(*TABLES)
+    await leave_two_undecided(app, f"UPDATE accounts SET id = 9030 WHERE id = 30; {transfer(70, 71)}", transfer(71, 72))
+    assert await app.rows(app.standby, "SELECT id FROM accounts WHERE owner = '30'") == [(9030,)]
+    report = app.report()
+    assert {key: line["finding"] for (_, key), line in report.items()} == dict.fromkeys(
+        ("30", "9030", "70", "71", "72"), "maybe_lost"
+    )
+    assert report["accounts", "30"]["note"] == report["accounts", "70"]["note"] != report["accounts", "72"]["note"]
+    assert bring_it_back(app)["counts"] == {"removed": 5}
+    assert await app.agree(*TABLES) == before
+
+
+async def test_a_site_that_is_given_up_on_undoes_them_when_it_returns(app):
+    before = await app.agree(*TABLES)
+    await leave_two_undecided(app, transfer(60, 61), "INSERT INTO accounts (owner) VALUES ('given up')")
+    app.must("reconcile", outcome="needs_attention")
+    assert app.must("reconcile", "--give-up-on", app.standby)["counts"] == {"removed": 3}
     bring_it_back(app)
-    await app.agree(*TABLES)
-    assert (found, await balances(app, 70, 71, 72)) == (([100, 100, 100], {"70", "71", "72"}), [99, 100, 101])
+    assert await app.agree(*TABLES) == before
 
 
-async def test_giving_up_replays_no_transaction_that_built_on_one_that_is_gone(app):
-    await build_on_a_transaction_that_stays_undecided(app, 73, 74, 75)
-    counts = app.must("reconcile", "--give-up-on", app.standby)["counts"]
+async def test_keepers_hold_values_only_sealed_and_only_until_both_sites_have_them(app):
+    folders = [Path(node["data_dir"]) for node in app.lab.info()["nodes"] if node["role"] == "keeper"]
+    sealed, seal = [], sealing.seal
+
+    def holders(needle):
+        return [folder for folder in folders if any(needle in file.read_bytes() for file in folder.glob("*.*"))]
+
+    async def erased():
+        return not holders(sealed[0][20:52])
+
+    auditors = pause_auditors(app)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(sealing, "seal", lambda *args: sealed.append(seal(*args)) or sealed[-1])
+        await app.write("INSERT INTO cards VALUES (7000, NULL, 'a private note')", "DELETE FROM cards WHERE id = 7000")
+    await asyncio.sleep(2)
+    assert (holders(sealed[0][20:52]), holders(b"private note")) == (folders, [])
+    assert sealing.unseal([sealing.new_key()], b"", sealed[0]) is None
+    app.lab.resume(*auditors)
+    await app.until(erased)
+
+
+async def test_a_large_transaction_holds_up_no_other_and_survives_a_failover(app):
+    """Its rows are added while it has no place in the order. Others commit and are acknowledged during that step."""
+    place, others = Transactions.place, []
+
+    async def place_after_others(journal, version):
+        await app.write(transfer(50, 51), "INSERT INTO cards (note) VALUES ('meanwhile')")
+        others.append(await app.until(lambda: app.rows(app.standby, "SELECT 1 FROM cards WHERE note = 'meanwhile'")))
+        assert await app.rows(app.standby, "SELECT 1 FROM cards WHERE id > 100000") == []
+        return await place(journal, version)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Transactions, "place", place_after_others)
+        await app.write("INSERT INTO cards SELECT n, NULL, md5(n::text) FROM generate_series(100001, 130000) n")
+    lose_the_writer(app)
+    assert others and await app.rows(app.writer, "SELECT count(*) FROM cards WHERE id > 100000") == [(30_000,)]
+    await app.write("DELETE FROM cards WHERE id > 100000 OR note = 'meanwhile'")
     bring_it_back(app)
-    await app.agree(*TABLES)
-    assert (counts, await balances(app, 73, 74, 75)) == ({"given_up": 1, "conflict": 2}, [100, 100, 100])
-
-
-async def test_a_key_change_that_never_committed_loses_no_row(app):
-    await caught_up(app)
-    async with app.guard() as opened:
-        old, new = ("table:accounts", "30"), ("table:accounts", "9030")
-        # The site is lost between the intents and the commit.
-        await opened.transactions.intend([Intent(old, deleted=True, part=1), Intent(new, part=2)])
-        lose_the_writer(app)
-    assert {line["finding"] for line in app.report().values()} == {"maybe_lost"}
-    bring_it_back(app)
-    await app.agree(*TABLES)
-    assert await app.rows(app.writer, "SELECT id FROM accounts WHERE owner = '30'") == [(30,)]
+    assert len(await app.agree("cards")) == 21
 
 
 async def test_a_row_that_its_table_cannot_take_is_reported_and_placed_later(app):
     await app.sql(app.standby, "ALTER TABLE cards ADD CONSTRAINT short CHECK (length(note) < 9)")
     await app.write("INSERT INTO cards VALUES (9000, NULL, 'far too long')", transfer(40, 41))
     await app.until(lambda: app.rows(app.standby, "SELECT FROM accounts WHERE id = 41 AND balance = 101"))
+    async with app.guard(app.standby) as standby:
+        with pytest.raises(guard.Unavailable, match="short"):
+            await standby.expect_read()
     lose_the_writer(app)
     assert (app.report()["cards", "9000"]["finding"], await balances(app, 40, 41)) == ("dangling", [99, 101])
     bring_it_back(app, outcome="needs_attention")
     await app.sql(app.writer, "ALTER TABLE cards DROP CONSTRAINT short")
     await app.agree(*TABLES)
     app.must("reconcile")
-
-
-async def test_a_row_whose_finding_must_stay_open_is_not_replayed_apart_from_its_transaction(app):
-    await app.sql(app.standby, "ALTER TABLE cards ADD CONSTRAINT short CHECK (length(note) < 9) NOT VALID")
-    await app.write("INSERT INTO cards VALUES (9001, NULL, 'far too long')")
-    await app.until(lambda: app.rows(app.standby, "TABLE siteswitch_tables.unplaced"))
-    app.lab.stall("rows")
-    await app.write(f"UPDATE cards SET note = 'paid' WHERE id = 9001; {transfer(42, 43)}")
-    lose_the_writer(app)
-    await app.write("UPDATE accounts SET owner = 'changed since' WHERE id = 42")
-    bring_it_back(app, outcome="needs_attention")
-    await app.sql(app.writer, "ALTER TABLE cards DROP CONSTRAINT short")
-    await app.agree(*TABLES)
-    app.must("reconcile")
-    assert await app.rows(app.writer, "SELECT note FROM cards WHERE id = 9001") == [("far too long",)]
-    lines = app.report()
-    assert {lines[key]["state"] for key in [("cards", "9001"), ("accounts", "42"), ("accounts", "43")]} == {"conflict"}
-    for table, key in [("cards", "9001"), ("accounts", "42"), ("accounts", "43")]:
-        app.must("conflicts", "resolve", f"table:{table}", key, "--keep", "current")
-
-
-async def test_lost_rows_wait_for_a_migration_and_more_than_a_transaction_holds_are_replayed(app):
-    await caught_up(app)
-    app.lab.stall("rows")
-    await app.sql(app.writer, "ALTER TABLE cards ADD colour text")
-    cards = "INSERT INTO cards (account, colour) SELECT 50, 'red' FROM generate_series(1, 3500)"
-    await app.write(*[f"{transfer(50, 51)}; {cards}"] * 3)
-    lose_the_writer(app)
-    assert "cards lacks the column colour" in bring_it_back(app, outcome="needs_attention")["reason"]
-    assert await balances(app, 50, 51) == [100, 100]
-    await app.sql(app.writer, "ALTER TABLE cards ADD colour text")
-    assert app.must("reconcile")["counts"]["restored"] == 10_502
-    assert await balances(app, 50, 51) == [97, 103]
-    assert sum(row.endswith(",red)") for row in await app.agree(*TABLES)) == 10_500
 
 
 async def adopt_another(app, table):
@@ -325,32 +232,30 @@ async def adopt_another(app, table):
     await caught_up(app)
 
 
-async def test_columns_that_are_added_during_a_lag_keep_no_row_out_and_no_lost_value_in(app):
+async def test_columns_that_are_added_meanwhile_keep_no_row_out_and_no_undone_value_in(app):
     await adopt_another(app, "posts")
-    app.lab.stall("rows")
-    await app.write("INSERT INTO posts VALUES (4, 'lost')")
+    auditors = pause_auditors(app)
+    await app.write("INSERT INTO posts VALUES (4, 'late')")
     await app.everywhere(  # As Django does it.
         """ALTER TABLE posts ADD stars integer NOT NULL DEFAULT 3, ADD tags text[] DEFAULT '{a,b}', ADD mood text;
            ALTER TABLE posts ALTER stars DROP DEFAULT, ALTER tags DROP DEFAULT"""
     )
-    await app.write("UPDATE posts SET stars = 5, mood = 'lost' WHERE id IN (1, 2)")
-    lose_the_writer(app)
+    await leave_two_undecided(app, *(f"UPDATE posts SET stars = 5, mood = 'lost' WHERE id = {n}" for n in (1, 2)))
+    app.lab.resume(*auditors)
     await app.write("UPDATE posts SET words = 'new' WHERE id = 2")
     bring_it_back(app)
-    await caught_up(app)
-    words = {1: "old", 2: "new", 3: "old", 4: "lost"}
-    for site in (app.writer, app.standby):
-        rows = await app.rows(site, "SELECT * FROM posts ORDER BY id")
-        assert rows == [(id_, text, 3, ["a", "b"], None) for id_, text in words.items()]
-    assert conflicts(app) == {1, 2}
+    await app.agree("posts")
+    words = {1: "old", 2: "new", 3: "old", 4: "late"}
+    rows = await app.rows(app.writer, "SELECT * FROM posts ORDER BY id")
+    assert rows == [(id_, text, 3, ["a", "b"], None) for id_, text in words.items()]
 
 
 async def test_adopt_does_not_overwrite_a_value_that_arrived_under_its_column_s_old_name(app):
     await adopt_another(app, "drafts")
-    app.lab.stall("rows")
+    auditors = pause_auditors(app)
     await app.write("UPDATE drafts SET words = 'new' WHERE id = 1")
     await app.everywhere("ALTER TABLE drafts RENAME words TO text")
-    app.lab.unstall("rows")
+    app.lab.resume(*auditors)
     await app.until(lambda: app.rows(app.standby, "TABLE siteswitch_tables.unplaced"))
     lose_the_writer(app)
     reason = bring_it_back(app, outcome="needs_attention")["reason"]
@@ -367,34 +272,6 @@ async def test_adopt_does_not_overwrite_a_value_that_arrived_under_its_column_s_
     app.must("reconcile")
     app.must("adopt")
     assert await app.agree("drafts") == ["(1,new)", "(2,old)", "(3,old)"]
-
-
-async def test_a_dropped_column_is_left_out_of_a_replay_and_a_renamed_one_is_not(app):
-    await adopt_another(app, "memos")
-    app.lab.stall("rows")
-    await app.write("INSERT INTO memos VALUES (4, 'lost')", "UPDATE drafts SET text = 'lost' WHERE id = 2")
-    lose_the_writer(app)
-    await app.everywhere("ALTER TABLE memos DROP words; ALTER TABLE drafts RENAME text TO body")
-    assert "drafts lacks the column text" in bring_it_back(app, outcome="needs_attention")["reason"]
-    assert await app.agree("memos") == ["(1)", "(2)", "(3)", "(4)"]
-
-    await app.sql(app.writer, "ALTER TABLE drafts RENAME body TO text")
-    app.must("reconcile")
-    await app.sql(app.writer, "ALTER TABLE drafts RENAME text TO body")
-    app.must("adopt")
-    assert await app.agree("drafts") == ["(1,new)", "(2,lost)", "(3,old)"]
-
-
-async def test_a_site_that_is_given_up_on_drops_its_lost_transactions_when_it_returns(app):
-    await caught_up(app)
-    before = await app.agree(*TABLES)
-    app.lab.stall("rows")
-    await app.write(f"{transfer(60, 61)}; INSERT INTO accounts (owner) VALUES ('given up')")
-    lose_the_writer(app)
-    app.must("reconcile", outcome="needs_attention")
-    assert app.must("reconcile", "--give-up-on", app.standby)["counts"] == {"given_up": 3}
-    bring_it_back(app)
-    assert await app.agree(*TABLES) == before
 
 
 async def test_money_is_conserved_through_a_switch_and_a_killed_site_under_load(app):
@@ -441,8 +318,7 @@ async def test_money_is_conserved_through_a_switch_and_a_killed_site_under_load(
         before = set(acknowledged)
         await asyncio.to_thread(app.fail_over)
         assert await app.rows(app.writer, total) == expected
-        missing = before - await cards()
-        assert missing and missing <= {int(key) for table, key in app.report() if table == "cards"}
+        assert before <= await cards()
         app.lab.lag("rows", 0)
         app.lab.unstall("rows")
         await asyncio.to_thread(app.lab.start, lost_site)
@@ -451,7 +327,37 @@ async def test_money_is_conserved_through_a_switch_and_a_killed_site_under_load(
         await clients
     await app.agree(*TABLES)
     assert await app.rows(app.writer, total) == expected
-    conflicts = {
-        int(key) for (table, key), line in app.report().items() if line["state"] == "conflict" and table == "cards"
-    }
-    assert acknowledged - await cards() <= conflicts
+    assert (acknowledged - await cards(), conflicts(app)) == (set(), set())
+
+
+async def test_what_a_site_wrote_alone_is_kept_as_conflicts(app):
+    await caught_up(app)
+    lone, other = app.writer, app.standby
+    for place in (other, "witness"):
+        app.lab.cut(lone, place)
+    confirm = "--confirm-down", other, "--confirm-down", "witness"
+    await asyncio.sleep(3)
+    app.lab.run("failover", "--to", lone, "--via", lone, *confirm)
+    await app.write(
+        transfer(80, 81), "INSERT INTO accounts VALUES (9100, 'taken'); INSERT INTO cards VALUES (9100, 9100)"
+    )
+    app.lab.kill(lone)
+    app.writer = app.lab.run("failover", "--to", other, "--via", other, "--confirm-down", lone)[1]["writer"]
+    await app.write("INSERT INTO accounts VALUES (9101, 'taken')")
+    app.lab.heal()
+    app.lab.start(lone)
+    app.rejoin()
+    await app.agree(*TABLES)
+    assert await balances(app, 80, 81) == [100, 100]
+    assert conflicts(app) == {("accounts", "80"), ("accounts", "81"), ("accounts", "9100"), ("cards", "9100")}
+    assert "stranded writes" in app.must("adopt", "--remove", outcome="refused")["problems"][0]
+
+    def keep(table, outcome="done"):
+        return app.must("conflicts", "resolve", f"table:{table}", "9100", "--keep", "stranded", outcome=outcome)
+
+    assert "accounts_owner_key" in keep("accounts", "refused")["reason"]
+    assert "cards_account_fkey" in keep("cards", "refused")["reason"]
+    await app.write("UPDATE accounts SET owner = 'moved' WHERE id = 9101")
+    keep("accounts")
+    keep("cards")
+    assert {"(9100,taken,100)", "(9100,9100,)"} <= set(await app.agree(*TABLES))

@@ -15,11 +15,12 @@ from siteswitch.operations import rejoin
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Failover, Rejoin, Switch
 from siteswitch.protocol.election import Candidate
-from siteswitch.protocol.journal import Intent
-from siteswitch.protocol.keys import Condition, Revision, Write
+from siteswitch.protocol.keys import Condition
+from siteswitch.protocol.transactions import Order
 from siteswitch.recovery.report import examine
 from siteswitch.scribe import drain, promotion
 from siteswitch.scribe.promotion import Promotion
+from siteswitch_lab.simulation.application import transact
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -112,8 +113,8 @@ def no_return_of_collected_revisions(patch):
     patch(rejoin, "_return_collected", nothing)
 
 
-def no_undoing_of_later_transactions(patch):
-    patch(promotion, "cut_off", lambda *_: [])
+def no_order_of_transactions(patch):
+    patch(Order, "place", lambda *_: None)
 
 
 @asynccontextmanager
@@ -267,17 +268,13 @@ async def fail_over_to_a_restored_standby(world, clients, faults, operator):
         await asyncio.sleep(0.01)
 
 
-async def fail_over_with_transactions_copied_out_of_order(world, clients, faults, operator):
-    [east], [west] = (site.rows for site in world.storage.sites.values())
-    transactions = world.services["east-web-0"].transactions
-    with faults.lagging("rows", 30):
-        for name in ("undecided", "copied"):
-            version, floors = await world.ask("east-web-0", transactions.intend([Intent(("page", name), part=1)]), 5)
-            world.transactions.append(range(version, version + 1))
-            await east.commit([Write(revision := Revision(("page", name), version))], floors)
-        await west.copy_in([revision])
-        with faults.stopped("east"):
-            await operator.order(Failover("west"))
+async def fail_over_behind_an_undecided_transaction(world, clients, faults, operator):
+    await transact(world, "east-web-0", ["row-0", "row-1"], tells=False)
+    later = asyncio.create_task(transact(world, "east-web-0", ["row-1", "row-2"]))
+    await asyncio.sleep(1)
+    with faults.stopped("east"):
+        await operator.order(Failover("west"))
+    await later
 
 
 @pytest.mark.parametrize(
@@ -297,7 +294,7 @@ async def fail_over_with_transactions_copied_out_of_order(world, clients, faults
         (no_wait_for_a_lone_site, restart_two_places_while_the_third_goes_on, "one_writer"),
         (no_rivals_for_a_delete, resend_two_deletes_of_one_version, "writes_once"),
         (no_return_of_collected_revisions, fail_over_to_a_restored_standby, "no_wrong_data"),
-        (no_undoing_of_later_transactions, fail_over_with_transactions_copied_out_of_order, "no_wrong_data"),
+        (no_order_of_transactions, fail_over_behind_an_undecided_transaction, "whole_transactions"),
     ],
 )
 def test_a_promise_holds_with_its_safeguard_and_breaks_without(monkeypatch, remove, script, promise):

@@ -18,9 +18,10 @@ import pytest
 from siteswitch.config import RowsConfig, Secret
 from siteswitch.guard import OutcomeUnknown, transactions
 from siteswitch.protocol.cases import Finding
-from siteswitch.protocol.journal import Fate, Intent, Loss
+from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Body, Condition, Result, Revision, Write
 from siteswitch.protocol.versions import pack
+from siteswitch.runtime import sealing
 from siteswitch.stores.base import Floors, Garbage, NotSent, StoreError
 from siteswitch.stores.postgres import PostgresCasebook, PostgresRows, columns
 from siteswitch_lab import binaries, processes
@@ -313,14 +314,13 @@ async def test_nor_is_an_applications_transaction(east, driver):
     oid = await east.sql("CREATE TABLE public.t (id integer PRIMARY KEY)", "SELECT 'public.t'::regclass::oid")
     await east.rows.tables.install()
     await east.rows.tables.call("take", str(oid), "table:t", True, True, 0)
-    fates = []
+    steps = []
 
-    class Journal:
-        async def intend(self, intents):
-            return revision().version, NO_FLOORS
-
-        async def settle(self, first, count, fate):
-            fates.append(fate)
+    async def on_loop(step):
+        """In place of the journal."""
+        name = getattr(step, "func", step).__name__
+        steps.append(name)
+        return sealing.new_key() if name == "prepare" else (revision().version, NO_FLOORS)
 
     connect = asyncpg.connect if driver == "asyncpg" else psycopg.AsyncConnection.connect
     connection = await connect(f"{url(east.port)}?client_encoding=utf8", password=PASSWORD)
@@ -328,13 +328,13 @@ async def test_nor_is_an_applications_transaction(east, driver):
     async def insert(number):
         await transactions.begin(connection)
         await connection.execute(f"SET client_min_messages = error; INSERT INTO public.t VALUES ({number})")
-        return await transactions.commit(connection, lambda step: step(Journal()))
+        return await transactions.commit(connection, on_loop)
 
     assert await insert(1)
     await lose_the_replica(east)
     with pytest.raises(OutcomeUnknown, match="replica may lack it"):
         await cut_short(east, insert(2))
-    assert fates == [Fate.COMMITTED]
+    assert steps == ["prepare", "intend", "conclude", "prepare", "intend"]
     await connection.close()
 
 

@@ -12,7 +12,8 @@ from functools import partial
 
 from siteswitch.adoption.checks import chosen_tables
 from siteswitch.adoption.job import Job, Refusal, patiently
-from siteswitch.guard.transactions import Transactions, check_name
+from siteswitch.guard.carrying import Transactions
+from siteswitch.guard.transactions import check_name
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import LOST
 from siteswitch.protocol.journal import Fate, Intent
@@ -140,7 +141,7 @@ async def _copy(job: Job, kind: str) -> None:
     journal, sent = Transactions(job.site, job.writer), deque[Version]()
 
     async def copy(names: Sequence[str]) -> None:
-        first, floors = await journal.intend([Intent((kind, name)) for name in names])
+        first, floors = await journal.intend_copies([Intent((kind, name)) for name in names])
         used = await job.here.call("copy_rows", kind, names, first, floors.tombstones, floors.rows)
         committed = set(used or ())
         fates = [(v, Fate.COMMITTED if v in committed else Fate.REFUSED) for v in range(first, first + len(names))]

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import secrets
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
 from siteswitch.guard.errors import OutcomeUnknown, Unavailable, WrongSite
@@ -11,7 +11,7 @@ from siteswitch.guard.lease import Lease
 from siteswitch.network.calls import NotDelivered, Restarting, Unreachable
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
-from siteswitch.protocol.messages.scribes import Admitted, Intend, Settle
+from siteswitch.protocol.messages.scribes import Admitted, Carry, Intend, Settle
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
@@ -75,7 +75,7 @@ class Admission:
         for scribe in self._scribes:
             self._site.tasks.spawn(self._site.network.call(scribe, call, 1.0))
 
-    async def admit(self, intents: list[Intent]) -> Sequence[Version]:
+    async def admit(self, intents: list[Intent], call: Callable[..., Intend | Carry] = Intend) -> Sequence[Version]:
         site, started = self._site, clock.now()
         patience_s = _NO_SCRIBE_S
         while clock.now() - started < patience_s:
@@ -83,7 +83,7 @@ class Admission:
             for scribe in self._candidates():
                 attempt = f"{self._name} {next(self._attempts)}" if intents and intents[0].deleted else ""
                 try:
-                    reply = await self._ask(scribe, Intend(intents, attempt))
+                    reply = await self._ask(scribe, call(intents, attempt))
                     answer = reply.answer
                 except Unreachable as error:
                     answer = "not_me" if isinstance(error, NotDelivered) else "unknown"
@@ -107,7 +107,7 @@ class Admission:
             await asyncio.sleep(0.02)
         raise Unavailable("No scribe at this site is in office.")
 
-    async def _ask(self, scribe: str, call: Intend) -> Admitted:
+    async def _ask(self, scribe: str, call: Intend | Carry) -> Admitted:
         """A frozen scribe is not waited for once a spare has taken its place."""
         before = self._holder.state
         asking = self._site.tasks.spawn(self._site.network.call(scribe, call, _CALL_S))

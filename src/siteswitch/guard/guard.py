@@ -10,12 +10,13 @@ import msgspec
 
 from siteswitch.config import Config
 from siteswitch.guard import transactions
+from siteswitch.guard.carrying import Transactions
 from siteswitch.guard.crowds import Crowds
 from siteswitch.guard.errors import InvalidRequest, asking_the_database
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.pooling import through_relays
 from siteswitch.guard.reads import Found, Reader
-from siteswitch.guard.transactions import Transaction, Transactions
+from siteswitch.guard.transactions import Transaction
 from siteswitch.guard.views import View, Viewer
 from siteswitch.guard.writes import Receipt, Writer
 from siteswitch.payload import Payload

@@ -14,9 +14,10 @@ import uvloop
 
 from siteswitch.config import Config
 from siteswitch.guard import transactions
+from siteswitch.guard.carrying import Transactions
 from siteswitch.guard.errors import OutcomeUnknown, Unavailable
 from siteswitch.guard.guard import Guard, connect
-from siteswitch.guard.transactions import Transaction, Transactions, blocking
+from siteswitch.guard.transactions import Transaction, blocking
 from siteswitch.protocol.versions import Version
 
 P = ParamSpec("P")

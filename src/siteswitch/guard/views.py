@@ -1,6 +1,7 @@
 """The read check for an application that reads its own tables: may it believe this site's database just now?
 
-It cannot lay the remembered deletes over each answer, as `reads` does, so it has the database apply them first.
+It cannot lay the remembered deletes over each answer, as `reads` does, so it waits until the database has their
+transactions.
 """
 
 import asyncio
@@ -62,11 +63,10 @@ class Viewer:
             if not problem:
                 if not rows:
                     break
-                await site.stores.rows[0].apply(rows)
-                problem = "This site's database has not applied a delete."
+                problem = "This site's database has not yet applied a transaction that deleted."
             if clock.now() > deadline or standing.unfilled:
                 raise Unavailable(problem)
-            await asyncio.sleep(0 if rows else 0.02)
+            await asyncio.sleep(0.01)
         era = f"{state.operation}.{state.promoted:d}.{state.sites[site.name].required.get('rows', 0)}"
         unsure = {delete.key[0]: secrets.token_hex(8) for delete in unapplied}
         return [View(era, (standing.tokens or {}) | unsure)] * len(askers)

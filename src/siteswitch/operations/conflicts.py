@@ -14,7 +14,7 @@ from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.repair.means import Means, repair_writer, request_for
-from siteswitch.recovery.repair.tables import change_for, write_rows
+from siteswitch.recovery.repair.rows import keep_row
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores
@@ -125,7 +125,7 @@ async def _keep_stranded(site: Site, order: cases.Resolve) -> Version:
     try:
         with repair_writer(site) as writer:
             if is_row(key) and not order.dry_run:
-                await write_rows(site, writer, [[change_for(revision, head.version + 1 if head else 1, request, 0)]])
+                await keep_row(site, writer, revision, head.version if head else 0)
             elif not order.dry_run:
                 # It is a new write, so it lists keys as they are now. The versions that it saw may be given up.
                 await writer.write(Write(revision, unchanged, request), body, [link.key for link in revision.links])

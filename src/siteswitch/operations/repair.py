@@ -12,7 +12,7 @@ from siteswitch.protocol.messages.recovery import Repair
 from siteswitch.protocol.transactions import is_row
 from siteswitch.recovery.repair.links import unlink
 from siteswitch.recovery.repair.means import Means, repair_writer
-from siteswitch.recovery.repair.tables import RowsRepairer
+from siteswitch.recovery.repair.rows import repair_rows
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import each_streamed, together
@@ -37,7 +37,7 @@ async def repair_all(run: Run, peer: Stores | None, operations: set[str], *, giv
     The operations that the findings belong to are added to `operations`. Returns what keeps a row out of an adopted
     table, if anything.
     """
-    site, before, obstacle = run.site, None, ""
+    site, before = run.site, None
     crew = Crew(site)
 
     def repair(findings: list[Finding]) -> Awaitable[list[Finding]]:
@@ -50,12 +50,14 @@ async def repair_all(run: Run, peer: Stores | None, operations: set[str], *, giv
                 run.step(REPAIR, before := count)
                 await crew.muster()
                 await _pass(run, repair, crew.at_once, operations)
-                obstacle = await _repair_rows(means, operations)
+                await _repair_rows(means, operations)
             if count:
                 await _pass(run, partial(unlink, means), _FILES_PAGES_AT_ONCE, operations)
     except WrongSite as error:
         raise Ended("needs_attention", "Writes moved during the repair.", "Run `reconcile` again.") from error
-    return obstacle
+    tables = site.stores.tables()
+    misfit = (await tables.standing()).misfit if tables and count else ""
+    return misfit and f"at {site.name}, {misfit}"
 
 
 async def _pass(run: Run, repair: _Repair, at_once: int, operations: set[str]) -> None:
@@ -77,13 +79,10 @@ async def _pass(run: Run, repair: _Repair, at_once: int, operations: set[str]) -
     )
 
 
-async def _repair_rows(means: Means, operations: set[str]) -> str:
-    """In one step, or a part of a transaction could be replayed later."""
+async def _repair_rows(means: Means, operations: set[str]) -> None:
     tables = [kind for kind in await _open_kinds(means.site) if is_row((kind, ""))]
-    repairer = RowsRepairer(means)
-    if findings := [finding async for page in _open_pages(means.site, tables, _PAGE) for finding in page]:
-        await _work(means.site, repairer.repair, findings, operations)
-    return repairer.obstacle
+    work = partial(_work, means.site, partial(repair_rows, means), operations=operations)
+    await each_streamed(_open_pages(means.site, tables, _PAGE), work, _FILES_PAGES_AT_ONCE)
 
 
 async def _work(site: Site, repair: _Repair, findings: list[Finding], operations: set[str]) -> None:

@@ -173,16 +173,13 @@ class Ballot:
         since, theirs = whole_through(state.sites[site].marks), state.sites[peer]
         overcollected = theirs.overcollected or state.sites[site].standing != "member" or bool(self.doubt)
         pulses = state.pulses if state.writer == peer and state.pulses else theirs.pulses
-        undoable = state.failover.undoable if state.failover and not state.promoted else None
         return replace(
             state,
             writer=site,
             cause="failover",
             operation=operation,
             sites={**state.sites, peer: replace(theirs, standing="fenced", overcollected=overcollected, pulses=pulses)},
-            failover=PendingFailover(
-                operation, state.opened, self.doubt, since=since, stayed=stayed, undoable=undoable
-            ),
+            failover=PendingFailover(operation, state.opened, self.doubt, since=since, stayed=stayed),
             pulses=state.pulses if stayed else state.sites[site].pulses,
             voids=(*state.voids, (base, state.opened)) if self.doubt else state.voids,
         )

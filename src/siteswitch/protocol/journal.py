@@ -121,9 +121,6 @@ class PendingFailover(Struct, frozen=True):
     """The new site's lowest watermark as the old one was sealed. The report covers the intents above it."""
     stayed: bool = False
     """The writer did not change, so its own database can say how each open intent ended."""
-    undoable: Version | None = None
-    """The rows' watermark at the first try to promote. Each try may have lost some transactions above it, and left the
-    later ones to the next, even if that is another failover's."""
 
 
 class SiteState(Struct, frozen=True):

@@ -20,10 +20,10 @@ from siteswitch.journal.feed import PACE_S, Feed
 from siteswitch.protocol.journal import Intent, Lane
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.scribes import Distrust
-from siteswitch.protocol.transactions import transaction_of
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch.replication.ensure import BACKLOG, ensure, rest_s
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
+from siteswitch.replication.transactions import apply_transactions
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import FAULTS
@@ -124,8 +124,7 @@ class Follower:
                     # Copying is several times quicker. The stream would stay behind, bringing rows that are here.
                     skipped_to = site.journal.tip.last
                     site.tasks.spawn(self._rows.follow(site.peer.rows[self._shard], from_now=True))
-                # A failover undoes only what is above the mark, so the mark must never divide a transaction.
-                done = transaction_of(waiting[0]) - 1 if waiting else batch.through
+                done = waiting[0].version - 1 if waiting else batch.through
                 if not await self._advance(min(batch.through, done), life):
                     return
                 if not due:
@@ -155,6 +154,10 @@ class Follower:
     async def _take_step(self, batch: Batch, step: list[Intent]) -> int:
         """Returns how many writes it had to copy."""
         site = self._site
+        if batch.transactions and self.lane in ("tombstones", "rows"):  # Either mark vouches for them.
+            self._doing = "applying transactions of adopted tables"
+            await ensure(site, "rows", await apply_transactions(site, batch.transactions), PACE_S)
+            batch.transactions = []
         if self.lane == "tombstones":
             self._doing = "applying deletes and losses"
             await apply_tombstones(site.stores, batch)

@@ -12,7 +12,6 @@ from siteswitch.protocol.cases import Finding, promotion_notes
 from siteswitch.protocol.journal import Fate, Intent, Loss, whole_through
 from siteswitch.protocol.keys import Key, Result, Revision, Write
 from siteswitch.protocol.ledger import Batch, Ledger
-from siteswitch.protocol.transactions import cut_off, transaction_of
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.rows import missing_rows
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
@@ -81,10 +80,6 @@ class Promotion:
         self._notes = promotion_notes(self._failover.operation)
         self._failed_caches: set[str] = set()
         self._arrived: Version = 0
-        self._undoable: Version = 0
-        self._rows: list[Intent] = []
-        self._lost_rows: list[Loss] = []
-        """Of applications' transactions, above `_undoable`."""
         self._set_aside: set[Version] = set()
         """Losses that were applied as soon as they were safe, and have yet to come back through the journal."""
         self._rivals: dict[Key, list[Intent]] = defaultdict(list)
@@ -96,18 +91,17 @@ class Promotion:
         """Returns the cache nodes that could not be reached."""
         site, term, stores = self._site, self._term, self._site.stores
         lives, marks = await stores.lives(), await stores.proven_marks()
-        self._arrived, earlier = marks["rows"], self._failover.undoable
-        self._undoable = self._arrived if earlier is None else min(self._arrived, earlier)
+        self._arrived = marks["rows"]
         if self._arrived < term.state.sites[site.name].rows_floor:
             term.amend_site(site.peer_name, overcollected=True)  # It trusted marks that these rows have gone back on.
         if marks["cache"] < site.journal.tip.start:
             self._failed_caches = {cache_name(index) for index in range(len(stores.caches))}
-        lowest = min(marks["tombstones"], self._undoable, marks["cache"], term.state.settled)
+        lowest = min(marks["tombstones"], self._arrived, marks["cache"], term.state.settled)
         since = max(site.journal.tip.start, lowest)
         # After an earlier try, the auditors may have moved the marks past its losses.
         window = min(since, whole_through(marks), self._failover.since)
         # With this the controller can begin to read for its report.
-        term.amend(failover=replace(self._failover, since=max(site.journal.tip.start, window), undoable=self._undoable))
+        term.amend(failover=replace(self._failover, since=max(site.journal.tip.start, window)))
         ledger = Ledger(since)
 
         async def take(batch: Batch) -> None:
@@ -119,7 +113,6 @@ class Promotion:
         term.inherit(ledger.open.values())
         undecided = [intent for intent, _ in term.open.values()]
         await (settle(site, term, undecided) if self._failover.stayed else self._decide(undecided))
-        term.lose(cut_off(self._rows, self._lost_rows))
         # These last come back through the journal like everyone else's, so they are safe before any row is undone.
         await self._replay(ledger, end := term.amend(), self._take)
         # If this scribe has been replaced meanwhile, the ledger has read on among another's open intents.
@@ -157,11 +150,9 @@ class Promotion:
         stores = self._site.stores
         # A row below its mark did arrive, and may have been collected since.
         missing = await missing_rows(stores, [intent for intent in batch.committed if intent.version > self._arrived])
-        self._lose(losses := [Loss(intent, certain=True) for intent in missing if not intent.deleted])
+        self._term.lose(losses := [Loss(intent, certain=True) for intent in missing if not intent.deleted])
         self._answered.update(loss.intent.request for loss in losses if loss.intent.request)
         recorded = self._term.last.version
-        self._rows += [intent for intent in batch.committed if intent.part and intent.version > self._undoable]
-        self._lost_rows += [loss for loss in batch.losses if loss.intent.part and loss.intent.version > self._undoable]
         absent = {intent.version for intent in missing if not intent.deleted}
         batch.committed = [intent for intent in batch.committed if intent.version not in absent]
         await stores.casebook.record(
@@ -186,21 +177,16 @@ class Promotion:
             if write.key in keys:
                 self._rivals[write.key].append(write)
 
-    def _lose(self, losses: list[Loss]) -> None:
-        self._term.lose(losses)
-        self._lost_rows += [loss for loss in losses if loss.intent.part]
-
     async def _decide(self, intents: list[Intent]) -> None:
         """The old site never said how these ended."""
         stores = self._site.stores
         self._term.decide((intent.version, Fate.UNKNOWN) for intent in intents if intent.names)
         intents = [intent for intent in intents if not intent.names]
         here = {revision.version for revision in await stores.revisions(objects_of(intents))}
-        begun = {transaction_of(intent) for intent in intents if intent.version in here}
         fates: dict[Version, Fate] = {}
 
         async def decide(intent: Intent) -> None:
-            if transaction_of(intent) in begun:
+            if intent.version in here:
                 fates[intent.version] = Fate.COMMITTED
             elif intent.part:
                 fates[intent.version] = Fate.UNKNOWN
@@ -214,13 +200,10 @@ class Promotion:
         self._note_rivals(intents, possible)
         for intent in intents:
             # Either it or its rival may have been acknowledged. So it is applied, but no resend is told of a success.
-            guessed = fates[intent.version] == Fate.COMMITTED and transaction_of(intent) not in begun
+            guessed = fates[intent.version] == Fate.COMMITTED and intent.version not in here
             if guessed and any(_excludes(intent, other) for other in self._rivals[intent.key]):
                 fates[intent.version] = Fate.PRESUMED
-        self._lose([Loss(intent, certain=False) for intent in intents if fates[intent.version] == Fate.UNKNOWN])
-        rows = [intent for intent in intents if intent.part and fates[intent.version] == Fate.COMMITTED]
-        self._lose([Loss(intent, certain=True) for intent in rows if intent.version not in here and not intent.deleted])
-        self._rows += rows
+        self._term.lose([Loss(intent, certain=False) for intent in intents if fates[intent.version] == Fate.UNKNOWN])
         self._term.decide(fates.items())
 
     async def _known_refused(self, intent: Intent) -> bool:

@@ -1,17 +1,81 @@
-"""An application that commits transactions of several rows. Their keys are new, so no client's write meets them."""
+"""An application with an adopted table. Its transactions share rows, delete them, and build on what they have read."""
 
 import asyncio
 import contextlib
-import itertools
+import random
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import Any, Literal
 
-from siteswitch.guard import Guard, Refused
-from siteswitch.protocol.journal import Fate, Intent
-from siteswitch.protocol.keys import Key, Revision, Write
+from siteswitch.guard import OutcomeUnknown, Refused, carrying
+from siteswitch.protocol.cases import LOST
+from siteswitch.protocol.keys import Key, Revision
+from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch.runtime.faults import FAULTS
+from siteswitch.stores.base import Floors
+from siteswitch_lab.simulation.stores.rows import MemoryRows
 from siteswitch_lab.simulation.world import Gone, World
 
-_PER_SECOND = 3
-_PATIENCE_SECONDS = 5.0
+KIND = "table:rows"
+_NAMES = [f"row-{number}" for number in range(12)]
+_PER_SECOND = 4
+_PATIENCE_SECONDS = 20.0
+_LOOK_SECONDS = 0.05
+
+
+@dataclass
+class Transaction:
+    """The database's side, as `carrying.Pending`. In place of row locks, it fails if its rows have changed."""
+
+    database: Any
+    rows: list[carrying.Row]
+    built_on: dict[Key, Version]
+    tells: bool = True
+    """If not, its connection fails as it commits."""
+    revisions: list[Revision] = field(default_factory=list)
+    """Those of its last try."""
+    outcome: Literal["unknown", "acknowledged", "refused"] = "unknown"
+    _in_doubt: bool = False
+
+    async def add(self, first: Version) -> bool:
+        await asyncio.sleep(0.5)
+        return True
+
+    async def seal(self, first: Version, floors: Floors, *, added: bool) -> bool:
+        self.revisions = [Revision((k, name), v, not data, data) for v, (k, name, data) in enumerate(self.rows, first)]
+        self._in_doubt = True
+        sealed: bool | None = await self.database.commit_whole(self.revisions, self.built_on, floors)
+        self._in_doubt = False
+        if sealed is None:
+            raise Refused("Another transaction has changed its rows.")
+        return sealed
+
+    async def commit(self) -> None:
+        if not self.tells:
+            raise OutcomeUnknown("The connection was lost.")
+
+    async def roll_back(self) -> bool:
+        return not self._in_doubt
+
+
+async def transact(
+    world: World, web: str, names: Sequence[str], *, deletes: int = 0, reads: Sequence[str] = (), tells: bool = True
+) -> Transaction:
+    """The first `deletes` of its rows are deleted."""
+    site, number = world.nodes[web][0], len(world.transactions)
+    heads = {(KIND, name): world.storage.sites[site].rows[0].head((KIND, name)) for name in (*names, *reads)}
+    rows = [(KIND, name, b"" if index < deletes else b"secret %d" % number) for index, name in enumerate(names)]
+    built_on = {key: head.version if head else 0 for key, head in heads.items()}
+    world.transactions.append(transaction := Transaction(world.storage.connect(site).rows[0], rows, built_on, tells))
+    with contextlib.suppress(OutcomeUnknown, Gone, *FAULTS):
+        try:
+            if guard := world.services.get(web):
+                steps = carrying.carry(transaction, rows, lambda step: step(guard.transactions))
+                await world.ask(web, steps, _PATIENCE_SECONDS)
+                transaction.outcome = "acknowledged"
+        except Refused:
+            transaction.outcome = "refused"
+    return transaction
 
 
 async def run_application(world: World) -> None:
@@ -19,23 +83,83 @@ async def run_application(world: World) -> None:
     dice, asked = world.dice("application"), []
     if world.layout.shards > 1 or dice.random() < 0.5:
         return
-
-    async def commit(site: str, guard: Guard, keys: list[Key], tells_fate: bool) -> None:
-        intents = [Intent(key, part=part) for part, key in enumerate(keys, 1)]
-        first, floors = await guard.transactions.intend(intents)
-        writes = [Write(Revision(key, version)) for version, key in enumerate(keys, first)]
-        world.transactions.append(range(first, first + len(keys)))
-        [verdict, *_] = await world.storage.connect(site).rows[0].commit(writes, floors)
-        if tells_fate:
-            await guard.transactions.settle(first, len(keys), Fate.COMMITTED if verdict.committed else Fate.REFUSED)
-
-    async def ask(name: str, keys: list[Key]) -> None:
-        with contextlib.suppress(Refused, Gone, *FAULTS):
-            if guard := world.services.get(name):
-                await world.ask(name, commit(world.nodes[name][0], guard, keys, dice.random() < 0.9), _PATIENCE_SECONDS)
-
-    for number in itertools.count():
+    carrying.SMALL_ROWS, carrying.PIECE_BYTES = 3, 64  # So that some count as large. The run has its own process.
+    asked.append(asyncio.create_task(watch_tables(world)))
+    while True:
         await asyncio.sleep(dice.expovariate(_PER_SECOND))
         if state := world.state():
-            keys = [("page", f"row-{number}-{part}") for part in range(dice.randint(1, 3))]
-            asked.append(asyncio.create_task(ask(dice.choice(world.named(state.writer, "web")), keys)))
+            asked.append(
+                asyncio.create_task(_any_transaction(world, dice.choice(world.named(state.writer, "web")), dice))
+            )
+
+
+async def _any_transaction(world: World, web: str, dice: random.Random) -> None:
+    read, *names = dice.sample(_NAMES, dice.randint(2, 5))
+    await transact(world, web, names, deletes=int(dice.random() < 0.2), reads=[read], tells=dice.random() < 0.97)
+
+
+async def watch_tables(world: World) -> None:
+    """At every moment, a site that serves shows whole transactions, and a writer all those of earlier epochs."""
+    while True:
+        await asyncio.sleep(_LOOK_SECONDS)
+        state, sites = world.state(), world.storage.sites
+        if not state or state.voids or any(site.rows[0].restores for site in sites.values()):
+            continue
+        for name, site in sites.items():
+            rows = site.rows[0]
+            faults = [why for _, why in _broken(world, rows)] if state.sites[name].standing == "member" else []
+            if rows.tables.writable and state.writer == name and state.epoch == rows.tables.epoch:
+                faults += [why for r, why in _lacking(world, rows) if epoch_of(r.version) < state.epoch]
+            if faults:
+                return world.events.offend("whole_transactions", f"at {name}, {faults[0]}")
+
+
+def _has(rows: MemoryRows, key: Key, version: Version) -> bool:
+    head = rows.head(key)
+    return not version or bool(head and head.version >= version and version not in rows.tables.losses)
+
+
+def _broken(world: World, rows: MemoryRows) -> Iterator[tuple[Key, str]]:
+    """The rows that are older than a transaction that the table shows had left them, or had seen them."""
+    shown = {head.version for name in _NAMES if (head := rows.head((KIND, name)))}
+    for transaction in world.transactions:
+        if any(revision.version in shown for revision in transaction.revisions):
+            first = show(transaction.revisions[0].version)
+            for key, version in (*transaction.built_on.items(), *((r.key, r.version) for r in transaction.revisions)):
+                if not _has(rows, key, version):
+                    yield key, f"transaction {first} is kept without {key[1]} {show(version)}"
+
+
+def _lacking(world: World, rows: MemoryRows) -> Iterator[tuple[Revision, str]]:
+    for transaction in world.transactions:
+        for revision in transaction.revisions if transaction.outcome == "acknowledged" else ():
+            if not _has(rows, revision.key, revision.version):
+                yield revision, f"{revision.key[1]} {show(revision.version)} was acknowledged, and is not there"
+
+
+def offences(world: World) -> Iterator[str]:
+    """Once all has settled. Only a void range or a restored database can cost a transaction, and never unlisted."""
+    state, sites = world.state(), world.storage.sites
+    if not state or not world.transactions:
+        return
+    findings = [f for site in sites.values() for f in site.findings() if f.key[0] == KIND and f.finding in LOST]
+    excused = state.voids or any(site.rows[0].restores for site in sites.values())
+    listed = {finding.key for finding in findings} if excused else set()
+    for name, site in sites.items():
+        rows = site.rows[0]
+        for key, why in (*_broken(world, rows), *((r.key, why) for r, why in _lacking(world, rows))):
+            if key not in listed:
+                yield f"at {name}, {why}"
+        for transaction in world.transactions:
+            if transaction.outcome == "refused" and any(
+                r.version in rows.tables.revisions for r in transaction.revisions
+            ):
+                yield f"at {name}, the refused transaction {show(transaction.revisions[0].version)} took effect"
+    for key in ((KIND, name) for name in _NAMES):
+        if len({site.rows[0].head(key) for site in sites.values()}) > 1:
+            yield f"the sites differ in {key[1]}"
+    if not excused and (conflict := next((finding for finding in findings if finding.stranded), None)):
+        yield f"{conflict.key[1]} {show(conflict.version)} became a conflict"
+    for keeper, disk in world.disks.items():
+        if entry := next((entry for entry in disk.entries(0) if entry.pieces), None):
+            yield f"{keeper} still holds values in entry {show(entry.version)}"

@@ -11,6 +11,7 @@ from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.keys import Key, Write
 from siteswitch.protocol.versions import Version, epoch_of, show
+from siteswitch_lab.simulation import application
 from siteswitch_lab.simulation.clients import Attempt, Change, Read, Record
 from siteswitch_lab.simulation.operator import Command
 from siteswitch_lab.simulation.world import World
@@ -69,6 +70,7 @@ class Promises:
         yield from self._nothing_denied()
         yield from self._no_answer_is_refuted()
         yield from self._findings_say_what_is_known()
+        yield from (("whole_transactions", why) for why in application.offences(self._world))
         # A store that loses what it had made durable can lose acknowledged writes with no move at all.
         if not self._stores_lost_data:
             for command in self._commands:
@@ -80,7 +82,6 @@ class Promises:
             yield from self._no_false_distrust()
             yield from self._once_and_on_condition()
             yield from self._answers_agree_with_conditions()
-            yield from self._transactions_are_whole()
 
     def _one_writer(self) -> Offences:
         writers: dict[int, Attempt] = {}
@@ -307,16 +308,3 @@ class Promises:
                 if expected and earlier.version > max(expected):
                     both = f"{_told(attempt)} expected {show(max(expected))}, yet {_told(earlier)}"
                     yield "writes_once", f"{both} was acknowledged too"
-
-    def _transactions_are_whole(self) -> Offences:
-        """An epoch's transactions are kept up to the first that is lost, since any may have built on those below it."""
-        first_lost: dict[int, Version] = {}
-        committed = (versions for versions in self._world.transactions if versions[0] in self._committed)
-        for versions in sorted(committed, key=min):
-            lost = [version in self._lost for version in versions]
-            if any(lost) != all(lost):
-                yield "no_wrong_data", f"only a part of transaction {show(versions[0])} was kept"
-            elif all(lost):
-                first_lost.setdefault(epoch_of(versions[0]), versions[0])
-            elif earlier := first_lost.get(epoch_of(versions[0])):
-                yield "no_wrong_data", f"transaction {show(versions[0])} was kept without {show(earlier)}"

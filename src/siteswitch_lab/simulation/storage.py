@@ -10,7 +10,7 @@ from siteswitch.config import BodyStore
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Intent
-from siteswitch.protocol.keys import Head, Key, Verdict, Write, key_hash
+from siteswitch.protocol.keys import Head, Key, Result, Revision, Verdict, Write, key_hash
 from siteswitch.protocol.versions import Version, show
 from siteswitch.stores.base import Floors, ObjectId
 from siteswitch.stores.connect import SiteStores
@@ -43,6 +43,17 @@ class _WatchedRows(MemoryRows):
         for write, verdict in zip(writes, verdicts, strict=True):
             self._storage.note_verdict(self._site, write, verdict)
         return verdicts
+
+    async def commit_whole(self, revisions: list[Revision], seen: dict[Key, Version], floors: Floors) -> bool | None:
+        """An application's transaction. False if it is fenced, and None if its rows have changed since it saw them."""
+        if self._is_below(floors) or any(self._is_fenced(revision.version) for revision in revisions):
+            return False
+        if any((head.version if (head := self.head(r.key)) else 0) != seen[r.key] for r in revisions):
+            return None
+        for revision in revisions:
+            self._add(revision)
+            self._storage.note_verdict(self._site, Write(revision), Verdict(Result.REPLACED))
+        return True
 
 
 class SiteStorage:

@@ -53,7 +53,8 @@ class World:
         """The operations that truly moved the writer."""
         self.opened_by: dict[int, str] = {}
         """For each epoch that acknowledged a write, the operation that gave its site the writing."""
-        self.transactions: list[range] = []
+        self.transactions: list[Any] = []
+        """Every `application.Transaction` that was begun."""
         """The versions of each that the application tried to commit."""
         self._lives = 0
         self._asked: dict[str, list[asyncio.Future[Any]]] = {}

@@ -10,6 +10,7 @@ from siteswitch.protocol.journal import Intent, Loss, PendingFailover
 from siteswitch.protocol.keys import Key, key_hash
 from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.messages.recovery import Examine
+from siteswitch.protocol.transactions import is_left_out
 from siteswitch.protocol.versions import Version, epoch_of, sequence_of
 from siteswitch.site import Site
 
@@ -68,10 +69,10 @@ class Window:
         self.lost.setdefault(loss.intent.key, []).append(loss)
 
     def losses(self, key: Key) -> list[Loss]:
-        """Newest first, less those that an earlier report found moot."""
+        """Newest first, less those that an earlier report found moot. One that was never acknowledged comes last."""
         settled = {loss.intent.version for loss in self.lost.get(key, ()) if loss.moot}
         losses = [loss for loss in self.lost.get(key, ()) if loss.intent.version not in settled]
-        return sorted(losses, key=lambda loss: (loss.intent.version, loss.certain), reverse=True)
+        return sorted(losses, key=lambda loss: (not is_left_out(loss), loss.intent.version, loss.certain), reverse=True)
 
 
 def passes(failover: PendingFailover) -> int:

@@ -75,7 +75,7 @@ class Database:
         self._closed = False
 
     async def fetch(self, sql: str, *args: object, timeout_s: float = TIMEOUT_S) -> list[asyncpg.Record]:
-        async with self._call(timeout_s) as connection:
+        async with self.session(timeout_s) as connection:
             return await connection.fetch(sql, *args)
 
     async def value(self, sql: str, *args: object, timeout_s: float = TIMEOUT_S) -> Any:
@@ -88,7 +88,7 @@ class Database:
 
     async def install(self, definitions: str, format_: int) -> None:
         """Create the schema or upgrade it, in one transaction, and refuse one of another format."""
-        async with self._call(12 * TIMEOUT_S) as connection:
+        async with self.session(12 * TIMEOUT_S) as connection:
             await connection.execute(installer(self._schema, definitions, format_))
             stored = await connection.fetchval("SELECT version FROM format")
         if stored != format_:
@@ -111,7 +111,7 @@ class Database:
         await asyncio.gather(*self._chores, return_exceptions=True)
 
     @contextlib.asynccontextmanager
-    async def _call(self, timeout_s: float) -> AsyncIterator[asyncpg.Connection]:
+    async def session(self, timeout_s: float) -> AsyncIterator[asyncpg.Connection]:
         connection = None
         notices: list[Any] = []
 

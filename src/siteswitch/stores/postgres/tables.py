@@ -13,16 +13,16 @@ from siteswitch.config import RowsConfig
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.layouts import Adopted, Layout, Table
-from siteswitch.protocol.transactions import TABLE, Change, table_of
+from siteswitch.protocol.transactions import TABLE, table_of
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.base import Floors, StoreError
 from siteswitch.stores.postgres.columns import from_key
-from siteswitch.stores.postgres.database import TIMEOUT_S, Database, allowance
+from siteswitch.stores.postgres.database import TIMEOUT_S, Database
 from siteswitch.stores.postgres.schemas import script
 
 _FORMAT = 1
 _SCHEMA = "siteswitch_tables"
-_SCRIPTS = ("tables", "sequences", "watching", "capture", "placing", "replay", "adopt")
+_SCRIPTS = ("tables", "sequences", "watching", "capture", "placing", "carrying", "adopt")
 # These functions run in the application's sessions too. The first six settings fix each type's text.
 _SETTINGS = """
     SET TimeZone = UTC SET DateStyle = 'ISO, YMD' SET IntervalStyle = postgres SET extra_float_digits = 1
@@ -62,7 +62,7 @@ class Fitness(Struct, frozen=True):
     unfilled: frozenset[str] = frozenset()
     """The kinds of the tables that have yet to get their rows. Until then not even the writer serves any."""
     gaps: bool = False
-    """A table could not take rows, and has no older form of them."""
+    """A table could not take rows, so it shows only parts of their transactions."""
     undead: bool = False
     """A table would not let go of a deleted row."""
 
@@ -170,17 +170,6 @@ class Tables:
         sql = """SELECT EXISTS (SELECT FROM losses WHERE key = $1 AND NOT released AND NOT deleted
                                 AND version + 0 > coalesce((SELECT version FROM heads WHERE key = $1), 0))"""
         return bool(await self.database.value(sql, from_key(key)))
-
-    async def columns(self, kind: str) -> set[str]:
-        """There are none unless its table is adopted here."""
-        sql = f"SELECT name FROM {_SCHEMA}.adopted JOIN {_SCHEMA}.columns USING (relation) WHERE kind = $1 AND enforced"
-        return {row[0] for row in (await self.database.fetch(sql, kind) if await self.installed() else ())}
-
-    async def replay(self, changes: Sequence[Change], floors: Floors, *, checked: bool = True) -> str | None:
-        """None if they went in, or would without versions. Otherwise a verdict's name, or the constraint at fault."""
-        function, timeout_s = "replay" if checked else "replay_unchecked", TIMEOUT_S + allowance(len(changes))
-        problem: str | None = await self.call(function, changes, floors.tombstones, floors.rows, timeout_s=timeout_s)
-        return problem
 
     async def survey(self) -> dict[str, Table]:
         rows = await self.database.fetch(script("adopted/survey"), timeout_s=6 * TIMEOUT_S)

@@ -10,6 +10,7 @@ from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import DURABLE, LANES, Intent, Lane, Loss, Store
 from siteswitch.protocol.keys import Body, Condition, Head, Key, Result, Revision, Verdict, Write
+from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.trust import Record
 from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.stores.base import Claim, Extent, Floors, Garbage, NotSent, ObjectId, Rows
@@ -190,6 +191,9 @@ class MemoryRows:
 
     async def void(self, above: Version, below: Version) -> None:
         self.tables.voids.append((above, below))
+        self.outbox += [
+            r for v, r in self.tables.revisions.items() if above < v < below and r.deleted and is_row(r.key)
+        ]
         for revision in [revision for version, revision in self.tables.revisions.items() if above < version < below]:
             if not revision.deleted:
                 self._add(revision)

@@ -19,7 +19,10 @@ BEGIN
         SET version = r.version, deleted = r.deleted,
             last_delete = CASE WHEN r.deleted THEN r.version ELSE last_delete END,
             store = r.store, size = r.size, digest = r.digest, links = r.links
-        WHERE key = r.key;
+        WHERE key = r.key AND version = head.version;
+        IF NOT FOUND THEN  -- `add_rows` takes no key's lock.
+            RAISE serialization_failure;
+        END IF;
         RETURN;
     END IF;
 

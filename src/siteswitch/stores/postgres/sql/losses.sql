@@ -43,6 +43,11 @@ BEGIN
     SELECT version, key, deleted, store, size, digest, NULL, 0, 0, true, false
     FROM revisions WHERE low < version AND version < high AND NOT deleted;
     PERFORM set_aside(ARRAY(SELECT version FROM revisions WHERE low < version AND version < high AND NOT deleted));
+    -- The deletes stand. The journal that carried those of adopted rows is void, so they must replicate after all.
+    WITH carried AS (DELETE FROM revisions WHERE low < version AND version < high AND source = 'carried' RETURNING *)
+    INSERT INTO revisions
+    SELECT version, key, deleted, conditional, store, size, digest, links, data, 'commit', checksum
+    FROM carried ORDER BY stripe(key), version;
 END $$;
 
 CREATE FUNCTION release_losses(versions bigint[]) RETURNS void LANGUAGE plpgsql AS $$

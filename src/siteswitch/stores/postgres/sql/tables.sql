@@ -52,7 +52,8 @@ CREATE TABLE revisions (
     digest bytea,
     links bytea NOT NULL,
     data bytea COMPRESSION lz4 NOT NULL,
-    -- `commit` at either site, `copy` by the harness, or `early`: a tombstone from the journal, ahead of its row.
+    -- `commit` at either site, `copy` by the harness, `carried` in the journal with its transaction, or `early`: a
+    -- tombstone from the journal, ahead of its row.
     source text NOT NULL,
     checksum bigint NOT NULL
 ) WITH (toast_tuple_target = 8160, autovacuum_vacuum_scale_factor = 0.02);

@@ -81,12 +81,12 @@ DECLARE
     changes change[];
     refusal text;
 BEGIN
-    PERFORM pass_gate();
-    PERFORM lock_keys(ARRAY(SELECT key_of(of_kind, name) FROM unnest(names) name));
+    -- The heads are as of this statement's start, and the images no older. So a commit in between fails the condition.
     changes := ARRAY(
-        SELECT ROW(of_kind, name, image, first + n - 1, first + n - 1, 1, first + n - 1, NULL, 0)::change
-        FROM unnest(names, images(relation_of(of_kind), names)) WITH ORDINALITY r (name, image, n)
-        WHERE image IS NOT NULL AND coalesce((SELECT version FROM heads WHERE key = key_of(of_kind, name)), 0) < first);
+        SELECT ROW(of_kind, name, image, first + n - 1, first + n - 1, 1, head + 1, NULL, 0)::change
+        FROM unnest(names, images(relation_of(of_kind), names)) WITH ORDINALITY r (name, image, n),
+             coalesce((SELECT version FROM heads WHERE key = key_of(of_kind, name)), 0) head
+        WHERE image IS NOT NULL AND head < first);
     IF changes <> '{}' THEN
         refusal := record(changes, tombstones_floor, rows_floor);
     END IF;
@@ -113,6 +113,18 @@ BEGIN
         $sql$, relation_of(of_kind), (key_sql(relation_of(of_kind))).matching)
     INTO last, missing USING of_kind, coalesce(after, ''), most;
 END $$;
+
+-- For each foreign key, SQL that is true if row `t` of the child has no parent.
+CREATE VIEW foreign_keys AS
+SELECT conname::text AS name, conrelid::regclass AS child, confrelid::regclass AS parent, sql.*
+FROM pg_constraint, LATERAL (
+    SELECT format('%s AND NOT EXISTS (SELECT FROM %s p WHERE %s',
+                  string_agg(format('t.%I IS NOT NULL', c.attname), ' AND '), confrelid::regclass,
+                  string_agg(format('p.%I = t.%I', p.attname, c.attname), ' AND ')) AS unfinished_orphaned
+    FROM unnest(conkey, confkey) k (from_column, to_column)
+    JOIN pg_attribute c ON (c.attrelid, c.attnum) = (conrelid, from_column)
+    JOIN pg_attribute p ON (p.attrelid, p.attnum) = (confrelid, to_column)) sql
+WHERE contype = 'f' AND conenforced;
 
 CREATE FUNCTION orphans(of_kind text, OUT name text, OUT rows bigint) RETURNS SETOF record LANGUAGE plpgsql STABLE
 SET search_path = siteswitch_tables, pg_temp SET enable_seqscan = on AS $$

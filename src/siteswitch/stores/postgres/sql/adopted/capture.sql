@@ -8,7 +8,7 @@ BEGIN
     END IF;
 END $$;
 
--- Its arguments are the kind, and whether the table is enforced. The rows themselves are read only by `seal`, when
+-- Its arguments are the kind, and whether the table is enforced. The rows themselves are read only at the commit, when
 -- the application's own triggers have had their say.
 CREATE FUNCTION capture() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 DECLARE
@@ -77,7 +77,7 @@ CREATE CONSTRAINT TRIGGER finish AFTER INSERT ON pending INITIALLY DEFERRED
 FOR EACH ROW WHEN (NEW.what = 'watch') EXECUTE FUNCTION finish();
 ALTER TABLE pending ENABLE ALWAYS TRIGGER finish;
 
--- The rows that this transaction has changed, in the order in which `seal` numbers them.
+-- The rows that this transaction has changed.
 CREATE FUNCTION changed(OUT kind text, OUT name text, OUT image jsonb) RETURNS SETOF record LANGUAGE plpgsql AS $$
 DECLARE
     part record;
@@ -88,22 +88,6 @@ BEGIN
     LOOP
         RETURN QUERY SELECT part.kind, * FROM unnest(part.names, images(relation_of(part.kind), part.names));
     END LOOP;
-END $$;
-
-CREATE FUNCTION changes(most integer, OUT kind text, OUT name text, OUT deleted boolean) RETURNS SETOF record
-LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
-BEGIN
-    DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'observed';
-    RETURN QUERY SELECT c.kind, c.name, c.image IS NULL FROM changed() c LIMIT most;
-END $$;
-
--- The guard's first call. The application's deferred checks and triggers run now, with its own rights and settings, so
--- that their changes are counted and a doomed commit leaves no intent.
-CREATE FUNCTION checked_changes(most integer, OUT kind text, OUT name text, OUT deleted boolean) RETURNS SETOF record
-LANGUAGE plpgsql AS $$
-BEGIN
-    SET CONSTRAINTS ALL IMMEDIATE;
-    RETURN QUERY SELECT * FROM siteswitch_tables.changes(most);
 END $$;
 
 CREATE TYPE change AS (
@@ -120,7 +104,8 @@ CREATE TYPE change AS (
     origin bigint
 );
 
--- Adds the revisions of rows that the tables already hold, all or none. Returns the verdict that stopped it, if any.
+-- Adds the revisions of rows that `adopt` copies as they stand, all or none.
+-- Returns the verdict that stopped it, if any.
 CREATE FUNCTION record(changes change[], tombstones_floor bigint, rows_floor bigint) RETURNS text
 LANGUAGE plpgsql SET siteswitch.recording = on AS $$
 DECLARE
@@ -129,9 +114,7 @@ BEGIN
     SELECT min(result) INTO refusal FROM unnest(commit_writes(ARRAY(
         SELECT ROW(
             ROW(version, key_of(kind, name), image IS NULL, false, NULL, NULL, NULL, '\x90',
-                convert_to((jsonb_build_object('format', 1, 'transaction', ARRAY[first, size])
-                            || CASE WHEN image IS NULL THEN '{}' ELSE jsonb_build_object('row', image) END)::text, 'UTF8'),
-                'commit', NULL)::revisions,
+                data_of(image), 'commit', NULL)::revisions,
             NULL, NULL, below, request, coalesce(origin, 0))::write
         FROM unnest(changes)), tombstones_floor, rows_floor))
     WHERE result NOT IN ('CREATED', 'REPLACED');
@@ -143,33 +126,5 @@ BEGIN
     END IF;
     RETURN NULL;
 EXCEPTION WHEN SQLSTATE 'SW001' THEN
-    RETURN refusal;
-END $$;
-
--- The guard's second call, once the intents are safe. From here to the commit the transaction holds the gate and its
--- keys' locks, so a client that freezes is cut off.
-CREATE FUNCTION seal(first bigint, size integer, tombstones_floor bigint, rows_floor bigint) RETURNS text
-LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
-DECLARE
-    changes change[] := ARRAY(
-        SELECT ROW(kind, name, image, first + n - 1, first, size, first + n - 1, NULL, 0)::change
-        FROM changed() WITH ORDINALITY c (kind, name, image, n));
-    refusal text;
-BEGIN
-    -- An older snapshot would show an older fence.
-    IF current_setting('transaction_isolation') <> 'read committed' OR cardinality(changes) <> size THEN
-        RAISE EXCEPTION 'siteswitch cannot seal this transaction: it is not READ COMMITTED, or has changed more rows';
-    END IF;
-    -- A table that is still being filled would let an insert take the place of a row that is yet to come.
-    IF EXISTS (SELECT FROM adopted WHERE NOT whole AND kind IN (SELECT kind FROM unnest(changes))) THEN
-        RETURN 'FENCED';
-    END IF;
-    refusal := record(changes, tombstones_floor, rows_floor);
-    IF refusal IS NULL THEN
-        DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed';
-        SET LOCAL idle_in_transaction_session_timeout = '2s';
-        SET LOCAL synchronous_commit = on;
-        SET LOCAL client_min_messages = warning;  -- Nothing else tells of a wait for the replica that is cut short.
-    END IF;
     RETURN refusal;
 END $$;

@@ -6,8 +6,12 @@
 CREATE FUNCTION note_head() RETURNS trigger LANGUAGE plpgsql SET search_path = siteswitch_tables, pg_temp AS $$
 DECLARE
     key bytea := coalesce(NEW.key, OLD.key);
-    kind text := convert_from(substr(key, 1, position('\x00'::bytea IN key) - 1), 'UTF8');
+    kind text;
 BEGIN
+    IF TG_OP <> 'DELETE' AND current_setting('siteswitch.committing', true) = 'on' THEN
+        RETURN NULL;
+    END IF;
+    kind := convert_from(substr(key, 1, position('\x00'::bytea IN key) - 1), 'UTF8');
     IF TG_OP = 'DELETE' OR NEW.last_delete > coalesce(OLD.last_delete, 0) THEN
         INSERT INTO pending VALUES ('removed', kind);
         PERFORM watch();
@@ -205,8 +209,11 @@ BEGIN
     PERFORM pg_advisory_xact_lock(21335, -20);
     PERFORM place(kind, array_agg(DISTINCT name)) FROM pending
     WHERE xid = pg_current_xact_id() AND what = 'arrived' GROUP BY kind;
-    PERFORM place(kind, array_agg(name))
-    FROM (SELECT * FROM unplaced WHERE state = 'crowded' ORDER BY tried DESC LIMIT 100) newest GROUP BY kind;
+    -- Rows that kept each other out have all lost their older forms by now, and must be back before anyone looks.
+    PERFORM place(kind, array_agg(name)) FROM (
+        SELECT * FROM unplaced WHERE state = 'crowded' ORDER BY tried DESC
+        LIMIT 100 + (SELECT count(*) FROM unplaced WHERE state = 'crowded' AND tried >= now())) newest
+    GROUP BY kind;
 END $$;
 
 -- Tries those that have waited longest, and returns how many of them fit now.
@@ -243,6 +250,6 @@ BEGIN
     unfinished := ARRAY(SELECT kind FROM adopted WHERE (enforced OR relation IS NULL) AND NOT whole ORDER BY kind);
     problem := (SELECT format('row %s of %s does not fit: %s', name, substr(kind, 7), u.problem)
                 FROM unplaced u ORDER BY tried LIMIT 1);
-    gaps := EXISTS (SELECT FROM unplaced WHERE state IN ('crowded', 'absent'));
+    gaps := EXISTS (SELECT FROM unplaced WHERE state IN ('crowded', 'absent', 'older'));
     undead := EXISTS (SELECT FROM unplaced WHERE state = 'deleted');
 END $$;

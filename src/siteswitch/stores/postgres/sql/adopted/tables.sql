@@ -1,5 +1,5 @@
 -- The application's own tables. Each is the kind `table:NAME`, a row's primary key is its name, and a revision's data
--- is {"format": 1, "transaction": [first version, rows], "row": {column: text or null}}, with no row for a delete.
+-- is {"format": 1, "row": {column: text or null}}, or empty for a delete.
 --
 -- The settings of each function that is called from outside are filled in by tables.py.
 -- Advisory locks, after those of ../locks.sql:  -20 placing rows,  -21 removals,  -22 setting a sequence.
@@ -119,6 +119,9 @@ BEGIN
     INTO result USING names;
     RETURN result;
 END $$;
+
+CREATE FUNCTION data_of(image jsonb) RETURNS bytea LANGUAGE sql STABLE
+RETURN coalesce(convert_to('{"row": ' || image::text || ', "format": 1}', 'UTF8'), '');
 
 CREATE FUNCTION head_image(kind text, name text) RETURNS jsonb LANGUAGE sql STABLE AS $$
     SELECT (SELECT convert_from(data, 'UTF8')::jsonb->'row' FROM siteswitch.revisions r

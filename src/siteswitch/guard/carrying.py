@@ -1,0 +1,179 @@
+"""Carries a transaction of adopted tables through the journal, around its commit in the database.
+
+Its rows are made safe while it holds their locks. Its outcome is made safe after the commit, with no lock held.
+"""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import Any, Protocol
+
+from siteswitch.guard.errors import OutcomeUnknown, Unavailable, asking_the_database
+from siteswitch.guard.writes import FENCED_S, Writer
+from siteswitch.network.calls import Unreachable
+from siteswitch.protocol.journal import Fate, Intent
+from siteswitch.protocol.messages.keepers import Read
+from siteswitch.protocol.messages.scribes import Carry, Conclude, Extend
+from siteswitch.protocol.transactions import intent_for
+from siteswitch.protocol.versions import Version
+from siteswitch.runtime import clock, sealing
+from siteswitch.runtime.retry import persist
+from siteswitch.site import Site
+from siteswitch.stores.base import Floors
+from siteswitch.stores.carrying import carrying
+
+OnLoop = Callable[[Callable[["Transactions"], Awaitable[Any]]], Awaitable[Any]]
+"""Runs a step on the guard's event loop."""
+Row = tuple[str, str, bytes]
+"""A kind, a name, and the revision's data, which is empty for a delete."""
+
+SMALL_ROWS = 500
+PIECE_BYTES = 512 << 10
+"""Beyond either, a transaction does its slow work before it takes its place, so that no other waits for that work."""
+_CONFIRM_S = 15.0
+_KEY_KEPT_S = 1.0
+_NO_WRITES = "This site's database takes no writes just now."
+
+
+class Pending(Protocol):
+    """The database's side of a transaction that is ready to commit. Its rows get the versions from `first` on."""
+
+    async def add(self, first: Version) -> bool:
+        """Add the revisions, and hold up nobody. False if a row has a higher version already."""
+
+    async def seal(self, first: Version, floors: Floors, *, added: bool) -> bool:
+        """Add them unless they are `added`, and pass the fence. If it is False, this call has changed nothing."""
+
+    async def commit(self) -> None:
+        """Raises only `OutcomeUnknown`."""
+
+    async def roll_back(self) -> bool:
+        """False if the connection has failed."""
+
+
+async def carry(pending: Pending, rows: Sequence[Row], on_loop: OnLoop) -> Version:
+    """Ends the transaction, and returns its highest version. Deleted rows come first."""
+    first: Version = 0
+    try:
+        intent = intent_for([(kind, name, not data) for kind, name, data in rows])
+        sealed = sealing.seal(await on_loop(Transactions.prepare), intent.names, [data for _, _, data in rows])
+        small, retry_until = len(rows) <= SMALL_ROWS and len(sealed) <= PIECE_BYTES, None
+        while True:
+            first, floors = await on_loop(partial(Transactions.intend, intent=intent, sealed=sealed, small=small))
+            placed = small or (await pending.add(first) and await on_loop(partial(Transactions.place, version=first)))
+            if placed and await pending.seal(first, floors, added=not small):
+                break
+            retry_until = retry_until or clock.now() + FENCED_S
+            if not small or clock.now() > retry_until:
+                await on_loop(Transactions.refuse)
+            await on_loop(partial(Transactions.abandon, version=first))
+    except BaseException:
+        if await pending.roll_back() and first:
+            await on_loop(partial(Transactions.abandon, version=first))
+        raise
+    await pending.commit()
+    await on_loop(partial(Transactions.conclude, version=first, deletes=intent.deleted))
+    return int(first) + len(rows) - 1
+
+
+class Transactions:
+    """The journal's side. A refusal need not be safe before it is told, since nothing applies an undecided one."""
+
+    def __init__(self, site: Site, writer: Writer) -> None:
+        self._site, self._writer, self._lease = site, writer, writer.lease
+        self._refused = False
+        self._key, self._key_read_at = b"", -math.inf
+
+    async def prepare(self) -> bytes:
+        """Returns the sealing key."""
+        await self._floors()
+        if self._refused:
+            await self.expect_whole()
+            self._refused = False
+        deadline = clock.now() + 2 * FENCED_S
+        while not self._key or clock.now() - self._key_read_at > _KEY_KEPT_S:
+            with asking_the_database():
+                self._key = min(await carrying(self._site.stores).sealing_keys(), default=b"")
+            self._key_read_at = clock.now()
+            if not self._key:
+                await self._writer.admission.expect()
+                if clock.now() > deadline:
+                    raise Unavailable("This site's auditors have not made a key to seal transactions with yet.")
+                await asyncio.sleep(0.1)
+        return self._key
+
+    async def _floors(self) -> Floors:
+        """Without them, a database that has gone backwards would pass."""
+        if not await self._lease.changed.until(lambda: self._lease.holder.state, FENCED_S):
+            raise Unavailable("This process has not heard from the keepers yet.")
+        return self._writer.floors()
+
+    async def expect_whole(self) -> None:
+        """Raises while the database lacks rows, or whole tables and their triggers."""
+        if tables := self._site.stores.tables():
+            with asking_the_database():
+                standing = await tables.standing()
+            if problem := standing.shortfall(self._writer.floors()):
+                raise Unavailable(problem)
+
+    async def intend_copies(self, intents: list[Intent]) -> tuple[Version, Floors]:
+        """For rows that `adopt` copies as they stand. Each is a write of its own. Returns the first version."""
+        await self._floors()
+        return (await self._writer.admission.admit(intents))[0], self._writer.floors()
+
+    async def intend(self, intent: Intent, sealed: bytes, *, small: bool) -> tuple[Version, Floors]:
+        """Returns once its values are safe. A small one has taken its place."""
+        try:
+            [version] = await self._writer.admission.admit([intent], partial(Carry, sealed=sealed if small else None))
+        except OutcomeUnknown as error:  # Unlike a lone delete, it can take effect only by committing.
+            raise Unavailable("The journal did not confirm the transaction.") from error
+        for index, start in enumerate(() if small else range(0, len(sealed), PIECE_BYTES)):
+            if not await self._extend(version, index, sealed[start : start + PIECE_BYTES]):
+                await self.abandon(version)
+                await self.refuse()
+        return version, self._writer.floors()
+
+    async def place(self, version: Version) -> bool:
+        return await self._extend(version, 0, b"")
+
+    async def _extend(self, version: Version, index: int, sealed: bytes) -> bool:
+        with contextlib.suppress(Unreachable):
+            return bool(await self._amend(Extend(self._site.name, version, index, sealed, last=not sealed)))
+        return False
+
+    async def _amend(self, call: Extend | Conclude) -> Version:
+        return await self._site.journal.amend(call, lambda: self._lease.holder.state)
+
+    async def abandon(self, version: Version) -> None:
+        self._writer.admission.settle(version, Fate.REFUSED)
+
+    async def refuse(self) -> None:
+        """Later transactions fail at once for as long as rows are lacking. Their locks would keep those rows out."""
+        await self._writer.admission.expect()
+        self._refused = True
+        raise Unavailable(_NO_WRITES)
+
+    async def conclude(self, version: Version, *, deletes: bool) -> None:
+        """Return once the journal safely says that it committed, and every reader has heard of its deletes."""
+        try:
+            async with asyncio.timeout(_CONFIRM_S):
+                entry = 0
+                with contextlib.suppress(Unreachable):
+                    entry = await self._amend(Conclude(self._site.name, version))
+                if not (entry := entry or await persist(partial(self._committed_in, version), _CONFIRM_S)):
+                    raise OutcomeUnknown("The transaction was committed here, but a failover has left it out.")
+                if deletes:
+                    await self._lease.await_readers(entry, _CONFIRM_S)
+        except (Unreachable, TimeoutError) as error:
+            raise OutcomeUnknown("The transaction was committed, but a failover may still lose it.") from error
+
+    async def _committed_in(self, version: Version) -> Version:
+        """The safe entry that says so, or 0 if it has another fate."""
+        after = version
+        while True:
+            for entry in (await self._site.journal.read(Read(after, 0.5))).entries:
+                if fate := dict(entry.records().fates).get(version):
+                    return entry.version if fate == Fate.COMMITTED else 0
+                after = entry.version

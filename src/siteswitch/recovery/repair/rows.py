@@ -1,0 +1,76 @@
+"""Settles the findings of adopted tables. No transaction is replayed: by now it might be one that could not commit.
+
+One that a failover left out was acknowledged to nobody, and is dropped. Any other stranded row is kept as a conflict.
+"""
+
+from functools import partial
+
+import msgspec
+
+from siteswitch.guard import transactions
+from siteswitch.guard.carrying import Transactions
+from siteswitch.guard.errors import ConditionFailed
+from siteswitch.guard.writes import Writer
+from siteswitch.protocol.cases import LOST, Finding
+from siteswitch.protocol.findings import OPEN, Ending, conflict_over, end
+from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.keys import Key, Revision
+from siteswitch.protocol.transactions import LEFT_OUT, is_left_out
+from siteswitch.protocol.versions import Version
+from siteswitch.recovery.repair.means import Means
+from siteswitch.recovery.repair.page import repair_page
+from siteswitch.recovery.repair.stranded import replay_write
+from siteswitch.site import Site
+from siteswitch.stores.base import NotSent
+
+_WRITE_S = 60.0
+
+
+async def repair_rows(means: Means, findings: list[Finding]) -> list[Finding]:
+    """The findings that have ended, in their new states."""
+    site, tables = means.site, means.site.stores.tables()
+    unfilled = (await tables.standing()).unfilled if tables else frozenset()
+    # A failover that too few places answered may have missed a transaction's fate.
+    doubted = max((below for _, below in site.journal.state.voids), default=0)
+    losses = await site.stores.lost((f.key, f.version) for f in findings if f.finding in LOST and f.version > doubted)
+    dropped = {loss.intent.version for loss in losses if is_left_out(loss) and loss.intent.key[0] not in unfilled}
+    ended = [end(f, Ending("removed", LEFT_OUT)) for f in findings if f.version in dropped]
+    others = [finding for finding in findings if finding.version not in dropped]
+    ended = ended if means.peer or means.give_up else []
+    return ended + await repair_page(means, partial(_settle, means, unfilled), partial(_unplaced, means), others)
+
+
+async def _settle(
+    means: Means, unfilled: frozenset[str], revision: Revision, intent: Intent, later: bool
+) -> Ending | None:
+    """A row that `adopt` copied is no transaction. And a table that is still being filled has taken no writes here,
+    while the stranded row may be the only form that the harness has of it."""
+    voided = any(above < revision.version < below for above, below in means.site.journal.state.voids)
+    if revision.key[0] in unfilled or not (intent.part or voided):
+        return await replay_write(means, revision, intent, later)
+    await means.site.stores.copy_in([revision])
+    return conflict_over(revision.version, "its transaction did not reach this site")
+
+
+async def _unplaced(means: Means, found_at: dict[Key, Version], _at_peer: bool) -> dict[Key, Ending]:
+    tables = means.site.stores.tables()
+    unplaced = found_at.keys() & await tables.unplaced() if tables and found_at else ()
+    return dict.fromkeys(unplaced, Ending("given_up", "its table cannot take it") if means.give_up else OPEN)
+
+
+async def keep_row(site: Site, writer: Writer, revision: Revision, over: Version) -> None:
+    """Writes a stranded row over this version, as an application would, so its constraints and triggers apply."""
+    tables, journal = site.stores.tables(), Transactions(site, writer)
+    assert tables
+    image = None if revision.deleted else bytes(msgspec.json.decode(revision.data, type=_Data).row).decode()
+    try:
+        async with tables.database.session(_WRITE_S) as connection:
+            await transactions.begin(connection)
+            await connection.execute("SELECT siteswitch_tables.rewrite($1, $2, $3, $4)", *revision.key, image, over)
+            await transactions.commit(connection, lambda step: step(journal))
+    except NotSent as error:
+        raise ConditionFailed(str(error)) from error
+
+
+class _Data(msgspec.Struct):
+    row: msgspec.Raw

@@ -1,0 +1,100 @@
+-- The guard's calls as it commits an application's transaction. See guard/carrying.py.
+
+-- Its rows, in the order of their versions.
+CREATE FUNCTION numbered(OUT kind text, OUT name text, OUT data bytea) RETURNS SETOF record LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN QUERY SELECT c.kind, c.name, data_of(image) FROM changed() WITH ORDINALITY c (kind, name, image, n)
+                 ORDER BY image IS NOT NULL, n;
+END $$;
+
+-- Of a transaction that has too many rows or bytes, it returns only that: one row with no kind.
+CREATE FUNCTION rows_to_carry(most integer, most_bytes bigint, OUT kind text, OUT name text, OUT data bytea)
+RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
+BEGIN
+    DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'observed';
+    IF (SELECT count(*) > most FROM (SELECT DISTINCT p.kind, p.name FROM pending p
+                                     WHERE xid = pg_current_xact_id() AND what = 'changed') names) THEN
+        RETURN NEXT;
+        RETURN;
+    END IF;
+    RETURN QUERY WITH r AS MATERIALIZED (SELECT * FROM numbered()),
+                      size AS MATERIALIZED (SELECT sum(octet_length(r.data)) <= most_bytes AS fits FROM r)
+                 SELECT * FROM r WHERE (SELECT fits FROM size)
+                 UNION ALL SELECT NULL, NULL, NULL FROM size WHERE NOT fits;
+END $$;
+
+-- The application's deferred checks and triggers run now, with its own rights and settings, so that their changes are
+-- counted and a doomed commit leaves no intent.
+CREATE FUNCTION checked_rows(most integer, most_bytes bigint, OUT kind text, OUT name text, OUT data bytea)
+RETURNS SETOF record LANGUAGE plpgsql AS $$
+BEGIN
+    SET CONSTRAINTS ALL IMMEDIATE;
+    RETURN QUERY SELECT * FROM siteswitch_tables.rows_to_carry(most, most_bytes);
+END $$;
+
+-- False if a row has a higher version already. Until `seal_rows`, one note of a change keeps the fence shut.
+CREATE FUNCTION add_revisions(first bigint, parts integer) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER
+WITH SETTINGS SET siteswitch.committing = on AS $$
+DECLARE
+    arrivals revisions[];
+    kinds text[];
+    removed text[];
+BEGIN
+    SELECT array_agg(ROW(first + n - 1, key_of(kind, name), data = '', false, NULL, NULL, NULL, '\x90', data, NULL, NULL)
+                     ::revisions),
+           array_agg(DISTINCT kind), array_agg(DISTINCT kind) FILTER (WHERE data = '')
+    INTO arrivals, kinds, removed FROM numbered() WITH ORDINALITY r (kind, name, data, n);
+    -- An older snapshot would show an older fence.
+    IF current_setting('transaction_isolation') <> 'read committed' OR cardinality(arrivals) <> parts THEN
+        RAISE EXCEPTION 'siteswitch cannot seal this transaction: it is not READ COMMITTED, or has changed more rows';
+    END IF;
+    -- A table that is still being filled would let an insert take the place of a row that is yet to come.
+    IF EXISTS (SELECT FROM adopted WHERE NOT whole AND kind = ANY (kinds)) OR NOT add_rows(arrivals) THEN
+        RETURN false;
+    END IF;
+    WITH done AS (DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed' RETURNING kind, name)
+    DELETE FROM unplaced u USING done d WHERE (u.kind, u.name) = (d.kind, d.name);
+    INSERT INTO pending SELECT 'removed', unnest(removed) UNION ALL SELECT 'changed', kinds[1];
+    RETURN true;
+END $$;
+
+-- From here to the commit the transaction holds the gate, so a client that freezes is cut off.
+CREATE FUNCTION seal_rows(first bigint, parts integer, tombstones_floor bigint, rows_floor bigint, added boolean)
+RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
+BEGIN
+    IF NOT added AND NOT add_revisions(first, parts) THEN
+        RAISE SQLSTATE 'SW001';
+    END IF;
+    PERFORM pass_gate();
+    IF NOT EXISTS (SELECT FROM fence WHERE writable AND epoch = first >> 43 AND reached(tombstones_floor, rows_floor))
+        OR EXISTS (SELECT FROM refusals WHERE version = first)
+        OR EXISTS (SELECT FROM losses WHERE version >= first AND version < first + parts)
+    THEN
+        RAISE SQLSTATE 'SW001';
+    END IF;
+    DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed';
+    SET LOCAL idle_in_transaction_session_timeout = '2s';
+    SET LOCAL synchronous_commit = on;
+    SET LOCAL client_min_messages = warning;  -- Nothing else tells of a wait for the replica that is cut short.
+    RETURN true;
+EXCEPTION WHEN SQLSTATE 'SW001' THEN
+    RETURN false;
+END $$;
+
+-- Writes a conflict's stranded row, or deletes it, in a transaction that the guard then commits like any other.
+CREATE FUNCTION rewrite(of_kind text, of_name text, image jsonb, expected bigint) RETURNS void LANGUAGE plpgsql
+WITH SETTINGS SET lock_timeout = '5s' AS $$
+DECLARE
+    of regclass := relation_of(of_kind);
+    lacking text := (
+        SELECT min(c) FROM jsonb_object_keys(image) c WHERE c NOT IN (SELECT name FROM columns WHERE relation = of));
+BEGIN
+    IF lacking IS NOT NULL THEN
+        RAISE '% lacks the column %', substr(of_kind, 7), lacking;
+    END IF;
+    PERFORM put_rows(of, ARRAY[of_name], ARRAY[image]);
+    PERFORM expect_read_back(of, ARRAY[of_name], ARRAY[image]);
+    IF coalesce(head_version(of_kind, of_name), 0) <> expected THEN
+        RAISE 'the row has changed meanwhile';
+    END IF;
+END $$;

@@ -1,0 +1,192 @@
+"""Transactions of adopted tables travel in the journal, whole and in order, whatever fails around them."""
+
+import asyncio
+import copy
+
+import pytest
+
+from siteswitch.guard import carrying
+from siteswitch.journal import chain
+from siteswitch.protocol.cases import Failover, Switch
+from siteswitch.stores.base import StoreError
+from siteswitch_lab.simulation.application import KIND, transact, watch_tables
+from siteswitch_lab.simulation.layout import SITES, Layout
+from siteswitch_lab.simulation.run import run_script
+
+WEB = "east-web-0"
+
+
+def shows(world, site, transaction):
+    rows = world.storage.sites[site].rows[0]
+    return [(head := rows.head(r.key)) is not None and head.version >= r.version for r in transaction.revisions]
+
+
+def everywhere(world, *transactions):
+    return all(all(shows(world, site, one)) and one.revisions for site in SITES for one in transactions)
+
+
+def run(script, **layout):
+    async def watched(world, *rest):
+        watching = asyncio.create_task(watch_tables(world))
+        await asyncio.sleep(2)
+        await script(world, *rest)
+        watching.cancel()
+
+    global _script  # A forked process finds it by its name.
+    _script = watched
+    assert run_script(_run_it, Layout(**layout)).offences == []
+
+
+async def _run_it(*arguments):
+    await _script(*arguments)
+
+
+@pytest.mark.parametrize("move", [Failover, Switch])
+def test_a_move_brings_every_acknowledged_transaction_without_the_auditors(move, monkeypatch):
+    async def script(world, clients, faults, operator):
+        world.kill("west-auditor-0")
+        chained = [await transact(world, WEB, [f"row-{n}", f"row-{n + 1}"], deletes=n % 2) for n in range(6)]
+        assert {one.outcome for one in chained} == {"acknowledged"} and not any(shows(world, "west", chained[0]))
+        assert (await operator.order(move("west"))).outcome == "done"
+        assert everywhere(world, *chained)
+        assert [finding for finding in world.storage.sites["west"].findings() if finding.key[0] == KIND] == []
+        world.start("west-auditor-0")
+
+    monkeypatch.setattr(chain, "_PAGE_ENTRIES", 1)
+    run(script)
+
+
+async def two_undecided(world):
+    parent = await transact(world, WEB, ["row-0", "row-1"], tells=False)
+    child = asyncio.create_task(transact(world, WEB, ["row-1", "row-2"], deletes=1))
+    await asyncio.sleep(1)
+    assert not child.done()
+    return parent, child
+
+
+def test_a_transaction_is_acknowledged_only_once_the_scribe_has_settled_the_one_before():
+    async def script(world, clients, faults, operator):
+        parent, child = await two_undecided(world)
+        assert not any(shows(world, "west", parent))
+        assert (await child).outcome == "acknowledged"
+        await asyncio.sleep(1)
+        assert everywhere(world, parent, await child)
+
+    run(script)
+
+
+def test_a_spare_scribe_keeps_their_order():
+    async def script(world, clients, faults, operator):
+        parent, child = await two_undecided(world)
+        world.kill(scribe := world.state().scribe)
+        assert (await child).outcome == "acknowledged"
+        await asyncio.sleep(1)
+        assert everywhere(world, parent, await child)
+        world.start(scribe)
+
+    run(script, scribes=2)
+
+
+@pytest.mark.parametrize("back", [False, True])
+def test_a_promotion_that_starts_again_or_elsewhere_leaves_the_same_ones_out(back, monkeypatch):
+    async def script(world, clients, faults, operator):
+        west, failed = world.storage.sites["west"], []
+        record = west.casebook.record
+
+        async def fail_after_the_first_losses(findings):
+            if west.rows[0].tables.losses and (back or not failed):
+                failed.append(True)
+                raise StoreError("the connection was lost")
+            await record(findings)
+
+        west.casebook.record = fail_after_the_first_losses
+        kept = await transact(world, WEB, ["row-1", "row-2"])
+        parent, child = await two_undecided(world)
+        with faults.cut([("east", "west"), ("east", "witness"), ("witness", "east")]):
+            failover = asyncio.create_task(operator.order(Failover("west")))
+            while not failed:
+                await asyncio.sleep(0.1)
+        if back:
+            with faults.stopped("west"):
+                await asyncio.sleep(5)
+                assert (await operator.order(Failover("east"))).outcome == "done"
+        else:
+            assert (await failover).outcome == "done"
+        del west.casebook.record
+        rows = world.storage.sites["east" if back else "west"].rows[0]
+        assert set(rows.tables.losses) == {r.version for one in (parent, await child) for r in one.revisions}
+        assert [rows.head(r.key).version for r in kept.revisions] == [r.version for r in kept.revisions]
+        assert (await child).outcome == "unknown"
+
+    monkeypatch.setattr(chain, "_PAGE_ENTRIES", 1)
+    run(script)
+
+
+def test_a_large_transaction_holds_up_no_other_before_it_takes_its_place(monkeypatch):
+    async def script(world, clients, faults, operator):
+        large = asyncio.create_task(transact(world, WEB, [f"row-{n}" for n in range(8)]))
+        await asyncio.sleep(0.3)
+        small = await transact(world, WEB, ["row-9"])
+        assert (small.outcome, large.done()) == ("acknowledged", False)
+        assert (await large).revisions[-1].version < small.revisions[0].version
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+            assert everywhere(world, small, await large)
+
+    monkeypatch.setattr(carrying, "SMALL_ROWS", 3)
+    monkeypatch.setattr(carrying, "PIECE_BYTES", 48)
+    run(script)
+
+
+@pytest.mark.parametrize("erased", [False, True])
+@pytest.mark.parametrize("site", SITES)
+def test_a_restored_database_gets_back_an_acknowledged_transaction_before_a_later_one(site, erased):
+    """The writer's case was first seen in seed 31337193."""
+
+    async def script(world, clients, faults, operator):
+        faults.loses_data = True
+        rows = world.storage.sites[site].rows[0]
+        backup = copy.deepcopy(rows.tables)
+        with faults.lagging("rows", 0 if erased else 30):
+            earlier = await transact(world, WEB, ["row-0", "row-1"])
+            await asyncio.sleep(5 if erased else 0)
+            assert erased != any(entry.pieces for entry in world.disks["witness-keeper-0"].entries(0))
+            rows.restore(backup)
+        await asyncio.sleep(10)
+        later = await transact(world, WEB, ["row-2"], reads=["row-1"])
+        await asyncio.sleep(3)
+        assert later.outcome == "acknowledged" and everywhere(world, earlier, later)
+
+    run(script)
+
+
+def test_a_database_that_forgets_an_undecided_transaction_keeps_none_that_may_have_built_on_it():
+    async def script(world, clients, faults, operator):
+        faults.loses_data = True
+        east = world.storage.sites["east"]
+        backup = copy.deepcopy(east.rows[0].tables)
+        await asyncio.sleep(1)
+        parent, child = await two_undecided(world)
+        east.rows[0].restore(backup)
+        assert (await child).outcome == "unknown"
+        await asyncio.sleep(5)
+        assert not any(any(shows(world, site, one)) for site in SITES for one in (parent, child.result()))
+        assert {finding.key[1] for finding in east.findings()} == {"row-0", "row-1", "row-2"}
+        assert (await transact(world, WEB, ["row-1"])).outcome == "acknowledged"
+
+    run(script)
+
+
+def test_a_failover_to_a_database_that_has_lost_erased_transactions_is_not_complete():
+    async def script(world, clients, faults, operator):
+        faults.loses_data = True
+        west = world.storage.sites["west"]
+        backup = copy.deepcopy(west.rows[0].tables)
+        await transact(world, WEB, ["row-0", "row-1"])
+        await asyncio.sleep(5)
+        with faults.stopped("east"):
+            west.rows[0].restore(backup)
+            assert (await operator.order(Failover("west"))).complete is False
+            assert {f.key[1]: f.finding for f in west.findings()} == {"row-0": "lost", "row-1": "lost"}
+
+    run(script)
