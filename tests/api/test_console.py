@@ -1,8 +1,12 @@
+import asyncio
 from pathlib import Path
 
 from playwright.sync_api import expect
 
-from siteswitch.protocol.cases import Failover, Switch
+from siteswitch.operations.conflicts import Side, Sides
+from siteswitch.payload import Payload
+from siteswitch.protocol.cases import Audit, Failover, Finding, Operation, Switch
+from siteswitch.protocol.versions import pack
 
 
 def sign_in(page, pair, token="act"):
@@ -82,7 +86,7 @@ def test_a_large_report_is_paged_searched_and_exported(page, pair, titles):
     page.get_by_label("Search keys").fill("Page-59999")
     expect(page.locator("tbody tr")).to_have_count(10, timeout=30_000)
     with page.expect_download() as download:
-        page.get_by_role("button", name="Export CSV").click()
+        page.get_by_role("button", name="Export only the matches").click()
     assert len(Path(download.value.path()).read_text().splitlines()) == 11
 
 
@@ -109,3 +113,115 @@ def test_every_screen_fits_a_phone(page, pair):
         page.get_by_role("link", name=screen, exact=True).click()
         expect(page.get_by_role("main")).to_contain_text(sign)
         assert page.evaluate("document.documentElement.scrollWidth") == 360, screen
+
+
+def open_screen(page, pair, screen):
+    sign_in(page, pair)
+    page.get_by_role("link", name=screen, exact=True).click()
+
+
+def test_a_choice_is_bound_to_the_key_and_the_version_that_are_shown(page, pair):
+    pair.east.lose(["First", "Slow"], state="conflict")
+    pair.east.sides = {"First": (b"a", b"b"), "Slow": (b"c", b"d")}
+    quick, release = pair.east.conflict, []
+
+    async def conflict(key, version):
+        while key[1] == "Slow" and not release:
+            await asyncio.sleep(0.02)
+        return await quick(key, version)
+
+    pair.east.conflict = conflict
+    open_screen(page, pair, "Conflicts")
+    page.get_by_role("button", name="First").click()
+    expect(page.get_by_role("button", name="Keep stranded")).to_be_visible()
+    page.get_by_role("button", name="Slow").click()
+    expect(page.get_by_role("button", name="Keep stranded")).to_have_count(0)
+    release.append(True)
+    page.get_by_role("button", name="Keep stranded").click()
+    expect(page.get_by_role("status")).to_contain_text("done")
+    assert [(order.key[1], order.expect_version) for order in pair.east.orders()] == [("Slow", pack(4, 9))]
+
+
+def test_pages_that_differ_only_in_their_files_are_shown_to_differ(page, pair):
+    pair.east.lose(["Cats"], state="conflict")
+
+    async def conflict(key, version):
+        return Sides(*(Side(pack(3, 7), Payload(b"same"), (("media", name),)) for name in ("old.png", "new.png")))
+
+    pair.east.conflict = conflict
+    open_screen(page, pair, "Conflicts")
+    page.get_by_role("button", name="Cats").click()
+    expect(page.locator("del, ins")).to_have_text(["media new.png", "media old.png"])
+
+
+def test_the_failover_dialog_follows_the_cost_and_admits_when_it_is_unknown(page, pair):
+    scripted, prediction = pair.east.watch, {"counts": {"lost": 0}, "complete": None}
+
+    async def watch(*arguments):
+        while not prediction:
+            await asyncio.sleep(0.02)
+        operation = await scripted(*arguments)
+        operation.counts, operation.complete = prediction["counts"], prediction["complete"]
+        return operation
+
+    pair.east.watch = watch
+    sign_in(page, pair)
+    page.get_by_role("button", name="Fail over to west").click()
+    findings = page.get_by_role("dialog").locator("dt:text('Expected findings') + dd")
+    expect(findings).to_have_text("none")
+    prediction["counts"] = {"lost": 238}
+    expect(findings).to_have_text("238 lost")
+    prediction.update(counts={"lost": 0}, complete=False)
+    expect(findings).to_have_text("unknown")
+    prediction.clear()
+    expect(page.get_by_role("dialog")).to_contain_text("is not known", timeout=15_000)
+    prediction.update(counts={}, complete=None)
+    expect(findings).to_have_text("unknown")
+
+
+def test_a_clean_audit_points_to_open_losses_and_a_conflict_is_not_settled(page, pair):
+    for name, state in (("A", "open"), ("B", "conflict"), ("C", "discarded")):
+        pair.east.lose([name], state=state)
+    scripted = pair.east.report
+
+    async def report(operation):
+        return await scripted(operation) if operation == "f1" else (Operation("a1", Audit(), "", 0, outcome="done"), {})
+
+    pair.east.report = report
+    open_screen(page, pair, "Report")
+    expect(page.get_by_role("main")).to_contain_text("This is not everything")
+    page.get_by_role("link", name="f1").click()
+    expect(page.get_by_role("main")).to_contain_text("1 of 3 settled: 1 open, 1 conflict, 1 discarded")
+
+
+def test_conflicts_and_history_follow_what_others_do(page, pair):
+    open_screen(page, pair, "Conflicts")
+    expect(page.get_by_role("main")).to_contain_text("There are no conflicts")
+    pair.east.lines.append(Finding("f1", ("page", "Late"), pack(3, 7), "lost", ("rows",), "conflict"))
+    expect(page.get_by_role("button", name="Late")).to_be_visible(timeout=15_000)
+    page.get_by_role("link", name="History").click()
+    expect(page.get_by_role("main")).to_contain_text("No operation has run")
+    pair.east.operations["s1"] = Operation("s1", Switch(to="west"), "somebody", 0, outcome="done")
+    expect(page.get_by_role("main")).to_contain_text("by somebody", timeout=15_000)
+
+
+def test_a_search_ignores_case_and_leaves_the_export_whole(page, pair):
+    pair.east.lose(["Lost-1", "Caf\u00e9", "CAFE\u0301 2", "%_", "Other"])
+    open_screen(page, pair, "Report")
+    for sought, found in (("lost-1", ["Lost-1"]), ("%_", ["%_"]), ("caf\u00e9", ["CAFE\u0301 2", "Caf\u00e9"])):
+        page.get_by_label("Search keys").fill(sought)
+        expect(page.locator("tbody .key")).to_have_text(found)
+    for button, name, lines in (("Export CSV", "f1.csv", 5), ("Export only the matches", "f1-matches-only.csv", 2)):
+        with page.expect_download() as download:
+            page.get_by_role("button", name=button).click()
+        assert download.value.suggested_filename == name
+        assert len(Path(download.value.path()).read_text().splitlines()) == 1 + lines
+
+
+def test_a_dead_writer_is_announced_and_makes_the_failover_the_main_button(page, pair):
+    sign_in(page, pair)
+    expect(page.locator("button.primary")).to_have_text("Switch to west…")
+    pair.east.now.sites["east"].state, pair.east.now.sites["east"].takes_writes = "unreachable", False
+    expect(page.get_by_role("alert")).to_contain_text("Writes are down")
+    expect(page).to_have_title("Writes are down · siteswitch")
+    expect(page.locator("button.primary")).to_have_text("Fail over to west…")

@@ -19,6 +19,7 @@ def test_a_site_is_moved_lost_and_repaired_from_the_console(lab, page):
     lab.stall("rows")
     assert page.request.put(west, data={"text": "stranded"}).status == 201
     lab.kill("west")
+    expect(page).to_have_title("Writes are down · siteswitch", timeout=30_000)
     confirm(page, "Fail over to east", "east")
     assert page.request.put(east, data={"text": "stopgap"}).status == 201
     page.get_by_role("link", name="Report").click()
@@ -30,6 +31,11 @@ def test_a_site_is_moved_lost_and_repaired_from_the_console(lab, page):
     page.get_by_role("link", name="Conflicts").click()
     page.get_by_role("button", name="Atlantis").click()
     expect(page.locator("del, ins")).to_have_text(["stopgap", "stranded"])
+    assert page.request.put(east, data={"text": "meanwhile"}).status == 200
+    page.get_by_role("button", name="Keep stranded").click()
+    page.get_by_role("button", name="Compare again").click(timeout=30_000)
+    assert "meanwhile" in page.request.get(east).text()
+    expect(page.locator("del, ins")).to_have_text(["meanwhile", "stranded"])
     page.get_by_role("button", name="Keep stranded").click()
     expect(page.get_by_role("status").locator(".good")).to_be_visible(timeout=30_000)
     assert "stranded" in page.request.get(east).text()

@@ -2,6 +2,7 @@
 
 import csv
 import io
+import unicodedata
 from collections import Counter
 from collections.abc import AsyncIterator
 from typing import Annotated, Literal
@@ -40,16 +41,22 @@ class Report(Struct):
     total: int
     counts: dict[str, int]
     states: dict[str, int]
+    other_reports: list[str] = []
+    """Reports that still have open findings or conflicts. An audit does not list those again."""
 
 
 @routes.get("/api/report")
 async def report(call: Call, query: ReportQuery) -> Report:
     """The totals of the latest failover or audit, or of the one named."""
     found = await call.desk.report(query.operation)
+    unsettled = {
+        line.operation for line in await call.desk.findings(None, ["open", "conflict"], after=None, limit=BATCH)
+    }
+    others = sorted(id_ for id_ in unsettled if "/" not in id_ and not (found and id_ == found[0].id))
     if found is None:
         if query.operation:
             raise Refusal(404, f"No report {query.operation} is known in {call.desk.site}. The history has the ids.")
-        return Report(None, None, True, True, "No failover or audit has run.", 0, {}, {})
+        return Report(None, None, True, True, "No failover or audit has run.", 0, {}, {}, others)
     operation = views.Operation.of(found[0])
     counts, states = Counter[str](), Counter[str]()
     for (finding, state), lines in found[1].items():
@@ -57,7 +64,7 @@ async def report(call: Call, query: ReportQuery) -> Report:
         states[state] += lines
     complete = operation.outcome == "done" if operation.complete is None else operation.complete
     reason = operation.reason if operation.outcome else f"The {operation.type} is still running, so lines may be added."
-    totals = counts.total(), dict(counts), dict(states)
+    totals = counts.total(), dict(counts), dict(states), others
     return Report(operation.operation, operation.type, complete, bool(operation.stores_verified), reason, *totals)
 
 
@@ -70,8 +77,14 @@ class Filter(Input):
     async def read(self, call: Call, after: Cursor | None, limit: int) -> tuple[list[Finding], list[Finding]]:
         """The next lines, and those of them that are wanted."""
         states = [self.state] if self.state else []
-        lines = await call.desk.findings(self.operation, states, search=self.search, after=after, limit=limit)
-        return lines, [line for line in lines if self.finding in (None, line.finding)]
+        lines = await call.desk.findings(self.operation, states, after=after, limit=limit)
+        wanted, sought = [line for line in lines if self.finding in (None, line.finding)], _folded(self.search)
+        return lines, [line for line in wanted if sought in _folded(line.key[1])] if sought else wanted
+
+
+def _folded(text: str) -> str:
+    """Without case, and with one spelling of each accented letter."""
+    return unicodedata.normalize("NFKD", unicodedata.normalize("NFKD", text).casefold())
 
 
 class PageQuery(Filter):
@@ -89,7 +102,7 @@ class Findings(Struct):
 @routes.get("/api/report/findings")
 async def page(call: Call, query: PageQuery) -> Findings:
     """One page of a report's lines."""
-    asked = BATCH if query.finding else query.limit
+    asked = BATCH if query.finding or query.search else query.limit
     lines, wanted = await query.read(call, cursor_from(query.after), asked)
     if len(wanted) > query.limit:
         return Findings([*map(views.Finding.of, wanted[: query.limit])], cursor_after(wanted[query.limit - 1]))

@@ -53,7 +53,7 @@ class Storage(storage.Storage):
             raise ValueError("A stored file cannot be changed in place. Save it again.")
         file, headers = self.fetch(name)
         if self.gzip and headers.get("Content-Encoding") == "gzip":
-            with file, GzipFile(fileobj=file) as unpacked:
+            with file, GzipFile(mode="rb", fileobj=file) as unpacked:
                 file = _spool(iter(lambda: unpacked.read(CHUNK_BYTES), b""))
         opened = File(file if "b" in mode else io.TextIOWrapper(file, encoding="utf-8"), name)
         opened.size = file.seek(0, io.SEEK_END)

@@ -2,7 +2,7 @@
 
 import { get, order, save } from "./api.js";
 import { diff } from "./diff.js";
-import { count, field, h, keyName, loader, notice, plural, put } from "./dom.js";
+import { REFRESH_MS, count, every, field, h, keyName, loader, notice, plural, put, refresher } from "./dom.js";
 import { verdict } from "./operation.js";
 
 const CONTEXT_LINES = 3;
@@ -25,21 +25,35 @@ function comparison({ current, stranded }) {
   return shown;
 }
 
+/** The keys that each side lists, if they differ. */
+function linkComparison({ current, stranded }) {
+  const [left, right] = [current, stranded].map((side) => (side?.links ?? []).map(({ kind, key }) => `${kind} ${key}`));
+  if (JSON.stringify(left) === JSON.stringify(right)) return [];
+  const column = (links, others, tag) =>
+    h("div", links.length ? links.map((link) => h("div", h(others.includes(link) ? "span" : tag, keyName(link)))) : "None");
+  return [h("div.fold", "The files that they list differ"), column(left, right, "del"), column(right, left, "ins")];
+}
+
 export function conflicts() {
   const [list, detail] = [h("section.card.choices", { "aria-label": "Conflicts" }), h("div")];
+  const isDue = every(REFRESH_MS);
+  let [after, chosen, busy] = [null, null, false];
 
   const show = loader(detail, async (which) => {
+    // Until this one has loaded, the buttons of the one before must not be there to press.
+    put(detail, notice("", "Loading…"));
     const conflict = await get("/api/conflict", which, 120_000);
     const [why, outcome] = [h("input", { maxlength: 1000 }), h("div", { role: "status" })];
     const choices = h("fieldset.actions");
     const keep = loader(outcome, async (side) => {
       choices.disabled = true;
-      const operation = await order("resolve", { ...which, keep: side, why: why.value }).finally(() => (choices.disabled = false));
+      const given = { ...which, keep: side, expect_version: conflict.current_version, why: why.value };
+      const operation = await order("resolve", given).finally(() => (choices.disabled = false));
       choices.hidden = operation.outcome === "done";
-      load(null);
-      return verdict(operation);
+      load();
+      return [verdict(operation), !choices.hidden && h("button", { onclick: () => show(which) }, "Compare again")];
     });
-    const download = loader(outcome, () => save("/api/conflict/stranded", which, `stranded-${which.version}`));
+    const download = loader(outcome, () => save("/api/conflict/stranded", which, `stranded-${which.version}-${which.key}`));
     put(choices,
       h("button.plain", { onclick: () => download() }, "Download stranded"),
       h("button", { onclick: () => keep("current") }, "Keep current"),
@@ -47,29 +61,39 @@ export function conflicts() {
     return h("section.card",
       h("h2", `${which.kind} `, keyName(which.key)),
       !conflict.current && notice("warn", "This key was deleted since, and a delete is never undone. You can download the stranded copy."),
-      h("div.diff", h("h3", "Current"), h("h3", `Stranded (${which.version})`),
-        describe(conflict.current), describe(conflict.stranded), comparison(conflict)),
+      h("div.diff", h("h3", `Current (${conflict.current_version})`), h("h3", `Stranded (${which.version})`),
+        describe(conflict.current), describe(conflict.stranded), comparison(conflict), linkComparison(conflict)),
       field("Why (for the history)", why), choices, outcome);
   });
 
   function choice({ kind, key, version }) {
-    const onclick = ({ currentTarget }) => {
+    const id = JSON.stringify([kind, key, version]);
+    const onclick = async ({ currentTarget }) => {
+      chosen = id;
       for (const button of list.querySelectorAll("[aria-pressed]")) button.ariaPressed = button === currentTarget;
-      show({ kind, key, version });
+      await show({ kind, key, version });
+      detail.scrollIntoView({ block: "nearest" });
     };
-    return h("button", { onclick, "aria-pressed": "false" }, keyName(key), h("span.quiet", `${kind}, ${version}`));
+    return h("button", { onclick, "aria-pressed": String(id === chosen) }, keyName(key), h("span.quiet", `${kind}, ${version}`));
   }
 
-  const load = loader(list, async (after) => {
-    const page = await get("/api/conflicts", { after, limit: 50 });
-    return [
+  function turnTo(cursor) {
+    after = cursor;
+    load();
+  }
+
+  const load = refresher(list, async () => {
+    busy = true;
+    const page = await get("/api/conflicts", { after, limit: 50 }).finally(() => (busy = false));
+    return [[after, page], () => [
       h("h2", "Conflicts"),
-      h("p.quiet", page.conflicts.length ? "Choose one to compare." : "There are no conflicts."),
+      h("p.quiet", page.conflicts.length ? "Choose one to compare." : after ? "There are no more." : "There are no conflicts."),
       page.conflicts.map(choice),
-      after && h("button.plain", { onclick: () => load(null) }, "Back to the first"),
-      page.next && h("button.plain", { onclick: () => load(page.next) }, "Next 50"),
-    ];
+      after && h("button.plain", { onclick: () => turnTo(null) }, "Back to the first"),
+      page.next && h("button.plain", { onclick: () => turnTo(page.next) }, "Next 50"),
+    ]];
   });
-  load(null);
-  return { element: h("div.split", list, detail) };
+  const update = () => !busy && isDue() && load();
+  update();
+  return { element: h("div.split", list, detail), update };
 }

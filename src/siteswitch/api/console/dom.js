@@ -75,3 +75,22 @@ export function loader(element, load) {
     if (mine === latest) put(element, content);
   };
 }
+
+/** Like `loader`, for what is loaded again and again. `load` gives the state and the builder that `redraw` takes. */
+export function refresher(element, load) {
+  let latest = 0;
+  return async (...args) => {
+    const mine = ++latest;
+    const [state, build] = await load(...args).catch((error) => [error.message, () => notice("bad", error.message)]);
+    if (mine === latest) redraw(element, state, build);
+  };
+}
+
+/** An operation can begin and end between two polls of the status, so lists are also loaded at this interval. */
+export const REFRESH_MS = 2500;
+
+/** A function that is true at most once in each interval. */
+export function every(ms) {
+  let last = -Infinity;
+  return () => performance.now() - last >= ms && Boolean((last = performance.now()));
+}

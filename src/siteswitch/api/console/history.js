@@ -1,11 +1,11 @@
 // Past operations, newest first.
 
 import { get } from "./api.js";
-import { badge, duration, h, loader } from "./dom.js";
+import { REFRESH_MS, badge, duration, every, h, refresher } from "./dom.js";
 import { details, title } from "./operation.js";
 
-const entry = (operation, index) =>
-  h("details", { open: index === 0 },
+const entry = (operation, open) =>
+  h("details", { open, "data-id": operation.operation },
     h("summary",
       h("strong", title(operation)), badge(operation.outcome ?? "running"),
       h("span.quiet", `${operation.started.slice(0, 19).replace("T", " ")} UTC, by ${operation.who}, ${duration(operation.seconds)}`)),
@@ -17,16 +17,18 @@ const entry = (operation, index) =>
 
 export function historyScreen() {
   const element = h("section.card");
-  const load = loader(element, async () => {
-    const { operations } = await get("/api/operations", { limit: 200 });
-    return [h("h2", "History"), operations.length ? operations.reverse().map(entry) : h("p.quiet", "No operation has run.")];
+  const load = refresher(element, async () => {
+    busy = true;
+    const { operations } = await get("/api/operations", { limit: 200 }).finally(() => (busy = false));
+    return [operations, () => {
+      const wasOpen = new Map([...element.querySelectorAll("details")].map((each) => [each.dataset.id, each.open]));
+      const entries = operations.toReversed().map((each, index) => entry(each, wasOpen.get(each.operation) ?? index === 0));
+      return [h("h2", "History"), entries.length ? entries : h("p.quiet", "No operation has run.")];
+    }];
   });
-  let running = null;
-  load();
-  function update(status) {
-    const now = status?.operation?.operation ?? null;
-    if (status && now !== running) load();
-    running = now;
-  }
+  const isDue = every(REFRESH_MS);
+  let busy = false;
+  const update = (status) => !busy && (isDue() || status?.operation) && load();
+  update();
   return { element, update };
 }

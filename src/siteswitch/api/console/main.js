@@ -2,14 +2,15 @@
 
 import { get, token } from "./api.js";
 import { conflicts } from "./conflicts.js";
-import { capital, field, h, notice, pause, put } from "./dom.js";
+import { capital, field, h, notice, pause, put, redraw } from "./dom.js";
 import { historyScreen } from "./history.js";
-import { overview } from "./overview.js";
+import { outage, overview } from "./overview.js";
 import { record } from "./plot.js";
 import { report } from "./report.js";
 
 const main = document.querySelector("main");
 const contact = document.querySelector("#contact");
+const banner = document.querySelector("#outage");
 const screens = { overview, report, conflicts, history: historyScreen };
 let session, screen, status;
 
@@ -81,7 +82,10 @@ async function poll() {
         "Open the console of a controller at the other site, or run siteswitch status.");
     }
     contact.hidden = status !== null;
-    document.title = status?.writer ? `${status.writer} writes · siteswitch` : "siteswitch";
+    const down = status && outage(status);
+    redraw(banner, down, () => down);
+    banner.hidden = !down;
+    document.title = `${!status ? "No answer" : !status.writer ? "Writer unknown" : down ? "Writes are down" : `${status.writer} writes`} · siteswitch`;
     record(status);
     screen.update?.(status);
     await pause(1000);

@@ -28,16 +28,22 @@ function stepRow({ name, seconds, done, total }, running, budget) {
 }
 
 export function figures(operation) {
-  const { writes_open_seconds: opened, counts, complete, dry_run, steps } = operation;
+  const { writes_open_seconds: opened, counts, complete, stores_verified: verified, dry_run, steps } = operation;
   const pausing = operation.type === "switch" ? steps.filter(({ name }) => PAUSE_STEPS.includes(name)) : [];
   const paused = operation.write_pause_seconds ?? (pausing.length ? pausing.reduce((sum, step) => sum + step.seconds, 0) : null);
   const budget = budgetOf(operation);
+  const counted = Object.keys(counts).length > 0;
+  const predicted = dry_run && operation.type === "failover" && operation.outcome === "done";
+  const findings = predicted && (!counted || complete === false) ? "unknown"
+    : complete === false && tally(counts) === "none" ? "none known"
+    : (complete != null || counted) && tally(counts);
   const rows = [
     paused != null && [dry_run ? "Expected write pause" : "Write pause",
       [`${duration(paused)} of ${duration(budget)} allowed`, meter(paused / budget, paused > budget / 2 ? "warn" : "good")]],
     opened != null && ["Writes open after", duration(opened)],
-    (complete != null || Object.keys(counts).length > 0) && [dry_run ? "Expected findings" : "Findings", tally(counts)],
+    findings && [dry_run ? "Expected findings" : "Findings", findings],
     complete != null && ["Report", complete ? "complete" : "incomplete"],
+    verified != null && !dry_run && ["Stores compared", verified ? "yes" : "not yet"],
     ...operation.hooks.map(({ name, when, succeeded, seconds, detail }) =>
       [`${capital(when)} hook ${name}`, succeeded === null ? "running" : `${duration(seconds)}, ${detail}`]),
   ].filter(Boolean);

@@ -2,8 +2,11 @@
 // site's name typed. It goes out with the epoch that was shown, so it is refused if the state has moved on.
 
 import { order } from "./api.js";
-import { field, h, loader, notice, put } from "./dom.js";
+import { field, h, loader, notice, pause, put } from "./dom.js";
 import { figures, progress, verdict } from "./operation.js";
+
+const REHEARSAL_MS = 700;
+const STALE_MS = 3000;
 
 const ORDERS = {
   switch: (site) => ({
@@ -12,7 +15,8 @@ const ORDERS = {
   }),
   failover: (site) => ({
     label: `Fail over to ${site}`, style: "danger", rehearse: true, body: { to: site },
-    about: `For emergencies. ${site} takes writes at once, without waiting for what it lacks. The report lists every such key.`,
+    about: `For emergencies. ${site} takes writes at once, without waiting for what it lacks. The report lists every such key. ` +
+      "The figure below is kept up to date, and grows for as long as the other site takes writes.",
   }),
   alone: (site) => ({
     type: "failover", label: `Go on alone in ${site}`, style: "danger", rehearse: true, body: { to: site },
@@ -31,9 +35,10 @@ const ORDERS = {
   abort: () => ({ label: "Abort the switch", about: "Ends the switch if it is still draining. The old site goes on writing." }),
 };
 
-export function orderButton(name, site, silentPlaces = []) {
+/** `style` replaces the order's own. */
+export function orderButton(name, site, silentPlaces = [], style) {
   const plan = { type: name, style: "", ...ORDERS[name](site) };
-  return h(`button.${plan.style}`, { onclick: () => open(plan, site, silentPlaces) }, `${plan.label}…`);
+  return h(`button.${style ?? plan.style}`, { onclick: () => open(plan, site, silentPlaces) }, `${plan.label}…`);
 }
 
 function open(plan, site, silentPlaces) {
@@ -43,8 +48,8 @@ function open(plan, site, silentPlaces) {
   const typed = h("input", { autocomplete: "off", autocapitalize: "none", spellcheck: "false", oninput: arm });
   const go = h(`button.${plan.style || "primary"}`, plan.label);
   const cost = h("div", { "aria-live": "polite" });
-  const down = silentPlaces.map((place) => h("input", { type: "checkbox", value: place, onchange: () => rehearse() }));
-  const undelete = h("input", { type: "checkbox", onchange: () => rehearse() });
+  const down = silentPlaces.map((place) => h("input", { type: "checkbox", value: place, onchange: () => rehearse(false) }));
+  const undelete = h("input", { type: "checkbox", onchange: () => rehearse(false) });
   let rehearsal = null;
 
   function body() {
@@ -60,16 +65,28 @@ function open(plan, site, silentPlaces) {
     go.disabled = Boolean(plan.rehearse) && !(passed && typed.value.trim() === site);
   }
 
-  const rehearse = loader(cost, async (isLatest) => {
-    rehearsal = null;
-    arm();
-    put(cost, notice("", "Running the checks…"));
-    const result = await order(plan.type, { ...body(), dry_run: true });
-    if (isLatest()) rehearsal = result;
+  /** The order goes out with the epoch of the first run, so `again` only brings the cost up to date. */
+  const rehearse = loader(cost, async (again, isLatest) => {
+    if (!again) {
+      rehearsal = null;
+      arm();
+      put(cost, notice("", "Running the checks…"));
+    }
+    const withdraw = setTimeout(() => again && isLatest() && put(cost, notice("warn", "What this would lose now is not known.")), STALE_MS);
+    const result = await order(plan.type, { ...body(), dry_run: true }).finally(() => clearTimeout(withdraw));
+    if (isLatest()) rehearsal = { ...result, epoch: rehearsal?.epoch ?? result.epoch };
     if (result.outcome === "refused") lastResort.hidden = down.length === 0;
     arm();
     return [verdict(result), figures(result)];
   });
+
+  async function keepRehearsing() {
+    await rehearse(false);
+    while (plan.type === "failover" && cost.isConnected) {
+      await pause(REHEARSAL_MS);
+      if (cost.isConnected) await rehearse(true);
+    }
+  }
 
   async function onsubmit(event) {
     event.preventDefault();
@@ -92,5 +109,5 @@ function open(plan, site, silentPlaces) {
     h("div.actions", close("Cancel"), go)));
   document.body.append(dialog);
   dialog.showModal();
-  if (plan.rehearse) rehearse();
+  if (plan.rehearse) keepRehearsing();
 }

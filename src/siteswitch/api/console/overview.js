@@ -1,6 +1,6 @@
 // Both sites at a glance, and the buttons that move the writer.
 
-import { badge, count, duration, h, plural, put, redraw } from "./dom.js";
+import { badge, count, duration, h, notice, plural, put, redraw } from "./dom.js";
 import { progress } from "./operation.js";
 import { orderButton } from "./orders.js";
 import { plot } from "./plot.js";
@@ -12,13 +12,22 @@ const tile = (label, value, detail, tone = "") =>
 
 const silentPlaces = (session, status) => session.places.filter((place) => !status?.places_answering.includes(place));
 
+/** Why no site takes writes, if that is so and no switch is pausing them. */
+export function outage({ writer, sites, operation }) {
+  if (sites[writer]?.takes_writes || (operation?.type === "switch" && sites[writer]?.state === "writer")) return "";
+  if (!writer) return "It is not known whether any site takes writes.";
+  const { state, note } = sites[writer];
+  return state === "unreachable" ? `Writes are down, as far as can be seen from here: ${writer} does not answer.`
+    : `Writes are down at ${writer}${note ? `: ${note}` : ""}.`;
+}
+
 function tiles(session, status) {
   const { writer, epoch, at_risk_keys: risk, open_findings: open, conflicts, places_answering: places } = status ?? {};
   const silent = silentPlaces(session, status);
   return [
-    tile("Writer", writer ?? "unknown", `epoch ${epoch ?? "unknown"}`, status?.sites[writer]?.takes_writes ? "good" : "bad"),
+    tile("Writer", writer ?? "unknown", `epoch ${epoch ?? "unknown"}${writer && outage(status) ? ", not taking writes" : ""}`, status?.sites[writer]?.takes_writes ? "good" : "bad"),
     tile("A failover now would lose", risk == null ? "unknown" : risk ? `up to ${plural(risk, "key")}` : "nothing",
-      "A planned switch loses nothing", risk == null ? "warn" : ""),
+      risk == null ? "Acknowledged writes may be lost" : "As of this second", risk == null ? "warn" : ""),
     tile("Open findings", count(open), conflicts == null ? "conflicts unknown" : plural(conflicts, "conflict"),
       open === 0 && !conflicts ? "" : "warn"),
     tile("Places answering", places ? `${places.length} of ${session.places.length}` : "unknown",
@@ -38,6 +47,8 @@ function buttons(session, status, site) {
   const silent = silentPlaces(session, status);
   if (state === "writer" || state === "unreachable") return [];
   if (site === status.writer) return orderButton("alone", site, silent);
+  // A switch needs the old writer.
+  if (state === "standby" && outage(status)) return [orderButton("failover", site, silent, "primary"), orderButton("switch", site, [], "plain")];
   if (state === "standby") return [orderButton("switch", site), orderButton("failover", site, silent)];
   return orderButton("rejoin", site);
 }
@@ -46,11 +57,14 @@ function siteCard(session, site) {
   const [head, stores, actions] = [h("div"), h("div.stores"), h("div.actions")];
   const element = h("section.card.site", { "aria-label": site }, head, stores, actions);
   function update(status) {
-    const { state = "unknown", note, stores: lags = {} } = status?.sites[site] ?? {};
+    const { state = "unknown", note, problems = [], warnings = [], stores: lags = {} } = status?.sites[site] ?? {};
     element.dataset.state = state;
-    redraw(head, [state, note], () => [h("div.heading", h("h2", site), badge(state)), note && h("p.quiet", note)]);
+    redraw(head, [state, note, problems, warnings], () => [
+      h("div.heading", h("h2", site), badge(state)),
+      problems.length > 0 ? notice("warn", `Not ready. ${problems.join(" ")}`) : note && h("p.quiet", note),
+      warnings.map((warning) => h("p.quiet", warning))]);
     put(stores, Object.entries(lags).map(([store, lag]) => storeRow(site, store, lag)));
-    redraw(actions, [state, status?.writer, status?.places_answering], () => buttons(session, status, site));
+    redraw(actions, [state, status?.writer, status?.places_answering, status && !outage(status)], () => buttons(session, status, site));
   }
   return { element, update };
 }

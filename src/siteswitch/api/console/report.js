@@ -1,7 +1,7 @@
 // A report's totals, the progress of its repair, and its lines. The controller searches and pages, so size does not matter.
 
 import { get, save } from "./api.js";
-import { badge, count, field, h, keyName, loader, meter, notice, plural, put, redraw, table, tally, words } from "./dom.js";
+import { REFRESH_MS, badge, count, every, field, h, keyName, loader, meter, notice, plural, put, redraw, refresher, table, tally, words } from "./dom.js";
 import { orderButton } from "./orders.js";
 
 const PAGE_LINES = 100;
@@ -13,15 +13,20 @@ const FINDINGS = {
   resurrected: "a delete had not arrived",
   orphan: "bytes that no row names",
 };
-const STATES = ["open", "restored", "conflict", "removed", "given_up"];
+const STATES = ["open", "restored", "conflict", "removed", "discarded", "given_up"];
 
-function totals({ operation, type, complete, reason, total, counts, states }) {
+const otherReports = ({ other_reports: others }) =>
+  others.length > 0 && notice("warn", ["This is not everything. Open findings or conflicts wait in ",
+    others.map((id, index) => [index > 0 && ", ", h("a", { href: `#report/${id}` }, id)]), "."]);
+
+function totals({ operation, type, complete, stores_verified: verified, reason, total, counts, states }) {
   if (!operation) return h("section.card", h("h2", "No report"), h("p.quiet", reason));
-  const settled = total - (states.open ?? 0);
+  const settled = total - (states.open ?? 0) - (states.conflict ?? 0);
   return h("section.card",
     h("div.heading", h("h2", `${plural(total, "key")} in the report of ${type} `, h("code", operation)),
       badge(complete ? "complete" : "incomplete")),
     !complete && notice("bad", reason),
+    complete && !verified && notice("warn", "Every write is accounted for. The stores are still being compared with the rows, which may add lines."),
     h("div.counts", Object.entries(FINDINGS).map(([name, meaning]) =>
       h(counts[name] ? "div" : "div.quiet", h("strong", count(counts[name] ?? 0)), words(name), h("span.quiet", meaning)))),
     total > 0 && h("dl", h("dt", "Repair"),
@@ -64,33 +69,41 @@ function lines(operation) {
   }
 
   function oninput() {
+    offerExports();
     clearTimeout(typing);
     typing = setTimeout(go, 200, [null]);
   }
 
-  const download = loader(saving, (format) => {
+  const exports = h("span.exports");
+  const isFiltered = () => Boolean(search.value || finding.value || state.value);
+  const download = loader(saving, (format, matches) => {
     put(saving, notice("", "Exporting…"));
-    return save("/api/report/export", { ...filter(), format }, `${operation}.${format}`);
+    return save("/api/report/export", { ...(matches && filter()), operation, format }, `${operation}${matches ? "-matches-only" : ""}.${format}`);
   });
+  const offerExports = () => redraw(exports, isFiltered(), () => [
+    h("button", { onclick: () => download("csv", false) }, "Export CSV"),
+    h("button", { onclick: () => download("jsonl", false) }, "Export JSON Lines"),
+    isFiltered() && h("button", { onclick: () => download("csv", true) }, "Export only the matches")]);
   const element = h("section.card",
-    h("div.filters", { oninput }, field("Search keys", search), field("Finding", finding), field("State", state),
-      h("button", { onclick: () => download("csv") }, "Export CSV"),
-      h("button", { onclick: () => download("jsonl") }, "Export JSON Lines")),
+    h("div.filters", { oninput }, field("Search keys", search), field("Finding", finding), field("State", state), exports),
     saving, list, h("div.actions", number, previous, next));
+  offerExports();
   go(starts);
   return { element, load };
 }
 
 export function report(session, named) {
   const [head, body, actions] = [h("div"), h("div"), h("div.actions")];
-  let shown, seen, busy;
+  const isDue = every(REFRESH_MS);
+  let shown, drawn, seen, busy;
 
-  const load = loader(head, async () => {
+  const load = refresher(head, async () => {
     busy = true;
     const summary = await get("/api/report", { operation: named }).finally(() => (busy = false));
-    shown?.load();
+    if (JSON.stringify(summary) !== drawn) shown?.load();
+    drawn = JSON.stringify(summary);
     redraw(body, summary.operation, () => summary.operation && (shown = lines(summary.operation)).element);
-    return totals(summary);
+    return [summary, () => [otherReports(summary), totals(summary)]];
   });
 
   function update(status) {
@@ -99,9 +112,8 @@ export function report(session, named) {
     const lost = status.open_findings ? away : [];
     redraw(actions, lost, () => session.mayAct &&
       [lost.map((site) => orderButton("giveUp", site)), orderButton("audit"), orderButton("reconcile")]);
-    // Counting a large report is work for the database, so it is done again only when something has changed.
     const now = JSON.stringify([status.open_findings, status.conflicts, status.operation?.revision]);
-    if (now !== seen && !busy) {
+    if ((now !== seen || isDue()) && !busy) {
       seen = now;
       load();
     }
