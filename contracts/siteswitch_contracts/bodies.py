@@ -38,6 +38,9 @@ async def test_a_body_reads_back_whole(bodies, object_, size):
     await bodies.put(object_, payload)
     assert (await bodies.get(object_)).read() == payload.read()
     assert await bodies.digests([object_]) == [payload.digest]
+    if get_nearest := getattr(bodies, "get_nearest", None):
+        assert (await get_nearest(object_)).read() == payload.read()
+        assert await get_nearest((object_[0], 1)) is None
     assert await bodies.size(object_) == size
 
 

@@ -57,6 +57,10 @@ class Payload:
             self._file.flush()
         self._held, self.digest = bytes(held), digest.digest()
 
+    @property
+    def in_file(self) -> bool:
+        return self._file is not None
+
     def matches(self, body: Body) -> bool:
         return self.digest == body.digest
 

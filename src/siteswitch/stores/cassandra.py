@@ -146,12 +146,12 @@ class _Host:
             log_level="disabled",
         )
 
-    async def execute(self, query: str, values: Sequence[Any]) -> list[tuple[Any, ...]]:
+    async def execute(self, query: str, values: Sequence[Any], consistency: Any = None) -> list[tuple[Any, ...]]:
         session, prepared = await self._session.get(), self._prepared
         try:
             if query not in prepared:
                 prepared[query] = await session.create_prepared(query.format(keyspace=f'"{self._config.keyspace}"'))
-            result = await session.execute(prepared[query].bind(list(values)))
+            result = await session.execute(prepared[query].bind(list(values), consistency=consistency))
         except CassErrorLibNoHostsAvailable:
             self._drop_if_dead()
             raise
@@ -194,6 +194,8 @@ class CassandraBodies:
         self._nodes = Endpoints(self._name, self._hosts, (CassException, OSError, StoreError))
         # A request costs far more than the page that it brings, so the gets of one turn of the event loop share one.
         self._gets = Batcher(Tasks(), self._first_parts, at_once=1_000, size=_GETS_PER_READ)
+        from_one = partial(self._first_parts, consistency=acsylla.Consistency.LOCAL_ONE)
+        self._nearest_gets = Batcher(Tasks(), from_one, at_once=1_000, size=_GETS_PER_READ)
         # For all callers together. With a limit each, many shards' lanes swamp the nodes, time out and start over.
         self._checking = asyncio.Semaphore(_READS_AT_ONCE)
         self._timing = asyncio.Semaphore(_TIMESTAMP_READS_AT_ONCE)
@@ -238,6 +240,11 @@ class CassandraBodies:
 
     async def get(self, object_: ObjectId) -> Payload | None:
         first = await self._gets.submit(name := name_of(object_))
+        return None if first is None else Payload(await self._whole(name, *first))
+
+    async def get_nearest(self, object_: ObjectId) -> Payload | None:
+        """From one replica, which may lack the body or have a wrong one. A large body's other parts need a quorum."""
+        first = await self._nearest_gets.submit(name := name_of(object_))
         return None if first is None else Payload(await self._whole(name, *first))
 
     async def size(self, object_: ObjectId) -> int | None:
@@ -290,9 +297,11 @@ class CassandraBodies:
     async def close(self) -> None:
         await asyncio.gather(*(host.close() for host in self._hosts))
 
-    async def _execute(self, query: str, *values: Any, sent_bytes: int = 0) -> list[tuple[Any, ...]]:
+    async def _execute(
+        self, query: str, *values: Any, sent_bytes: int = 0, consistency: Any = None
+    ) -> list[tuple[Any, ...]]:
         try:
-            return await self._nodes.call(lambda host: host.execute(query, values), sent_bytes)
+            return await self._nodes.call(lambda host: host.execute(query, values, consistency), sent_bytes)
         except StoreError as error:
             if isinstance(error.__cause__, _BUSY):
                 raise Busy(str(error)) from error
@@ -325,10 +334,11 @@ class CassandraBodies:
         firsts = zip(names, await self._first_parts(names), strict=True)
         return [None if first is None else keep(await self._whole(name, *first)) for name, first in firsts]
 
-    async def _first_parts(self, names: list[str]) -> list[tuple[int, bytes] | None]:
+    async def _first_parts(self, names: list[str], consistency: Any = None) -> list[tuple[int, bytes] | None]:
         """Each with the number of parts that its body has."""
         query = "SELECT name, parts, bytes FROM {keyspace}.bodies_v1 WHERE name IN ? AND part = 0"
-        found = {name: (parts or 1, first or b"") for name, parts, first in await self._execute(query, names)}
+        rows = await self._execute(query, names, consistency=consistency)
+        found = {name: (parts or 1, first or b"") for name, parts, first in rows}
         return [found.get(name) for name in names]
 
     async def _whole(self, name: str, parts: int, first: bytes) -> bytes:

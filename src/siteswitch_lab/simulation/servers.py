@@ -45,6 +45,8 @@ class Remote:
 
     tables = None
     """No simulated store adopts an application's tables."""
+    get_nearest = None
+    """Nor has any more than one replica."""
 
     def __init__(
         self, server: Server, loop: VirtualLoop, links: Links, events: Events, weather: Weather, dice: random.Random
