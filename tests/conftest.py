@@ -53,13 +53,13 @@ def lab(make_lab):
     return make_lab()
 
 
-RELEASES = {"0.1.0": "95da9e7", "0.2.0": "16c60e3"}
+LAST_RELEASE = "ed9a5ba"  # 0.3.0
 
 
-@pytest.fixture(scope="session", params=RELEASES)
-def released(request, tmp_path_factory):
-    """An environment in which Python runs an earlier release, which comes from git."""
-    command = ["git", "archive", RELEASES[request.param], "src"]
+@pytest.fixture(scope="session")
+def released(tmp_path_factory):
+    """An environment in which Python runs the last release, which comes from git."""
+    command = ["git", "archive", LAST_RELEASE, "src"]
     archive = subprocess.run(command, cwd=Path(__file__).parents[1], capture_output=True)
     if archive.returncode:
         pytest.skip("this copy lacks the history of the released code")

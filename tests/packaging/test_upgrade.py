@@ -1,28 +1,34 @@
-"""A lab that an earlier release started, filled and failed over runs on today's code, with everything that it held."""
+"""A lab that the last release started, filled and failed over runs on today's code, with everything that it held."""
 
+import asyncio
 import hashlib
 import http.client
 import json
+import os
 import random
 import shutil
 import subprocess
 import sys
 import time
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import asyncpg
 import pytest
 
+from siteswitch_lab import configs
 from siteswitch_lab.drills.base import NO_FAILOVER, switch_under_load
 from siteswitch_lab.judge import runs
 from siteswitch_lab.judge.workload import Workload
 from siteswitch_lab.lab import Lab
 
 OPTIONS = {"pages": 200, "media": 20, "web": 2}
+SITES = ("east", "west")
 ORDER = ("keeper", "auditor", "scribe", "controller", "web")
 """As in docs/deployment.md."""
 PATHS = ["/media/Film", *(f"/pages/{title}" for title in ("Kept", "Deleted", "Restored", "Contested"))]
+ADOPTED = '\n[adopt]\ntables = ["accounts"]\n'
 
 
 def ask(lab, site, method, path, body=None, **headers):
@@ -38,6 +44,28 @@ def put(lab, site, title, text, **headers):
     return etag
 
 
+def sql(lab, site, statement):
+    async def fetch():
+        shard, settings = lab.config().places[site].rows[0], {"search_path": "public"}
+        connection = await asyncpg.connect(shard.primary, password=shard.password.reveal(), server_settings=settings)
+        try:
+            return [tuple(row) for row in await connection.fetch(statement)]
+        finally:
+            await connection.close()
+
+    return asyncio.run(fetch())
+
+
+def balances(lab, site):
+    return dict(sql(lab, site, "SELECT id, balance FROM accounts"))
+
+
+def transfer(source, target):
+    return ";".join(
+        f"UPDATE accounts SET balance = balance + {n} WHERE id = {a}" for a, n in ((source, -1), (target, 1))
+    )
+
+
 def eventually(condition):
     deadline = time.monotonic() + 120
     while not condition():
@@ -45,83 +73,172 @@ def eventually(condition):
         time.sleep(0.2)
 
 
-def holdings(lab, run):
-    reads = {(site, path): ask(lab, site, "GET", path) for site in ("east", "west") for path in PATHS}
-    operations = run("history").get("operations", [])
-    [failover] = [each["operation"] for each in operations if each["type"] == "failover"]
-    return {
-        "reads": reads,
-        "report": run("report", "--operation", failover)["counts"],
-        "conflicts": [(each["key"], each["version"]) for each in run("conflicts", "list")["conflicts"]],
-    }
+class Release:
+    """The operator's commands and the application, as one release runs them."""
+
+    def __init__(self, lab, environment):
+        self.lab, self._environment = lab, environment
+
+    def _python(self, *words, **options):
+        command = [sys.executable, *map(str, words)]
+        return subprocess.run(command, env=self._environment, stdout=subprocess.PIPE, **options).stdout
+
+    def _with_the_table(self, path):
+        extended = path.with_name(f"adopt-{path.name}")
+        extended.write_text(path.read_text() + ADOPTED)
+        return extended
+
+    def run(self, *words):
+        config = self._with_the_table(self.lab.config_path) if words[0] == "adopt" else self.lab.config_path
+        options = ["--dir", self.lab.folder.path] if words[0] == "lab" else ["--yes", "-c", config]
+        return json.loads(self._python("-m", "siteswitch", *words, *options, "--json"))
+
+    def commit(self, site, *transactions):
+        config = self._with_the_table(configs.path_of(self.lab.folder, site))
+        self._python(Path(__file__).with_name("bank.py"), config, site, *transactions, check=True)
+
+    def reports(self):
+        """Each failover's lines."""
+        failovers = [each["operation"] for each in self.run("history")["operations"] if each["type"] == "failover"]
+        return {operation: self._report(operation) for operation in failovers}
+
+    def _report(self, operation):
+        words = "report", "--operation", operation, "--format", "jsonl", "-c", self.lab.config_path
+        lines = map(json.loads, self._python("-m", "siteswitch", *words).splitlines())
+        return {line["key"]: (line["kind"], line["version"], line["finding"], line["state"]) for line in lines}
+
+    def holdings(self, *sites):
+        return {
+            "reads": {(site, path): ask(self.lab, site, "GET", path) for site in sites for path in PATHS},
+            "balances": [balances(self.lab, site) for site in sites],
+            "reports": self.reports(),
+            "conflicts": {(each["key"], each["version"]) for each in self.run("conflicts", "list")["conflicts"]},
+        }
+
+    def wait_until_copied(self):
+        eventually(lambda: self.run("status").get("at_risk_keys") == 0)
+
+    def rejoin(self, site):
+        eventually(lambda: self.run("rejoin", "--site", site)["outcome"] == "done")
+
+    @contextmanager
+    def losing(self, site, *stores):
+        """What the block writes does not reach those stores of the other site, which then takes over."""
+        self.wait_until_copied()
+        for store in stores:
+            self.run("lab", "stall", store)
+        yield
+        self.run("lab", "kill", site)
+        assert self.run("failover", "--to", SITES[1 - SITES.index(site)])["outcome"] == "done"
+        for store in stores:
+            self.run("lab", "unstall", store)
 
 
 @pytest.fixture
 def old(released, tmp_path):
+    """West writes, after a failover and a rejoin that left a page and a transaction as conflicts."""
     lab = Lab(tmp_path / "lab")
-
-    def run(*words):
-        options = ["--dir", lab.folder.path] if words[0] == "lab" else ["--yes", "-c", lab.config_path]
-        command = [sys.executable, "-m", "siteswitch", *words, *options, "--json"]
-        return json.loads(subprocess.run(command, env=released, stdout=subprocess.PIPE).stdout)
-
+    old = Release(lab, released)
     try:
-        assert "nodes" in run("lab", "up", *(f"--{name}={value}" for name, value in OPTIONS.items()))
+        assert "nodes" in old.run("lab", "up", *(f"--{name}={value}" for name, value in OPTIONS.items()))
         assert released["PYTHONPATH"] in Path(f"/proc/{lab.pid('east-keeper-0')}/environ").read_text()
+        for site in SITES:
+            sql(lab, site, "CREATE TABLE accounts (id serial PRIMARY KEY, balance integer NOT NULL)")
+        sql(lab, "east", "INSERT INTO accounts (balance) SELECT 100 FROM generate_series(1, 12)")
+        assert old.run("adopt")["outcome"] == "done"
         assert ask(lab, "east", "PUT", "/media/Film", random.Random(1).randbytes(9 << 20))[0] == 201
-        first = put(lab, "east", "Kept", "once", Idempotency_Key="kept")
+        old.first = put(lab, "east", "Kept", "once", Idempotency_Key="kept")
         put(lab, "east", "Deleted", "gone")
         assert ask(lab, "east", "DELETE", "/pages/Deleted")[0] == 204
-        eventually(lambda: run("status").get("at_risk_keys") == 0)
-        run("lab", "stall", "rows")
-        put(lab, "east", "Restored", "stranded")
-        put(lab, "east", "Contested", "stranded")
-        run("lab", "kill", "east")
-        assert run("failover", "--to", "west")["outcome"] == "done"
+        with old.losing("east", "rows"):
+            put(lab, "east", "Restored", "stranded")
+            put(lab, "east", "Contested", "stranded")
+            old.contested = ask(lab, "east", "GET", "/pages/Contested")[2]
+            old.commit("east", transfer(1, 2), transfer(3, 4))
         put(lab, "west", "Contested", "newer")
-        run("lab", "unstall", "rows")
-        run("lab", "start", "east")
-        eventually(lambda: run("rejoin", "--site", "east")["outcome"] == "done")
+        old.commit("west", transfer(4, 5))
+        old.run("lab", "start", "east")
+        old.rejoin("east")
         eventually(lambda: [ask(lab, "east", "GET", path)[0] for path in PATHS] == [200, 200, 404, 200, 200])
-        eventually(lambda: run("status").get("at_risk_keys") == 0)
-        held = holdings(lab, run)
-        assert len(held["conflicts"]) == 1
-        yield lab, run, held, first
+        old.wait_until_copied()
+        assert {key for key, _ in old.holdings()["conflicts"]} == {"Contested", "3", "4"}
+        yield old
     finally:
         lab.down()
         for part in ("data", "copies"):
             shutil.rmtree(lab.folder.path / part, ignore_errors=True)
 
 
-def assert_whole(lab, held, first):
-    eventually(lambda: lab.run("check")[0] == 0)
-    eventually(lambda: all(ask(lab, site, "GET", "/readable")[0] == 200 for site in ("east", "west")))
-    assert holdings(lab, lambda *words: lab.run(*words)[1]) == held
-    writer = lab.run("status")[1]["writer"]
-    assert put(lab, writer, "Kept", "twice", Idempotency_Key="kept") == first
-    assert lab.run("conflicts", "resolve", "page", "Contested", "--keep", "stranded")[0] == 0
-    code, audit = lab.run("audit")
-    assert (code, audit["counts"]) == (0, {})
+def wait_until_readable(lab, *sites):
+    eventually(lambda: all(ask(lab, site, "GET", "/readable")[0] == 200 for site in sites))
 
 
-def test_it_is_stopped_and_started_on_todays_code(old):
-    lab, run, held, first = old
-    run("lab", "down")
+def assert_it_goes_on(old, new):
+    """Resends are known, old conflicts can be settled, the table takes transactions, and the stores agree."""
+    lab = new.lab
+    eventually(lambda: new.run("check")["outcome"] == "done")
+    writer = new.run("status")["writer"]
+    assert put(lab, writer, "Kept", "twice", Idempotency_Key="kept") == old.first
+    for kind, key in (("page", "Contested"), ("table:accounts", "3"), ("table:accounts", "4")):
+        if any(conflict["key"] == key for conflict in new.run("conflicts", "list")["conflicts"]):
+            assert new.run("conflicts", "resolve", kind, key, "--keep", "stranded")["outcome"] == "done"
+    assert ask(lab, writer, "GET", "/pages/Contested")[2] == old.contested
+    new.commit(writer, transfer(11, 12))
+    expected = {1: 99, 2: 101, 3: 99, 4: 101, 5: 101, 11: 99, 12: 101}
+    eventually(lambda: all(expected.items() <= balances(lab, site).items() for site in SITES))
+    audit = new.run("audit")
+    assert (audit["outcome"], audit["counts"]) == ("done", {})
+
+
+def test_it_is_stopped_amid_an_emergency_and_repaired_by_todays_code(old):
+    lab, new = old.lab, Release(old.lab, os.environ)
+    with old.losing("west", "rows", "blobs"):
+        put(lab, "west", "Lost", "stranded")
+        assert ask(lab, "west", "PUT", "/media/Lost2", b"stranded")[0] == 201
+        put(lab, "west", "Rivalled", "stranded")
+        assert ask(lab, "west", "DELETE", "/pages/Page-1")[0] == 204
+        lost = {path: ask(lab, "west", "GET", path)[2] for path in ("/pages/Lost", "/media/Lost2")}
+        old.commit("west", transfer(6, 7), transfer(8, 9))
+    put(lab, "east", "Rivalled", "newer")
+    old.commit("east", transfer(9, 10))
+    held = old.holdings("east")
+    [(failover, lines)] = [(name, lines) for name, lines in held["reports"].items() if "Lost" in lines]
+    assert {key for key, line in lines.items() if line[-1] == "open"} == {"Lost", "Lost2", "Rivalled", *"6789"}
+
+    old.run("lab", "down")
     Lab.up(lab.folder.path, **OPTIONS)
-    assert_whole(lab, held, first)
-    assert lab.run("switch", "--to", "east")[0] == 0
+    wait_until_readable(lab, "east")
+    assert new.holdings("east") == held
+
+    new.rejoin("west")
+    states = {key: line[-1] for key, line in new.reports()[failover].items()}
+    assert states == {
+        **dict.fromkeys(["Lost", "Lost2", "6", "7"], "restored"),
+        **dict.fromkeys(["Rivalled", "8", "9"], "conflict"),
+        "Page-1": "removed",
+    }
+    wait_until_readable(lab, "west")
+    for site in SITES:
+        assert {path: ask(lab, site, "GET", path)[2] for path in lost} == lost
+        assert ask(lab, site, "GET", "/pages/Page-1")[0] == 404
+        assert [balances(lab, site)[account] for account in range(6, 11)] == [99, 101, 100, 99, 101]
+    assert_it_goes_on(old, new)
+    assert new.run("switch", "--to", "west")["outcome"] == "done"
 
 
 def test_it_is_upgraded_one_process_at_a_time_under_load(old, tmp_path):
-    lab, run, held, first = old
+    lab, new, held = old.lab, Release(old.lab, os.environ), old.holdings(*SITES)
 
     def script(trial):
         with trial.load():
             for node in (node for role in ORDER for node in lab.nodes(role=role)):
                 trial.fault("restart", node.name)
-                eventually(lambda: run("check")["outcome"] == "done")
+                # As the manual says, the sites' schemas differ until the auditors of both are upgraded.
+                eventually(lambda: all("Upgrade the auditors" in p["fix"] for p in old.run("check")["problems"]))
         switch_under_load(trial)
 
     judged = runs.run(lab, "upgrade", script, Workload(range(200), range(20), 50), tmp_path, untested=NO_FAILOVER)
     assert [verdict for verdict in judged.summary()["promises"] if verdict["verdict"] in ("fail", "inconclusive")] == []
-    assert_whole(lab, held, first)
+    wait_until_readable(lab, *SITES)
+    assert new.holdings(*SITES) == held
+    assert_it_goes_on(old, new)

@@ -163,7 +163,7 @@ async def test_migrations_run_once_and_an_older_process_takes_nothing_back(empty
     await database.close()
 
 
-async def test_a_released_scribe_that_follows_a_newer_one_is_not_asked_for_a_pulse(empty, released):
+async def test_a_restarted_database_serves_nothing_without_a_pulse_whichever_release_opened_it(empty, released):
     rows, database = PostgresRows(empty), Database(empty.primary, empty.password, "siteswitch")
 
     async def old_scribe_opens(epoch):
@@ -181,7 +181,7 @@ async def test_a_released_scribe_that_follows_a_newer_one_is_not_asked_for_a_pul
     await rows.pulse(0, 1)
     assert not await serves_in_a_new_life()
     await old_scribe_opens(2)
-    assert await serves_in_a_new_life()
+    assert not await serves_in_a_new_life()
     await rows.fence(3, writable=True)
     await rows.pulse(0, 2)
     await old_scribe_opens(2)  # It has yet to notice that it is out of office.
