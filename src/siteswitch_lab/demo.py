@@ -9,13 +9,14 @@ from rich.console import Console
 from rich.padding import Padding
 from rich.text import Text
 
-from siteswitch_lab.drills.base import COPIED_STORES, unstall
+from siteswitch_lab.drills.base import unstall
 from siteswitch_lab.judge import options, record, runs, words
 from siteswitch_lab.judge.pauses import Pauses
 from siteswitch_lab.judge.record import Call, Finding, Step
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.verdicts import FIVE
 from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.link.conditions import COPIED_STORES
 from siteswitch_lab.plan import cores
 
 MEANINGS = {

@@ -5,6 +5,8 @@ They share a lab, so `report` comes last: it leaves a site dead.
 
 import pytest
 
+from siteswitch_lab.link import conditions
+
 SMALL_LOAD = ("--rate", "50", "--pages", "100")
 PERCENTILES = {"p50", "p99", "p99.9"}
 
@@ -35,6 +37,15 @@ def test_behind_switches_to_a_site_that_trails(bench):
     result = bench("behind", *SMALL_LOAD, "--behind-s", "3")
     assert result["behind_seconds"]["rows"] > 0
     assert len(result["pause_seconds"]) == len(result["command_seconds"]) == 1
+
+
+def test_the_heavy_load_is_checked_and_its_bytes_on_the_link_are_counted(bench, module_lab):
+    writer, standby = sorted(("east", "west"), key=lambda site: site != module_lab.run("status")[1]["writer"])
+    result = bench("pause", *SMALL_LOAD, "--load", "heavy", "--switches", "1", "--no-patroni")
+    assert {"rows", "content", "control"} <= set(result["link_bytes"][f"{writer}>{standby}"])
+    assert min(result["link_bytes_over_written"].values()) > 0.2
+    assert [move["command"] for move in result["link_bytes_by_command"]] == ["switch"]
+    assert conditions.read(module_lab.folder).mbit == 1000
 
 
 def test_away_times_each_stores_return(bench, module_lab):

@@ -1,5 +1,8 @@
 """The record's format, the tracing of bodies, the mix of the load, and the measure of a pause."""
 
+import lzma
+import statistics
+import zlib
 from collections import Counter
 
 import pytest
@@ -9,7 +12,7 @@ from siteswitch_lab import seed
 from siteswitch_lab.judge import bodies, record
 from siteswitch_lab.judge.pauses import Pauses, around_faults
 from siteswitch_lab.judge.record import NO_VERSION, SEED, UNTRACED, Call, RecordError, Step
-from siteswitch_lab.judge.workload import Chooser, Workload
+from siteswitch_lab.judge.workload import Chooser, Workload, named_load
 
 render = MarkdownIt().render
 
@@ -62,6 +65,38 @@ def test_wrong_bodies_are_not():
         bodies.trace_file("File-1", b""),
     ]
     assert all(write == UNTRACED and flaw for write, flaw in answers)
+
+
+@pytest.mark.parametrize("size", [1, 100, 700, 12_000, 2 << 20])
+def test_a_body_of_any_size_is_traced_and_one_changed_byte_is_not(size):
+    text, file = bodies.page_text("Page-1", 77, size), bodies.file_bytes("File-1", 77, size)
+    assert size - 3 <= len(text) <= max(size, 85)
+    assert len(file) == max(size, 40)
+    assert bodies.trace_page("Page-1", None, render(text)) == bodies.trace_file("File-1", file) == (77, "")
+    middle = text.rindex("len")
+    assert bodies.trace_page("Page-1", None, render(f"{text[:middle]}X{text[middle + 1 :]}"))[0] == UNTRACED
+    assert bodies.trace_file("File-1", file[:-1] + b"!")[0] == UNTRACED
+
+
+def test_a_batch_of_bodies_compresses_no_better_than_real_ones():
+    pages = "".join(bodies.page_text("Page-1", write, 12_000) for write in range(1, 200)).encode()
+    files = b"".join(bodies.file_bytes("File-1", write) for write in range(1, 200))
+    assert 1.8 < len(pages) / len(lzma.compress(pages)) < 4
+    assert len(zlib.compress(files)) > 0.99 * len(files) < len(lzma.compress(files))
+
+
+def test_the_heavy_load_has_real_sizes_and_fills_three_fifths_of_its_link():
+    load = named_load("heavy", 1000, 100, 400)
+    chooser = Chooser(load, 0, 1)
+    pages, files = ([chooser.size_of(kind) for _ in range(200_000)] for kind in ("page", "media"))
+    assert (statistics.median(pages), statistics.median(files)) == pytest.approx((12_000, 300_000), rel=0.02)
+    assert (max(pages), max(files)) == (2 << 20, 30_000_000)
+    bits_per_second = 8 * 400 * (0.93 * 2 * statistics.mean(pages) + 0.02 * statistics.mean(files))
+    assert bits_per_second / 1e6 / load.mbit == pytest.approx(0.6, rel=0.03)
+    chooser.note_written(("media", "File-99"))
+    reads = Counter(chooser.next_read() for _ in range(20_000))
+    assert sum(count for key, count in reads.items() if key[0] == "media") == pytest.approx(8000, rel=0.05)
+    assert reads["media", "File-99"] == pytest.approx(4000, rel=0.1)
 
 
 def test_the_standard_mix():

@@ -7,10 +7,11 @@ import click
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, pages_to_edit
 from siteswitch_lab.bench.behind import CAUGHT_UP_SECONDS
 from siteswitch_lab.bench.pause import WARM_UP_SECONDS
-from siteswitch_lab.drills.base import COPIED_STORES, NO_MOVE
+from siteswitch_lab.drills.base import NO_MOVE
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.trial import Trial
-from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.judge.workload import named_load
+from siteswitch_lab.link.conditions import COPIED_STORES
 
 PATIENCE_SECONDS = 900
 
@@ -18,8 +19,8 @@ PATIENCE_SECONDS = 900
 @benchmark
 @click.option("--away-s", type=Finite(1, 3600), default=900.0, show_default=True, help="How long the standby is dead.")
 @pages_to_edit
-def away(rate: float, away_s: float, pages: int) -> Benchmark:
-    """Kill the standby under the standard load, start it again much later, and wait for it to catch up."""
+def away(load: str, rate: float, away_s: float, pages: int) -> Benchmark:
+    """Kill the standby under load, start it again much later, and wait for it to catch up."""
 
     def script(trial: Trial) -> Figures:
         caught_up: dict[str, float] = {}
@@ -40,5 +41,5 @@ def away(rate: float, away_s: float, pages: int) -> Benchmark:
             trial.expect(trial.wait_until(all_caught_up, PATIENCE_SECONDS), "the standby catches up", caught_up)
         return {"caught_up_seconds": caught_up}
 
-    workload = Workload(range(pages), range(pages // 10), rate, max_seconds=away_s + 2 * PATIENCE_SECONDS)
+    workload = named_load(load, pages, pages // 10, rate, max_seconds=away_s + 2 * PATIENCE_SECONDS)
     return Benchmark(workload, script, untested=NO_MOVE)

@@ -13,6 +13,7 @@ from typing import Any, NoReturn
 import click
 from rich.console import Console
 
+from siteswitch_lab.bench.link_bytes import LinkBytes
 from siteswitch_lab.bench.usage import Usage
 from siteswitch_lab.judge import options, record, runs, words
 from siteswitch_lab.judge.checker import judge
@@ -20,7 +21,7 @@ from siteswitch_lab.judge.pauses import kind_of
 from siteswitch_lab.judge.record import SHED, Call, Record
 from siteswitch_lab.judge.trial import StuckError, Trial
 from siteswitch_lab.judge.verdicts import SCENARIO, Promise
-from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.judge.workload import LOADS, Workload
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.plan import cores
 
@@ -44,15 +45,17 @@ class Benchmark:
 
 
 def benchmark(plan: Callable[..., Benchmark]) -> click.Command:
-    """Make a command of a function that takes its own click options, and perhaps `rate`, and returns a `Benchmark`."""
+    """Make a command of a function that takes its own click options, and perhaps `rate` and `load`."""
 
     def command(existing: Path | None, size: str, runs_folder: Path, as_json: bool, **arguments: Any) -> NoReturn:
+        if "load" in arguments:
+            arguments["rate"] = arguments["rate"] or LOADS[arguments["load"]].writes_per_second
         planned, busy_before = plan(**arguments), os.getloadavg()[0]
         with (
             options.inconclusive_on_error(as_json=as_json),
             runs.lab_for(planned.workload, existing, size, **planned.lab_options) as lab,
         ):
-            name = f"bench-{plan.__name__}"
+            name = f"bench-{own.name}"
             judged, figures = _measure(lab, name, planned, runs_folder)
         figures |= {"cores": cores(), "load_average_before": round(busy_before, 1)}
         result = judged.summary() | {"options": arguments} | figures
@@ -65,7 +68,9 @@ def benchmark(plan: Callable[..., Benchmark]) -> click.Command:
 
     own = click.command(plan)
     with_options = options.on_a_lab(command)
-    if "rate" in inspect.signature(plan).parameters:
+    if "load" in inspect.signature(plan).parameters:
+        with_options = options.load(options.rate(None)(with_options))
+    elif "rate" in inspect.signature(plan).parameters:
         with_options = options.rate(2000)(with_options)
     return click.command(own.name, help=own.help, params=own.params)(with_options)
 
@@ -79,7 +84,7 @@ def _measure(lab: Lab, name: str, planned: Benchmark, folder: Path) -> tuple[run
         origin = trial.target.origin
         figures.update(planned.script(trial) or {})
 
-    with Usage(lab) as usage:
+    with Usage(lab) as usage, LinkBytes(lab) as link:
         if planned.checks_itself:
             judged = _run_unjudged(lab, name, script, planned.workload, folder)
         else:
@@ -88,6 +93,7 @@ def _measure(lab: Lab, name: str, planned: Benchmark, folder: Path) -> tuple[run
     if writes := load_writes(judged.record):
         starts = [origin + call.start for call in writes]
         figures |= _load_figures(writes) | {"cores_under_load": usage.cores((min(starts), max(starts)))}
+        figures |= link.figures(judged.record, origin)
     return judged, figures
 
 
@@ -105,7 +111,7 @@ def _run_unjudged(lab: Lab, name: str, script: Callable[[Trial], None], workload
 
 def is_error(write: Call) -> bool:
     """Finding nothing to delete, or losing a race for a hot key, is no fault of the site's."""
-    return not write.acknowledged and write.status not in (404, 409)
+    return not write.acknowledged and write.status not in (404, 409, 412)
 
 
 def spread(values: Sequence[float]) -> Figures:

@@ -10,7 +10,7 @@ from siteswitch_lab.drills.base import NO_FAILOVER, stall, unstall
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.record import Record
 from siteswitch_lab.judge.trial import Trial
-from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.judge.workload import named_load
 from siteswitch_lab.link.conditions import STORES
 
 CAUGHT_UP_SECONDS = 3
@@ -19,8 +19,8 @@ CAUGHT_UP_SECONDS = 3
 @benchmark
 @click.option("--behind-s", type=Finite(1, 120), default=30.0, show_default=True, help="How far each store trails.")
 @pages_to_edit
-def behind(rate: float, behind_s: float, pages: int) -> Benchmark:
-    """Hold every store back under the standard load, then let go and switch at once."""
+def behind(load: str, rate: float, behind_s: float, pages: int) -> Benchmark:
+    """Hold every store back under load, then let go and switch at once."""
 
     def script(trial: Trial) -> Figures:
         with trial.load():
@@ -29,15 +29,16 @@ def behind(rate: float, behind_s: float, pages: int) -> Benchmark:
             time.sleep(behind_s)
             stores = trial.status()["sites"][trial.standby]["stores"]
             unstall(trial, *STORES)
+            trial.lift_lags()
             trial.switch()
             time.sleep(AFTERMATH_SECONDS + 1)
         return {"behind_seconds": {name: store["behind_seconds"] for name, store in stores.items()}}
 
-    workload = Workload(range(pages), range(pages // 10), rate)
-    return Benchmark(workload, script, _figures, untested=NO_FAILOVER)
+    workload = named_load(load, pages, pages // 10, rate)
+    return Benchmark(workload, script, catch_up_figures, untested=NO_FAILOVER)
 
 
-def _figures(record: Record) -> Figures:
+def catch_up_figures(record: Record) -> Figures:
     """Also which store held the switch up: the last moment of it at which `status` showed each one trailing."""
     trailed: dict[str, float] = {}
     for switch in record.commands("switch"):

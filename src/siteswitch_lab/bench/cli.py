@@ -12,6 +12,7 @@ from siteswitch_lab.bench.emergency import emergency
 from siteswitch_lab.bench.guard import guard
 from siteswitch_lab.bench.holders import holders
 from siteswitch_lab.bench.journal import journal
+from siteswitch_lab.bench.large_writes import lagging_rejoin, large_files, large_pages
 from siteswitch_lab.bench.pause import pause
 from siteswitch_lab.bench.reads import reads
 from siteswitch_lab.bench.report import report
@@ -30,6 +31,9 @@ _ALL = [
     guard,
     holders,
     journal,
+    lagging_rejoin,
+    large_files,
+    large_pages,
     pause,
     reads,
     report,

@@ -11,7 +11,7 @@ from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.pauses import Pauses, Span
 from siteswitch_lab.judge.record import Record
 from siteswitch_lab.judge.trial import Trial
-from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.judge.workload import named_load
 from siteswitch_lab.plan import SITE_ROLES
 from siteswitch_lab.servers import server_for
 from siteswitch_lab.servers.patroni import Patroni
@@ -25,7 +25,7 @@ IN_FLIGHT_SECONDS = 0.5  # A request that began so shortly before the death may 
 )
 @click.option("--down-s", type=Finite(1, 120), default=5.0, show_default=True, help="Until the node is started again.")
 @pages_to_edit
-def death(rate: float, roles: tuple[str, ...], down_s: float, pages: int) -> Benchmark:
+def death(load: str, rate: float, roles: tuple[str, ...], down_s: float, pages: int) -> Benchmark:
     """Kill one node of each role at the writing site in turn. Only `--size ha` has a spare for every one.
 
     There `rows` is the primary, and `--down-s` counts from when its replica has taken over.
@@ -57,7 +57,7 @@ def death(rate: float, roles: tuple[str, ...], down_s: float, pages: int) -> Ben
     def figures(record: Record) -> Figures:
         return {"without": {role: _span_figures(record, span) for role, span in spans.items()}}
 
-    workload = Workload(range(pages), range(pages // 10), rate)
+    workload = named_load(load, pages, pages // 10, rate)
     return Benchmark(workload, script, figures, untested=NO_MOVE)
 
 

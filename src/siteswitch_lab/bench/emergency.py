@@ -2,16 +2,18 @@
 
 import time
 from collections import Counter
+from contextlib import nullcontext
 
 import click
 
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, load_writes
-from siteswitch_lab.drills.base import COPIED_STORES, unstall
+from siteswitch_lab.drills.base import unstall
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.record import Record, Step
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.verdicts import PLANNED
-from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.judge.workload import named_load
+from siteswitch_lab.link.conditions import COPIED_STORES
 
 AROUND_SECONDS = 4
 SPARE_SECONDS = 25  # Keys for the load that runs before the stall and during the failover.
@@ -27,11 +29,16 @@ SPARE_SECONDS = 25  # Keys for the load that runs before the stall and during th
     show_default=True,
     help="A store to stall. Give it once for each.",
 )
-def emergency(rate: float, stall_s: float, stall: tuple[str, ...]) -> Benchmark:
-    """Stall some stores under edits to distinct keys, kill the writer, fail over, and repair."""
+def emergency(load: str, rate: float, stall_s: float, stall: tuple[str, ...]) -> Benchmark:
+    """Stall some stores under edits to distinct keys, kill the writer, fail over, and repair.
 
-    def script(trial: Trial) -> None:
-        with trial.load():
+    The rough and heavy loads go on during the repair, on other keys.
+    """
+    keys = max(1000, int(rate * (stall_s + SPARE_SECONDS)))
+    files, others = keys // 15, 0 if load == "standard" else max(100, int(rate * 5))
+
+    def script(trial: Trial) -> Figures:
+        with trial.load(pages=range(keys), files=range(files), zipf=None):
             time.sleep(AROUND_SECONDS)
             for store in stall:
                 trial.fault("stall", store)
@@ -39,20 +46,23 @@ def emergency(rate: float, stall_s: float, stall: tuple[str, ...]) -> Benchmark:
             trial.fault("kill", trial.writer)
             failover = trial.failover()
             time.sleep(AROUND_SECONDS)
-        survey_and_repair(trial, failover, stall)
+        survey_and_restart(trial, failover, stall)
+        pages, media = trial.workload.pages[keys:], trial.workload.files[files:]
+        with trial.load(pages=pages, files=media) if others else nullcontext():
+            trial.rejoin()
+        stopped = trial.now()
+        trial.settle(drained=True)
+        return {"drained_after_repair_seconds": round(trial.now() - stopped, 1)}
 
-    keys = max(1000, int(rate * (stall_s + SPARE_SECONDS)))
-    return Benchmark(
-        Workload(range(keys), range(keys // 15), rate, zipf=None), script, emergency_figures, untested=(PLANNED,)
-    )
+    workload = named_load(load, keys + others, files + others // 10, rate)
+    return Benchmark(workload, script, emergency_figures, untested=(PLANNED,))
 
 
-def survey_and_repair(trial: Trial, failover: Step, stalled: tuple[str, ...]) -> None:
+def survey_and_restart(trial: Trial, failover: Step, stalled: tuple[str, ...]) -> None:
     trial.survey(failover)
     unstall(trial, *stalled)
     trial.fault("start", trial.standby)
     trial.wait_for_stores(trial.standby)
-    trial.rejoin()
 
 
 def emergency_figures(record: Record) -> Figures:
@@ -77,7 +87,7 @@ def emergency_figures(record: Record) -> Figures:
 def _repair_figures(steps: list[Step], rejoins: list[Step]) -> Figures:
     if not rejoins or rejoins[-1].result.get("outcome") != "done":
         return {"repair_seconds": None}
-    started = next(step for step in steps if step.role == "fault" and step.name == "start")
+    started = next(step for step in steps if step.role == "fault" and step.name in ("start", "heal"))
     return {
         "stores_up_seconds": round(rejoins[0].start - started.start, 3),
         "repair_seconds": round(rejoins[-1].end - rejoins[0].start, 3),

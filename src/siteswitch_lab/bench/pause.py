@@ -21,7 +21,7 @@ from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.pauses import Pauses
 from siteswitch_lab.judge.record import Record
 from siteswitch_lab.judge.trial import Trial
-from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.judge.workload import named_load
 
 AFTERMATH_SECONDS = 2.0  # A gap this soon after the command has returned is still the switch's.
 WARM_UP_SECONDS = 5
@@ -32,22 +32,26 @@ WARM_UP_SECONDS = 5
 @click.option("--apart-s", type=Finite(4, 60), default=5.0, show_default=True, help="Steady load between switches.")
 @pages_to_edit
 @click.option("--patroni/--no-patroni", default=True, help="Then measure as many of Patroni's switchovers.")
-def pause(rate: float, switches: int, apart_s: float, pages: int, patroni: bool) -> Benchmark:
-    """Switch back and forth under the standard load, and measure each write pause."""
+def pause(load: str, rate: float, switches: int, apart_s: float, pages: int, patroni: bool) -> Benchmark:
+    """Switch back and forth under load, and measure each write pause. The load's lags end as each command is given."""
 
     def script(trial: Trial) -> Figures:
         with trial.load():
             time.sleep(WARM_UP_SECONDS)
             for _ in range(switches):
+                trial.lift_lags()
                 trial.require(trial.command("switch", "--to", trial.standby), "done", "aborted")
-                time.sleep(apart_s)
+                time.sleep(AFTERMATH_SECONDS)
+                trial.draw_lags()
+                # A fixed wait would meet the lags, and every timer of the harness, at the same point each time.
+                time.sleep(apart_s - AFTERMATH_SECONDS + trial.dice.uniform(-1, 1))
         if not patroni:
             return {}
         trial.settle(drained=True)
         pauses = switchover_pauses(trial, rate, switches)
         return {"patroni_pause_seconds": pauses, "patroni_pause": spread(pauses)}
 
-    return Benchmark(Workload(range(pages), range(pages // 10), rate), script, switch_figures, untested=NO_FAILOVER)
+    return Benchmark(named_load(load, pages, pages // 10, rate), script, switch_figures, untested=NO_FAILOVER)
 
 
 def switch_figures(record: Record) -> Figures:

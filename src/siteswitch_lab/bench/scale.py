@@ -10,15 +10,16 @@ from contextlib import contextmanager
 import click
 
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, is_error, latency_by_kind_ms, load_writes
-from siteswitch_lab.bench.emergency import emergency_figures, survey_and_repair
+from siteswitch_lab.bench.emergency import emergency_figures, survey_and_restart
 from siteswitch_lab.bench.pause import switch_figures
-from siteswitch_lab.drills.base import COPIED_STORES, stall
+from siteswitch_lab.drills.base import stall
 from siteswitch_lab.errors import UsageError
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.pauses import Pauses, Span
 from siteswitch_lab.judge.record import Record, Step
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.link.conditions import COPIED_STORES
 from siteswitch_lab.plan import SITES
 from siteswitch_lab.progress import console
 from siteswitch_lab.scale import meter
@@ -157,7 +158,8 @@ class _Run:
                 self.crowd.set_rate(self._rate, [trial.standby])
                 failover = trial.failover()
         self.crowd.set_rate(0)
-        survey_and_repair(trial, failover, stalled)
+        survey_and_restart(trial, failover, stalled)
+        trial.rejoin()
 
     def finish(self) -> Figures:
         seconds = self.crowd.by_second(self._began)

@@ -1,4 +1,4 @@
-"""Write latency while nothing is moving: under the standard load, and then with every write on one page."""
+"""Write latency while nothing is moving: under load, and then with every write on one page."""
 
 import time
 from collections import Counter
@@ -11,7 +11,7 @@ from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, is_error, l
 from siteswitch_lab.drills.base import NO_MOVE
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.trial import Trial
-from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.judge.workload import named_load
 
 WARM_UP_SECONDS = 10
 
@@ -41,7 +41,7 @@ def _stage_figures(counts: Counter[tuple[str, str]]) -> Figures:
 @click.option("--seconds", type=Finite(1, 600), default=20.0, show_default=True, help="Of each part, once warm.")
 @click.option("--hot-rate", type=Finite(1, 5000), default=200.0, show_default=True, help="Writes a second to one page.")
 @pages_to_edit
-def steady(rate: float, seconds: float, hot_rate: float, pages: int) -> Benchmark:
+def steady(load: str, rate: float, seconds: float, hot_rate: float, pages: int) -> Benchmark:
     """Measure the latency of page writes, uploads and deletes, and of writes to one hot page."""
 
     def part(trial: Trial, **changes: object) -> Figures:
@@ -55,8 +55,8 @@ def steady(rate: float, seconds: float, hot_rate: float, pages: int) -> Benchmar
         return {"latency_ms": latency_by_kind_ms(writes), "stages_ms": stages, **counts}
 
     def script(trial: Trial) -> Figures:
-        standard = part(trial)
-        hot = part(trial, pages=range(1), writes_per_second=hot_rate, file_share=0, delete_share=0)
-        return {"standard": standard, "hot_page": hot}
+        usual = part(trial)
+        hot = part(trial, pages=range(1), writes_per_second=hot_rate, file_share=0, delete_share=0, conditional_share=0)
+        return {load: usual, "hot_page": hot}
 
-    return Benchmark(Workload(range(pages), range(pages // 10), rate), script, untested=NO_MOVE)
+    return Benchmark(named_load(load, pages, pages // 10, rate), script, untested=NO_MOVE)

@@ -9,9 +9,8 @@ from typing import Any
 from siteswitch_lab.judge.record import Key, Step
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.verdicts import ONE_WRITER, PLANNED, PRECISE, REPORT, Promise
-from siteswitch_lab.judge.workload import Workload, key_at
+from siteswitch_lab.judge.workload import LOADS, Workload, key_at, named_load
 
-COPIED_STORES = ("rows", "content", "blobs")
 NO_FAILOVER = (REPORT, PRECISE)
 NO_MOVE = (ONE_WRITER, PLANNED, *NO_FAILOVER)
 
@@ -28,10 +27,11 @@ class Drill:
         return (self.script.__doc__ or "").partition("\n")[0]
 
 
-def workload(rate: float, seed: int = 0) -> Workload:
-    """The standard mix, with conditions and resends, on few enough keys to read them all after every failover."""
+def workload(rate: float, seed: int = 0, load: str = "standard") -> Workload:
+    """The load's mix, with conditions and resends, on few enough keys to read them all after every failover."""
     pages = max(1000, int(rate * 10))
-    return Workload(range(pages), range(pages // 10), rate, conditional_share=0.1, idempotent_share=0.2, seed=seed)
+    conditional = max(0.1, LOADS[load].conditional_share)
+    return named_load(load, pages, pages // 10, rate, conditional_share=conditional, idempotent_share=0.2, seed=seed)
 
 
 def stall(trial: Trial, *stores: str) -> None:

@@ -7,9 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
-from siteswitch_lab.drills.base import COPIED_STORES, Drill
+from siteswitch_lab.drills.base import Drill
 from siteswitch_lab.judge.trial import Trial
-from siteswitch_lab.link.conditions import STORES
+from siteswitch_lab.link.conditions import COPIED_STORES, STORES
 from siteswitch_lab.plan import SITE_ROLES
 
 # So few keys that writes, deletes, conditions and resends race for each of them all the time.

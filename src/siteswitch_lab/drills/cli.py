@@ -27,7 +27,7 @@ def _show(judged: runs.Judged, *, as_json: bool) -> None:
 
 
 def _run(
-    drills: dict[int, Drill], rate: float, existing: Path | None, size: str, runs_folder: Path, as_json: bool
+    drills: dict[int, Drill], rate: float, load: str, existing: Path | None, size: str, runs_folder: Path, as_json: bool
 ) -> NoReturn:
     """Drills share a lab for as long as they pass. After one that does not, the next starts on a new lab."""
     results: list[dict[str, Any]] = []
@@ -38,7 +38,7 @@ def _run(
                 while waiting:
                     seed, one = waiting.pop(0)
                     judged = runs.run(
-                        lab, one.name, one.script, workload(rate, seed), runs_folder, untested=one.untested
+                        lab, one.name, one.script, workload(rate, seed, load), runs_folder, untested=one.untested
                     )
                     _show(judged, as_json=as_json)
                     results.append(judged.summary())
@@ -56,6 +56,7 @@ def _run(
 def _add(named: Drill) -> None:
     @drill.command(named.name, help=named.script.__doc__, short_help=named.story)
     @options.rate(DEFAULT_RATE)
+    @options.load
     @options.on_a_lab
     def command(**common: Any) -> None:
         _run({0: named}, **common)
@@ -70,6 +71,7 @@ for _named in DRILLS:
 @click.option("--count", type=click.IntRange(1, 10_000), default=1, help="Run this many seeds in turn, on one lab.")
 @click.option("--hot", is_flag=True, help="Crowd the load onto 38 keys, with many deletes, conditions and resends.")
 @options.rate(DEFAULT_RATE)
+@options.load
 @options.on_a_lab
 def random(seed: int, count: int, hot: bool, **common: Any) -> None:
     """Five moves among lags, cuts and node faults, all drawn from a seed."""

@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from siteswitch_lab.drills.backdoor import Backdoor
 from siteswitch_lab.drills.base import (
-    COPIED_STORES,
     cut_off,
     findings,
     lose_writer,
@@ -16,6 +15,7 @@ from siteswitch_lab.drills.base import (
 )
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import key_at
+from siteswitch_lab.link.conditions import COPIED_STORES
 
 PARTITION_SECONDS = 43
 

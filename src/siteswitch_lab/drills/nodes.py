@@ -7,10 +7,11 @@ from functools import partial
 from obstore.exceptions import BaseError
 
 from siteswitch_lab.drills.backdoor import Backdoor
-from siteswitch_lab.drills.base import COPIED_STORES, expect_writes, switch_under_load
+from siteswitch_lab.drills.base import expect_writes, switch_under_load
 from siteswitch_lab.judge.record import show_version
 from siteswitch_lab.judge.trial import RECOVERY_SECONDS, Trial
 from siteswitch_lab.judge.workload import key_at
+from siteswitch_lab.link.conditions import COPIED_STORES
 from siteswitch_lab.plan import SITE_ROLES
 from siteswitch_lab.servers import server_for
 from siteswitch_lab.servers.garage import Garage

@@ -7,10 +7,11 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from siteswitch_lab.drills.base import COPIED_STORES, cut_off, expect_writes, stall, switch_under_load, unstall
+from siteswitch_lab.drills.base import cut_off, expect_writes, stall, switch_under_load, unstall
 from siteswitch_lab.judge.pauses import Pauses
 from siteswitch_lab.judge.record import Step
 from siteswitch_lab.judge.trial import RECOVERY_SECONDS, Trial
+from siteswitch_lab.link.conditions import COPIED_STORES
 
 # From when `status` first shows the operation. Together they fall in each of its steps.
 SWITCH_DELAYS = (0, 0.1, 0.2, 0.3, 0.45, 0.6)

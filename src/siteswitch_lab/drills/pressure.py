@@ -4,10 +4,11 @@ import statistics
 import time
 from collections import Counter
 
-from siteswitch_lab.drills.base import COPIED_STORES, expect_writes, switch_under_load
+from siteswitch_lab.drills.base import expect_writes, switch_under_load
 from siteswitch_lab.judge.bodies import FILE_BYTES
 from siteswitch_lab.judge.record import NO_ANSWER, SHED, Call
 from siteswitch_lab.judge.trial import Trial
+from siteswitch_lab.link.conditions import COPIED_STORES
 
 QUICK_SECONDS = 1.0
 NOTICE_SECONDS = 2.5

@@ -5,7 +5,6 @@ import random
 import time
 
 from siteswitch_lab.drills.base import (
-    COPIED_STORES,
     expect_writes,
     findings,
     lose_writer,
@@ -16,6 +15,7 @@ from siteswitch_lab.drills.base import (
 )
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import key_at
+from siteswitch_lab.link.conditions import COPIED_STORES
 from siteswitch_lab.plan import PRODUCT_ROLES
 
 CATCH_UP_SECONDS = 8

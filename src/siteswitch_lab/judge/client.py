@@ -90,9 +90,10 @@ class Client:
         body = None
         if call.method == "PUT" and call.kind == "page":
             headers["Content-Type"] = "application/json"
-            body = msgspec.json.encode({"text": bodies.page_text(call.key, call.write), "media": call.media or ()})
+            text = bodies.page_text(call.key, call.write, call.size or bodies.PAGE_BYTES)
+            body = msgspec.json.encode({"text": text, "media": call.media or ()})
         elif call.method == "PUT":
-            body = bodies.file_bytes(call.key, call.write)
+            body = bodies.file_bytes(call.key, call.write, call.size or bodies.FILE_BYTES)
         url = self._url(call)
         while True:
             answer, _ = await self._exchange(call, url, headers, body)

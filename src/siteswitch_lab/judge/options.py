@@ -13,6 +13,7 @@ import click
 from siteswitch_lab.errors import LabError
 from siteswitch_lab.judge.record import RecordError
 from siteswitch_lab.judge.runs import EXIT_CODES
+from siteswitch_lab.judge.workload import LOADS
 
 Command = TypeVar("Command", bound=Callable[..., Any])
 
@@ -43,8 +44,18 @@ runs_folder = click.option(
 )
 
 
-def rate(default: float) -> Callable[[Command], Command]:
-    return click.option("--rate", type=Finite(20, 20_000), default=default, show_default=True, help="Writes a second.")
+load = click.option(
+    "--load",
+    type=click.Choice(list(LOADS)),
+    default="standard",
+    show_default=True,
+    help="The rough load has varied sizes, conditions and lagging stores. The heavy one adds real sizes and a cap.",
+)
+
+
+def rate(default: float | None) -> Callable[[Command], Command]:
+    shown = str(default or "that of the load")
+    return click.option("--rate", type=Finite(20, 20_000), default=default, show_default=shown, help="Writes a second.")
 
 
 def on_a_lab(command: Command) -> Command:

@@ -70,6 +70,7 @@ class Call(msgspec.Struct, array_like=True, gc=False):
     attempt: int = 0  # Above 0, a resend under the same idempotency key.
     redirects: int = 0
     flaw: str = ""  # What is wrong with the answer in itself.
+    size: int = 0  # Of the text or file that was put. 0 is the standard load's.
 
     @property
     def acknowledged(self) -> bool:

@@ -1,6 +1,7 @@
 """One run on a lab. Whatever is done through a `Trial` goes into its record, which is all that the checker sees."""
 
 import dataclasses
+import random
 import socket
 import threading
 import time
@@ -17,7 +18,8 @@ from siteswitch_lab.judge.verdicts import Promise
 from siteswitch_lab.judge.watch import Watch, is_steady
 from siteswitch_lab.judge.workload import Workload
 from siteswitch_lab.lab import Lab
-from siteswitch_lab.link.conditions import STORES
+from siteswitch_lab.link import conditions
+from siteswitch_lab.link.conditions import COPIED_STORES, STORES
 from siteswitch_lab.processes import is_paused
 
 SAMPLE_SECONDS = 0.5
@@ -42,6 +44,7 @@ class Trial:
         self.status = Watch(self.info).status
         self._reported: set[Key] = set()
         self._loads = 0
+        self.dice = random.Random(workload.seed)
         self._lock = threading.Lock()
 
     @property
@@ -65,11 +68,25 @@ class Trial:
         try:
             self.settle(drained=True)
             self._read_all("opening", [self.writer], lambda reads: reads[0].status in (200, 404))
-            yield
+            with self._link_of_the_workload():
+                yield
             self._close()
         finally:
             stop.set()
             sampler.join()
+
+    @contextmanager
+    def _link_of_the_workload(self) -> Iterator[None]:
+        workload, usual = self.workload, conditions.read(self.lab.folder)
+        if own_link := workload.mbit or workload.rtt_ms:
+            self.fault("link", rtt_ms=workload.rtt_ms or usual.rtt_ms, mbit=workload.mbit or usual.mbit)
+        self.draw_lags()
+        try:
+            yield
+        finally:
+            self.lift_lags()
+            if own_link:
+                self.fault("link", rtt_ms=usual.rtt_ms, mbit=usual.mbit)
 
     def _sample(self, stop: threading.Event) -> None:
         while not stop.wait(SAMPLE_SECONDS):
@@ -222,6 +239,16 @@ class Trial:
         getattr(self.lab, name)(*args, **options)
         words = [*map(str, args), *(f"{option}={value}" for option, value in options.items())]
         self.note(Step("fault", name, words, start, self.now()))
+
+    def draw_lags(self) -> None:
+        """Give each copied store a new lag, if the workload has lags."""
+        if bounds := self.workload.lag_seconds:
+            for store in COPIED_STORES:
+                self.fault("lag", store, round(self.dice.uniform(*bounds), 1))
+
+    def lift_lags(self) -> None:
+        for store in COPIED_STORES if self.workload.lag_seconds else ():
+            self.fault("lag", store, 0)
 
     # What this run in particular must show
 

@@ -70,9 +70,13 @@ class Worker:
         self._last_write += 1
         site = self._target.other(self._writer) if choose.chance(workload.stray_share) else self._writer
         call = Call(method, *key, site, start=due, write=self._last_write)
-        if method == "PUT" and call.kind == "page":
-            call.media = choose.listed_files()
+        if method == "PUT":
+            call.size = choose.size_of(call.kind)
+            call.media = choose.listed_files() if call.kind == "page" else None
         if choose.chance(workload.conditional_share):
+            if workload.reads_before_editing:
+                await self._read(key, self._writer)
+                call.start = self._target.now()
             call.expects = self._versions.get(key, NO_VERSION if method == "PUT" else None)
         idempotent = choose.chance(workload.idempotent_share)
         unanswered = False
@@ -84,7 +88,7 @@ class Worker:
             again = unanswered or (call.acknowledged and choose.chance(NEEDLESS_RESEND_SHARE))
             if not (idempotent and again and call.attempt < MAX_RESENDS and await self._waited_to_resend()):
                 return
-            fresh = Call(method, *key, self._writer, start=self._target.now(), attempt=call.attempt + 1)
+            fresh = Call(method, *key, self._writer, start=self._target.now(), attempt=call.attempt + 1, size=call.size)
             call = msgspec.structs.replace(fresh, write=call.write, media=call.media, expects=call.expects)
 
     async def _waited_to_resend(self) -> bool:
@@ -101,6 +105,7 @@ class Worker:
             await asyncio.gather(*(self._read(key, site) for site in self._target.urls))
             return
         self._versions[key] = call.version
+        self._choose.note_written(key)
         if self._choose.chance(READ_BACK_SHARE):
             await self._read(key, call.site)
 
@@ -109,6 +114,8 @@ class Worker:
         await self._send(call, lambda sent: self._client.read(sent, as_html=self._choose.chance(HTML_SHARE)))
         if call.status == 200:
             self._versions[key] = call.version
+        elif call.status == 404:
+            self._versions.pop(key, None)
 
     async def _send(self, call: Call, request: Callable[[Call], Coroutine[Any, Any, None]]) -> None:
         site = call.site

@@ -10,6 +10,7 @@ from siteswitch_lab.folder import Folder
 
 Store = Literal["rows", "content", "blobs", "cache"]
 STORES: tuple[Store, ...] = get_args(Store)
+COPIED_STORES: tuple[Store, ...] = ("rows", "content", "blobs")
 SOCKET_NAME = "link.socket"
 
 Milliseconds = Annotated[float, Meta(ge=0, le=60_000)]
