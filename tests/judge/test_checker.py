@@ -1,8 +1,10 @@
 """A scripted, honest run passes. Each kind of violation, planted in it, fails exactly its own promise."""
 
+import msgspec
 import pytest
 
 from siteswitch_lab.judge import plot
+from siteswitch_lab.judge.availability import quorums_of
 from siteswitch_lab.judge.checker import judge
 from siteswitch_lab.judge.record import (
     EPOCH_STRIDE,
@@ -16,6 +18,7 @@ from siteswitch_lab.judge.record import (
     show_version,
 )
 from siteswitch_lab.judge.verdicts import overall
+from siteswitch_lab.plan import Options, on_one_machine
 
 SITES = ("east", "west")
 NAMED = ("victim", "lost", "clash", "dangling", "deleted")
@@ -186,6 +189,69 @@ def refuse_for_a_minute(run):
         run.write("victim", status=503)
 
 
+def refuse_without(*nodes, size="small", in_a_switch=True):
+    def hook(run):
+        quorums = list(quorums_of(on_one_machine(Options(size=size), (1, 1))))
+        run.step("plan", "drill", untested=[], quorums=msgspec.to_builtins(quorums))
+        run.step("fault", "kill", *nodes)
+        refuse_for_a_minute(run)
+        run.step("fault", "start", *nodes)
+
+    return {"after_switch" if in_a_switch else "before_failover": hook}
+
+
+def overrun_a_short_limit(run):
+    run.steps[-1].args += ["--max-pause-s", "5"]
+    for _ in range(24):
+        run.clock += 0.5
+        run.write("victim", status=503)
+
+
+def deny_long_after_an_unanswered_delete(run, frozen=False):
+    if frozen:
+        run.step("fault", "pause", "east-web-0")
+    run.write("victim", "DELETE", status=NO_ANSWER)
+    run.clock += 15
+    run.write("victim")
+    if frozen:
+        run.step("fault", "resume", "east-web-0")
+    run.read("victim", status=404)
+    run.write("victim")
+
+
+def lose_what_the_standby_had_shown(run):
+    run.write("victim")
+    run.read("victim", site="east")
+    run.new = run.write("victim")
+    run.list(run.new, "lost", "restored")
+    run.shown["victim"] = run.seeded["victim"]
+
+
+def deny_a_listed_file_at_the_standby(run):
+    run.write("File", "DELETE")
+    run.write("File")
+    run.write("victim", media=("File",))
+    run.read("victim", site="west")
+    run.read("File", site="west", status=404, version=NO_VERSION)
+
+
+def report_damage(call, finding="lost"):
+    def hook(run):
+        line = Finding("page", call(run).key, show_version(call(run).version), finding, "open")
+        run.step("command", "report", "--operation", "damage", findings=[line])
+
+    return {"at_the_end": hook}
+
+
+def call_a_lone_loss_a_conflict(run):
+    lose_and_list(run, state="conflict")
+    run.conflicts.append({"kind": "page", "key": "victim"})
+
+
+def give_up(run):
+    run.step("command", "reconcile", "--give-up-on", "west", outcome="done")
+
+
 def take_effect_twice(run):
     first = run.write("victim")
     run.write("victim", write=first.write, attempt=1)
@@ -229,6 +295,52 @@ PLANTED = {
     "a refused write is seen": ({"before_switch": show_refused}, {"one_writer": VICTIM}),
     "a switch loses a write": ({"before_switch": remember, "after_switch": read_old}, {"planned_switch": VICTIM}),
     "a switch refuses writes for over a minute": ({"after_switch": refuse_for_a_minute}, {"planned_switch": []}),
+    "a switch refuses writes while a cache node is dead": (refuse_without("west-cache-0"), {"planned_switch": []}),
+    "a switch refuses writes while the witness is dead": (refuse_without("witness"), {"planned_switch": []}),
+    "writes stop while a spare is dead": (
+        refuse_without("west-rows-0", "west-content-1", "west-scribe-0", size="ha", in_a_switch=False),
+        {"writes_go_on": []},
+    ),
+    "writes stop while the standby is dead": (refuse_without("east", in_a_switch=False), {"writes_go_on": []}),
+    "a switch overruns a shorter limit": ({"after_switch": overrun_a_short_limit}, {"planned_switch": []}),
+    "a write is denied long after an unanswered delete": (
+        {"before_switch": deny_long_after_an_unanswered_delete},
+        {"fresh_reads": VICTIM},
+    ),
+    "a failover loses what the new site had shown, under a line for a later write": (
+        {"before_failover": lose_what_the_standby_had_shown, "after_repair": restore},
+        {"complete_report": VICTIM},
+    ),
+    "the standby serves a page and denies its file": (
+        {"before_switch": deny_a_listed_file_at_the_standby},
+        {"no_wrong_data": VICTIM},
+    ),
+    "one loss is also damage": (report_damage(lambda run: run.lost), {"true_findings": ["page/lost"]}),
+    "damage, though no disk was lost": (
+        report_damage(lambda run: run.shown["filler-9"]),
+        {"true_findings": ["page/filler-9"]},
+    ),
+    "a conflict with nothing": (
+        {"before_failover": call_a_lone_loss_a_conflict, "after_repair": restore},
+        {"true_findings": VICTIM},
+    ),
+    "a write is given up on nobody's word": (
+        {"before_failover": lambda run: lose_and_list(run, state="given_up")},
+        {"sites_agree": VICTIM},
+    ),
+    "the counts are not of the lines": (
+        {"at_the_end": lambda run: run.failover.result.update(counts={"lost": 1})},
+        {"interface": []},
+    ),
+    "a dry run moves the site": (
+        {
+            "after_repair": lambda run: (
+                run.step("command", "failover", "--to", "west", "--dry-run", outcome="done"),
+                run.write("victim", site="west", epoch=9),
+            )
+        },
+        {"planned_switch": VICTIM},
+    ),
     "a lost write is not reported": (
         {"before_failover": remember, "after_failover": read_old},
         {"complete_report": VICTIM},
@@ -333,7 +445,7 @@ PLANTED = {
     ),
     "a false alarm": (
         {"before_failover": lambda run: run.list(run.write("victim"), "lost", "restored")},
-        {"few_false_alarms": VICTIM},
+        {"few_false_alarms": VICTIM, "true_findings": VICTIM},
     ),
     "a false alarm about a body that could not have come since": (
         {"before_failover": lambda run: run.list(run.write("victim"), "dangling", "restored")},
@@ -473,7 +585,15 @@ ALLOWED = {
         "before_failover": lambda run: (lose_a_listed_file(run), run.unavailable.append("victim")),
         "after_repair": lambda run: run.replay("File", run.upload),
     },
-    "the operator gives up on a lost write": {"before_failover": lambda run: lose_and_list(run, state="given_up")},
+    "the operator gives up on a lost write": {
+        "before_failover": lambda run: lose_and_list(run, state="given_up"),
+        "after_repair": give_up,
+    },
+    "writes stop while the writer's only database is dead": refuse_without("west-rows-0"),
+    "writes stop while two places lack their keepers": refuse_without("witness", "east-keeper-0", in_a_switch=False),
+    "an unanswered delete waits in a frozen process": {
+        "before_switch": lambda run: deny_long_after_an_unanswered_delete(run, frozen=True)
+    },
     "writes stop while a site is frozen": {
         "after_switch": lambda run: (
             run.step("fault", "pause", "west"),

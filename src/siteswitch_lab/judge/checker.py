@@ -2,7 +2,18 @@
 
 import gc
 
-from siteswitch_lab.judge.checks import answers, deletes, effects, fence, freshness, repair, reports, switches
+from siteswitch_lab.judge.checks import (
+    answers,
+    deletes,
+    effects,
+    fence,
+    findings,
+    freshness,
+    refusals,
+    repair,
+    reports,
+    switches,
+)
 from siteswitch_lab.judge.history import History
 from siteswitch_lab.judge.record import Record
 from siteswitch_lab.judge.verdicts import PROMISES, SCENARIO, Ledger, Verdict
@@ -12,7 +23,7 @@ def judge(record: Record) -> list[Verdict]:
     gc.disable()  # The index is millions of small objects, which the collector would walk again and again.
     try:
         history, ledger = History(record), Ledger()
-        for module in (fence, switches, reports, deletes, answers, freshness, effects, repair):
+        for module in (fence, switches, refusals, reports, findings, deletes, answers, freshness, effects, repair):
             module.check(history, ledger)
     finally:
         gc.enable()

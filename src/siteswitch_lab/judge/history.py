@@ -9,6 +9,7 @@ from functools import cache
 
 import msgspec
 
+from siteswitch_lab.judge import pauses
 from siteswitch_lab.judge.record import (
     EPOCH_STRIDE,
     NO_VERSION,
@@ -22,6 +23,7 @@ from siteswitch_lab.judge.record import (
 )
 
 ANY_VERSION = 2**63
+LATE_SECONDS = 10  # How long after its answer, or its client's timeout, a write may still be given its version.
 MOVED = ("done", "needs_attention")  # The outcomes whose `epoch` and `writer` are the state that the command left.
 
 
@@ -62,7 +64,9 @@ class KeyHistory:
     writes: dict[int, Write] = field(default_factory=dict)
     acknowledged: list[Call] = field(default_factory=list)
     reads: list[Call] = field(default_factory=list)
-    deletes: Staircase | None = None  # By when each began. One of unknown outcome may have any version.
+    deletes: Staircase | None = (
+        None  # By when each began. One of unknown outcome has the highest version that it can have.
+    )
 
     def may_be_absent(self, at_least: int, moment: float) -> bool:
         """Could a delete at or above that version have taken effect by then?"""
@@ -107,8 +111,13 @@ class History:
         self.first_acknowledgements: list[Call] = []
         for call in record.calls:
             self._add(call)
+        self._outages = pauses.outages(record.steps)
+        # Read backwards: the lowest version that was given to a write sent after any moment.
+        self._later_versions = Staircase((-c.sent, ANY_VERSION - c.version) for c in self.first_acknowledgements)
         for history in self.keys.values():
-            _link(history)
+            self._link(history)
+        disks = (name for step in record.steps if step.name in ("wipe", "restore") for name in step.args)
+        self.rows_went_back = {name.partition("-")[0] for name in disks if "-rows-" in name or "-" not in name}
         for step in record.steps:
             epoch, writer = step.result.get("epoch"), step.result.get("writer")
             if step.name in ("switch", "failover") and step.result.get("outcome") in MOVED and epoch and writer:
@@ -121,6 +130,29 @@ class History:
         self.failovers = self._failovers()
         self.writer_of = cache(self._writer_of)
         self.last_sent_before_epoch = cache(self._last_sent_before_epoch)
+
+    def _link(self, history: KeyHistory) -> None:
+        history.acknowledged.sort(key=lambda call: call.version)
+        for call in history.acknowledged:
+            history.writes[call.write].versions.add(call.version)
+        for read in history.reads:
+            if read.status == 200 and read.write in history.writes:
+                history.writes[read.write].versions.add(read.version)
+        deletes = [
+            (write.began, max(write.versions) if write.versions else self._highest_version(call))
+            for write in history.writes.values()
+            for call in write.calls
+            if call.method == "DELETE" and not call.refused
+        ]
+        history.deletes = Staircase(deletes) if deletes else None
+
+    def _highest_version(self, unanswered: Call) -> int:
+        """It lies below every write sent after it must have arrived. A frozen node or a cut link may hold it."""
+        moment = unanswered.end + LATE_SECONDS
+        for start, end in self._outages:
+            if start < moment and unanswered.sent < end:
+                moment = max(moment, end + LATE_SECONDS)
+        return ANY_VERSION - self._later_versions.before(-moment) - 1
 
     def _last_sent_before_epoch(self, epoch: int) -> float:
         """A moment at which that epoch was not yet open."""
@@ -203,19 +235,3 @@ class History:
             return first
         # It was never answered, and is now seen under an epoch of a site that it was not sent to.
         return epoch_of(first) * EPOCH_STRIDE - 1
-
-
-def _link(history: KeyHistory) -> None:
-    history.acknowledged.sort(key=lambda call: call.version)
-    for call in history.acknowledged:
-        history.writes[call.write].versions.add(call.version)
-    for read in history.reads:
-        if read.status == 200 and read.write in history.writes:
-            history.writes[read.write].versions.add(read.version)
-    deletes = [
-        (write.began, call.version if call.acknowledged else ANY_VERSION)
-        for write in history.writes.values()
-        for call in write.calls
-        if call.method == "DELETE" and not call.refused
-    ]
-    history.deletes = Staircase(deletes) if deletes else None

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from siteswitch_lab.judge import bodies, clients, record
+from siteswitch_lab.judge.availability import quorums_of
 from siteswitch_lab.judge.client import Target
 from siteswitch_lab.judge.operator import Operator
 from siteswitch_lab.judge.record import Call, Key, Method, Phase, Step
@@ -60,7 +61,8 @@ class Trial:
     @contextmanager
     def running(self, name: str, untested: Collection[Promise]) -> Iterator[None]:
         """Read every key before the block, watch the lag during it, and read every key at both sites after it."""
-        plan = {"untested": [promise.name for promise in untested], "seed": self.workload.seed}
+        plan: dict[str, Any] = {"untested": [promise.name for promise in untested], "seed": self.workload.seed}
+        plan["quorums"] = list(quorums_of(self.lab.folder.plan))
         self.note(Step("plan", name, [], 0, 0, result=plan))
         stop = threading.Event()
         sampler = threading.Thread(target=self._sample, args=(stop,))
@@ -97,6 +99,7 @@ class Trial:
         self.settle(drained=True)
         for failover in self.failovers:
             self.report(failover)
+        self.note(self._operator.report("damage"))
         self.command("conflicts", "list")
 
         def agree(reads: list[Call]) -> bool:

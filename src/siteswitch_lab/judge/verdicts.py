@@ -61,6 +61,16 @@ PRECISE = Promise(
     "At most 2% of a report's keys are false alarms.",
     (("failovers surveyed", 1),),
 )
+TRUE_FINDINGS = Promise(
+    "true_findings",
+    "No write is called lost that was refused or kept, no loss is listed twice, and every conflict has a rival.",
+    (("acknowledged writes", 100),),
+)
+WRITES_GO_ON = Promise(
+    "writes_go_on",
+    "Writes are never refused for over 60 s while the writing site has the nodes that it needs.",
+    (("acknowledged writes", 100),),
+)
 REPAIR = Promise(
     "sites_agree",
     "In the end both sites agree with the clients' record, and every lost write is restored or kept as a conflict.",
@@ -74,7 +84,7 @@ INTERFACE = Promise(
 SCENARIO = Promise("scenario", "Each step of this run ends as it should.", ())
 
 FIVE = (ONE_WRITER, PLANNED, REPORT, DELETES, NO_WRONG_DATA)
-PROMISES = (*FIVE, FRESH_READS, ONCE, PRECISE, REPAIR, INTERFACE, SCENARIO)
+PROMISES = (*FIVE, FRESH_READS, ONCE, WRITES_GO_ON, PRECISE, TRUE_FINDINGS, REPAIR, INTERFACE, SCENARIO)
 
 
 class Offence(msgspec.Struct):

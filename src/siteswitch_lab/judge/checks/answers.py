@@ -1,6 +1,8 @@
 """Every body served is the whole body of the write that its version names, and a page never hides a lost file."""
 
+import math
 from collections import defaultdict
+from collections.abc import Iterator
 
 from siteswitch_lab.judge.history import Failover, History, KeyHistory, Staircase
 from siteswitch_lab.judge.record import Call, epoch_of, show_version
@@ -32,8 +34,7 @@ def check(history: History, ledger: Ledger) -> None:
                     served = f"{read.site} served {show_version(read.version)} at {read.sent:.3f} s"
                     ledger.offend(NO_WRONG_DATA, key, f"{served} {why}")
     ledger.note(NO_WRONG_DATA, "reads answered as unavailable", unavailable)
-    for failover in history.failovers:
-        _check_listed_files(history, failover, ledger)
+    _check_listed_files(history, ledger)
 
 
 def _wrong(key_history: KeyHistory, read: Call, owners: dict[int, int]) -> str:
@@ -50,36 +51,51 @@ def _wrong(key_history: KeyHistory, read: Call, owners: dict[int, int]) -> str:
     return ""
 
 
-def _check_listed_files(history: History, failover: Failover, ledger: Ledger) -> None:
-    """A site that served a page holds its files, so until the next repair or move they cannot read as older."""
-    # From when it is first seen to write. Before then it was the standby, whose cache may trail.
-    site, since = failover.site, history.claims[failover.epoch][failover.site]
-    changes = (s for name in ("switch", "failover", "reconcile") for s in history.record.commands(name))
-    until = min((step.start for step in changes if step.start > since), default=float("inf"))
-    shown: defaultdict[str, list[Call]] = defaultdict(list)
+def _check_listed_files(history: History, ledger: Ledger) -> None:
+    """A site that served a page holds the files that had been uploaded before that page was written."""
+    shown: defaultdict[tuple[str, str], list[Call]] = defaultdict(list)
     for key_history in history.keys.values():
         for read in key_history.reads:
-            served = read.status == 200 and read.site == site and since < read.sent
-            if served and read.media and read.write in key_history.writes:
+            if read.status == 200 and read.media and read.write in key_history.writes:
                 for name in read.media:
-                    shown[name].append(read)
-    for name, pages in shown.items():
+                    shown[read.site, name].append(read)
+    tenures = [(failover.site, *_unrepaired(history, failover)) for failover in history.failovers]
+    for (site, name), pages in shown.items():
         if (file := history.keys.get(("media", name))) is None:
             continue
-        uploaded = Staircase((call.end, call.version) for call in file.acknowledged)
-        needs = []
-        for page in pages:
-            put = history.keys["page", page.key].writes[page.write].calls[0]
-            version = uploaded.before(put.sent)
-            if put.version == page.version and not put.attempt and epoch_of(version) == epoch_of(put.version):
-                needs.append((page.end, version, page.key))
-        needed = Staircase((moment, version) for moment, version, _ in needs)
-        for read in file.reads:
-            version = needed.before(read.sent)
-            if read.site != site or read.end > until or read.status not in (200, 404) or read.version >= version:
-                continue
-            if not file.may_be_absent(version, read.end):
-                title = min(need for need in needs if need[1] == version)[2]
-                why = f"{site} served it, though it lacks {name} at {show_version(version)}, which the page lists"
-                ledger.offend(NO_WRONG_DATA, ("page", title), why)
-                break
+        needs = list(_needs(history, file, pages))
+        reads = [read for read in file.reads if read.site == site and read.status in (200, 404)]
+        # A standby's cache may trail with an older file, but it must not deny one that nobody has lost or deleted.
+        kept = [need for need in needs if history.loss_admitted_from(file.key, need[1]) == math.inf]
+        _hold(file, kept, [read for read in reads if read.status == 404 and not history.gave_up(file.key)], ledger)
+        for since, until in (span for writer, *span in tenures if writer == site):
+            within = [read for read in reads if read.end <= until]
+            _hold(file, [need for need in needs if need[0].sent > since], within, ledger)
+
+
+def _unrepaired(history: History, failover: Failover) -> tuple[float, float]:
+    """From when the new site is first seen to write until the next repair or move, no file can read as older."""
+    since = history.claims[failover.epoch][failover.site]
+    changes = (s for name in ("switch", "failover", "reconcile") for s in history.record.commands(name))
+    return since, min((step.start for step in changes if step.start > since), default=math.inf)
+
+
+def _needs(history: History, file: KeyHistory, pages: list[Call]) -> Iterator[tuple[Call, int]]:
+    """Each read of a page, with the version of the file that the page must have recorded."""
+    uploaded = Staircase((call.end, call.version) for call in file.acknowledged)
+    for page in pages:
+        put = history.keys["page", page.key].writes[page.write].calls[0]
+        version = uploaded.before(put.sent)
+        if put.version == page.version and not put.attempt and epoch_of(version) == epoch_of(put.version):
+            yield page, version
+
+
+def _hold(file: KeyHistory, needs: list[tuple[Call, int]], reads: list[Call], ledger: Ledger) -> None:
+    needed = Staircase((page.end, version) for page, version in needs)
+    for read in reads:
+        version = needed.before(read.sent)
+        if read.version < version and not file.may_be_absent(version, read.end):
+            title = next(page.key for page, needs_version in needs if needs_version == version)
+            why = f"{read.site} served it, though it lacks {read.key} at {show_version(version)}, which the page lists"
+            ledger.offend(NO_WRONG_DATA, ("page", title), why)
+            break

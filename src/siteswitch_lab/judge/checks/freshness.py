@@ -44,6 +44,15 @@ def _floors(history: History, key_history: KeyHistory, site: str) -> dict[float,
     for moment, version in known:
         if moment < math.inf:
             points[history.loss_admitted_from(key_history.key, version)].append((moment, version))
+    # No line excuses losing what the site itself had shown as the standby.
+    if site not in history.rows_went_back and not history.gave_up(key_history.key):
+        points[math.inf] += [
+            (max(read.end, tenure.reached(epoch_of(read.version))), read.version)
+            for read in key_history.reads
+            if read.status == 200 and not read.flaw and read.site == site
+            if history.writer_of(epoch_of(read.version)) not in (site, None)
+            if read.end < history.loss_admitted_from(key_history.key, read.version) < math.inf
+        ]
     if key_history.opening and key_history.opening.status == 200:
         points[math.inf].append((-math.inf, key_history.opening.version))
     return {until: Staircase(group) for until, group in points.items()}
