@@ -46,6 +46,9 @@ To see why the system has its shape, read the first four.
 | Page | What it decided |
 | --- | --- |
 | [guard-forms](guard-forms.md) | One guard serves async code, blocking code and HTTP. |
+| [exact-tables](exact-tables.md) | An adopted table is kept exactly, or a commit or a switch is refused. |
+| [originals](originals.md) | A file copied from an adopted bucket is marked, and stands for the time before every write. |
+| [cache-sources](cache-sources.md) | The Django cache believes only queries in which it knows every word. |
 | [adoption](adoption.md) | Each row of an application's own table becomes a key. |
 | [reaching-controllers](reaching-controllers.md) | A command races TLS handshakes, so a frozen controller is sent no order. |
 | [console](console.md) | How the console signs in, and keeps users' text harmless |
