@@ -146,8 +146,8 @@ def west(module_lab):
 
 @pytest.fixture
 def wait_for():
-    def wait_for(condition):
-        deadline = time.monotonic() + 90
+    def wait_for(condition, seconds=90):
+        deadline = time.monotonic() + seconds
         while not condition():
             assert time.monotonic() < deadline, "the condition never held"
             time.sleep(0.2)

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from siteswitch.payload import Payload
+from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.versions import NEWER_THAN_ANY, pack
 
 pytestmark = pytest.mark.timeout(400)
@@ -61,12 +62,27 @@ def test_missing_and_corrupt_bodies_are_restored(east, west, written, audit):
     west.spoil("pages/corrupt-page", Payload(b"noise"))
     west.spoil("media/absent-file")
     east.spoil("media/corrupt-file", Payload(b"noise"))
-    assert (west.get("media/absent-file"), east.get("media/corrupt-file")) == (503, 503)
     assert audit() == {
         key_of(path)[1]: ("dangling", "restored", "content" if "page" in path else "blobs") for path in writes
     }
     assert all(site.get(path) == write for site in (east, west) for path, write in writes.items())
     assert audit() == {}
+
+
+def test_a_read_that_misses_a_body_has_it_fetched_and_a_second_loss_is_reported_too(
+    module_lab, west, written, wait_for
+):
+    [write] = written("media/missed").values()
+
+    def line():
+        lines = west.behind(lambda stores: stores.casebook.findings(DAMAGE, keys=[key_of("media/missed")]))
+        return [(line.finding, line.state, line.reopened) for line in lines]
+
+    for losses in range(2):
+        west.spoil("media/missed")
+        west.behind(lambda stores: stores.evict([(key_of("media/missed"), NEWER_THAN_ANY)]))
+        wait_for(lambda: west.get("media/missed") == write, 10)  # Unread, it would wait for a minute.
+        wait_for(lambda losses=losses: line() == [("dangling", "restored", losses)])
 
 
 @pytest.mark.parametrize("found_by", ["the page's read", "the file's read", "an audit"])
@@ -250,7 +266,7 @@ def test_an_audit_outlives_its_controller_and_carries_on_where_it_was(module_lab
 
     with ThreadPoolExecutor() as pool:
         pool.submit(module_lab.run, "audit", "--keys-per-s", "40")
-        wait_for(lambda: "page" in latest().resume.get("audit rows 0", ""))
+        wait_for(lambda: latest().resume.get("scrub west bytes 0 blobs"))
         west.spoil("media/File-0")  # The audit has passed it.
         controllers = [node.name for node in module_lab.nodes("east", "controller")]
         module_lab.kill(*controllers)

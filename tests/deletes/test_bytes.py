@@ -3,14 +3,12 @@
 The drill `expired-tombstones` covers a site that is away for longer than Cassandra keeps its tombstones.
 """
 
-import asyncio
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from siteswitch.auditor import patrol
 from siteswitch.payload import Payload
-from siteswitch.site.wiring import open_site
+from siteswitch.scrub.walk import begin
 
 pytestmark = pytest.mark.timeout(400)
 
@@ -134,7 +132,7 @@ def test_only_the_first_delete_waits_for_a_dead_reader_and_no_other_write_does(m
         module_lab.start("west-web-1")
 
 
-def test_the_patrol_removes_bodies_that_came_back_and_leaves_the_rest(module_lab, east, west, wait_for):
+def test_the_scrubber_removes_bodies_that_came_back_and_leaves_the_rest(module_lab, east, west, wait_for):
     paths = {("page", "Patrolled"): "pages/Patrolled", ("media", "patrolled"): "media/patrolled"}
     for path in paths.values():
         east.put(path)
@@ -149,11 +147,9 @@ def test_the_patrol_removes_bodies_that_came_back_and_leaves_the_rest(module_lab
             due = "SELECT FROM garbage WHERE position('atrolled' IN key) > 0 AND due < now() + '20 s'"
             return sizes(replaced) == [None, None] and not database.execute(due).rowcount
 
-    async def walk():
-        async with open_site(module_lab.config("west"), "west") as site:
-            site.journal.watch()
-            for store in site.stores.bodies:
-                await patrol.walk(site, store)
+    async def walk(stores):
+        for store in stores.bodies:
+            await begin(stores.rows[0], "strays", store)
 
     replaced = [(head.body.store, (head.key, head.version)) for head in first]
     rowless = [(store, ((key[0], "rowless"), version)) for store, (key, version) in replaced]
@@ -161,7 +157,7 @@ def test_the_patrol_removes_bodies_that_came_back_and_leaves_the_rest(module_lab
     wait_for(lambda: module_lab.run("status")[1]["at_risk_keys"] == 0)
     for store, object_ in replaced + rowless:
         west.behind(lambda s, store=store, o=object_: s.bodies[store].put(o, Payload(b"back"), replace=True))
-    asyncio.run(walk())
+    west.behind(walk)
     wait_for(lambda: sizes(replaced) == [None, None])
     assert sizes(rowless) == [4, 4]
     assert set(kept) <= west.door.writes_in_content() | west.door.writes_in_blobs()

@@ -5,9 +5,11 @@ from functools import partial
 
 import pytest
 
-from siteswitch.auditor import spot_checks
-from siteswitch.protocol.cases import DAMAGE, Failover, Rejoin, Switch
-from siteswitch.recovery.report import vanished
+from siteswitch.payload import Payload
+from siteswitch.protocol.cases import DAMAGE, Audit, Failover, Reconcile, Rejoin, Switch
+from siteswitch.protocol.messages.scrubbing import Suspect
+from siteswitch.scrub import listing, scrubber
+from siteswitch.scrub.scrubber import Scrubber
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.cassandra_timestamps import PLAIN, removal_above
 from siteswitch_lab.simulation.clients import FILES, PAGES, Change
@@ -39,8 +41,13 @@ def lines(world, site, operation):
     }
 
 
-async def no_walk(self, store):
+async def no_walk(self, cell, store):
     await asyncio.Future()
+
+
+async def is_verified(world, failover, within_s=2):
+    await asyncio.sleep(within_s)
+    return (await world.storage.sites[failover.order.to].casebook.operation(failover.id)).stores_verified
 
 
 async def lose_a_third(world, clients, faults, operator, site, store):
@@ -48,7 +55,7 @@ async def lose_a_third(world, clients, faults, operator, site, store):
     bodies.lose(objects[::3])
     await asyncio.sleep(10)
     assert set(objects) <= bodies.objects.keys()
-    assert any(path.startswith("log: checking all") for path in world.events.reached)
+    assert lines(world, site, DAMAGE) == {key: ("dangling", (store,), "restored") for key, _ in objects[::3]}
 
 
 @pytest.mark.parametrize("store", KINDS)
@@ -87,7 +94,8 @@ async def restore_a_backup(world, clients, faults, operator):
         await asyncio.sleep(0.01)
     blobs.lose(objects)
     await blobs.set_beacon(beacon)
-    world.services["west-auditor-0"]._spot_checks.suspect(key for key, _ in objects)
+    alarm = world.services["west-auditor-0"].handle(Suspect([key for key, _ in objects]))
+    await world.ask("west-auditor-0", alarm, 5)
     await asyncio.sleep(5)
     assert set(objects) <= blobs.objects.keys()
     assert not any("checked in full" in path for path in world.events.reached)
@@ -103,11 +111,11 @@ async def remove_by_hand(world, clients, faults, operator, count):
         content.receive(object_, removal_above(PLAIN), None)
     await asyncio.sleep(10 if count > 25 else MENDED_UNREAD_S)
     assert set(objects) <= content.objects.keys()
-    assert any(path.startswith("log: checking all") for path in world.events.reached) == (count > 25)
+    assert not any(path.startswith("log: checking all") for path in world.events.reached)
 
 
 @pytest.mark.parametrize("count", [3, 120])
-def test_a_copy_wins_over_a_removal_by_hand_and_a_few_void_no_watermark(count):
+def test_a_copy_wins_over_a_removal_by_hand_and_voids_no_watermark(count):
     assert offences(remove_by_hand, count=count) == []
 
 
@@ -118,28 +126,29 @@ async def read_a_page_whose_file_is_gone(world, clients, faults, operator):
     world.storage.sites["west"].bodies["blobs"].lose([file])
     await asyncio.sleep(MENDED_S)
     reads = await asyncio.gather(*(clients.read(PAGES[0], "west") for _ in range(200)))
-    assert {read.outcome for read in reads} == {"unavailable"}
-    await asyncio.sleep(MENDED_S)
+    assert {read.outcome for read in reads} <= {"unavailable", "found"}
+    await asyncio.sleep(1)
     assert (await clients.read(PAGES[0], "west")).outcome == "found"
 
 
 def test_a_read_starts_the_repair_of_what_the_walk_has_not_reached(monkeypatch):
-    monkeypatch.setattr(spot_checks.SpotChecks, "walk", no_walk)
+    monkeypatch.setattr(Scrubber, "read_slowly", no_walk)
     assert offences(read_a_page_whose_file_is_gone) == []
 
 
 async def delete_what_the_standby_has_lost(world, clients, faults, operator, after_s):
     [page], west = await written(clients, PAGES[:1]), world.storage.sites["west"]
     west.content.lose([page])
-    await clients.read(PAGES[0], "west")
+    reading = asyncio.create_task(clients.read(PAGES[0], "west"))
     await asyncio.sleep(after_s)
     assert (await clients.write(Change(1000, PAGES[0], deleted=True), "east")).outcome == "acknowledged"
     await asyncio.sleep(MENDED_S)
     assert all(page not in site.content.objects for site in world.storage.sites.values())
-    assert not west.findings()
+    assert {line.state for line in west.findings()} <= {"restored"}
+    await reading
 
 
-@pytest.mark.parametrize("after_s", [0, 19.8, 20.2, 20.4, 20.6, 20.8, 21])
+@pytest.mark.parametrize("after_s", [0, 0.03, 0.06, 0.1, 0.15, 0.2, 0.3])
 def test_a_delete_at_any_moment_of_the_repair_leaves_no_bytes(after_s):
     assert offences(delete_what_the_standby_has_lost, after_s=after_s) == []
 
@@ -158,13 +167,14 @@ def test_a_body_that_no_site_has_becomes_a_finding():
 
 
 async def lose_with_the_writer(world, clients, faults, operator):
+    faults.loses_data = True
     objects = await written(clients, many("blobs", 300))
     await clients.write(Change(1000, PAGES[0], links=(objects[-3][0],)), "east")
     await asyncio.sleep(3)
     with faults.stopped("east"):
         world.storage.sites["west"].bodies["blobs"].lose(objects[::3])
         failover = await operator.order(Failover("west"))
-        assert failover.complete
+        assert failover.complete and await is_verified(world, failover)
         lost = [PAGES[0], *(key for key, _ in objects[::3])]
         assert lines(world, "west", failover.id) == dict.fromkeys(lost, ("dangling", ("blobs",), "open"))
     assert (await operator.order(Rejoin("east"))).outcome == "done"
@@ -176,6 +186,7 @@ def test_a_failovers_report_lists_what_vanished_a_moment_before():
 
 
 async def lose_the_writer_during_the_repair(world, clients, faults, operator):
+    faults.loses_data = True
     objects, west = await written(clients, many("blobs", 300)), world.storage.sites["west"].bodies["blobs"]
     with faults.hung(world.storage.sites["east"].servers["blobs"]):
         west.lose(objects[-40:])
@@ -184,6 +195,7 @@ async def lose_the_writer_during_the_repair(world, clients, faults, operator):
             await asyncio.sleep(1)
             failover = await operator.order(Failover("west"))
             assert (failover.outcome, failover.complete) == ("needs_attention", False)
+            assert await is_verified(world, failover)
             assert lines(world, "west", failover.id).keys() == {key for key, _ in objects[-40:]}
             assert (await clients.write(clients.new_put(FILES[0]), "west")).outcome == "acknowledged"
     assert (await operator.order(Rejoin("east"))).outcome == "done"
@@ -194,21 +206,96 @@ def test_a_site_with_holes_still_takes_over_from_a_lost_writer_and_lists_them():
     assert offences(lose_the_writer_during_the_repair, Layout(journal_records=10)) == []
 
 
-async def fail_over_while_one_waits_for_its_repair(world, clients, faults, operator):
-    objects = await written(clients, many("blobs", 300))
-    world.storage.sites["west"].bodies["blobs"].lose(objects[-1:])
-    await clients.read(objects[-1][0], "west")
-    await asyncio.sleep(1)
+async def lose_a_few_of_many(world, clients, faults, operator, store, move):
+    faults.loses_data = True
+    objects, west = await written(clients, many(store, 900)), world.storage.sites["west"].bodies[store]
+    west.lose(lost := objects[150::150])
+    if move is Switch:
+        assert (await operator.order(Switch("west"))).outcome == "done"
+        await asyncio.sleep(3)
+    else:
+        with faults.stopped("east"):
+            failover = await operator.order(Failover("west"))
+            assert failover.complete and await is_verified(world, failover)
+            assert lines(world, "west", failover.id) == {key: ("dangling", (store,), "open") for key, _ in lost}
+            again = await operator.order(Failover("west"))
+            assert (again.stores_verified, again.counts) == (True, {"dangling": 5})
+        assert (await operator.order(Rejoin("east"))).counts == {"restored": 5}
+    assert set(objects) <= west.objects.keys()
+
+
+@pytest.mark.parametrize("shards", [1, 3])
+@pytest.mark.parametrize("move", [Switch, Failover])
+@pytest.mark.parametrize("store", KINDS)
+def test_any_five_are_found_at_once_after_a_move(monkeypatch, store, move, shards):
+    monkeypatch.setattr(Scrubber, "read_slowly", no_walk)
+    assert offences(lose_a_few_of_many, Layout(shards=shards, auditors=2), store=store, move=move) == []
+
+
+def test_a_listing_too_large_for_memory_takes_several_rounds(monkeypatch):
+    monkeypatch.setattr(Scrubber, "read_slowly", no_walk)
+    monkeypatch.setattr(listing, "_MOST_HASHES", 150)
+    assert offences(lose_a_few_of_many, Layout(shards=2, auditors=2), store="blobs", move=Failover) == []
+
+
+async def spoil_what_is_still_listed(world, clients, faults, operator):
+    faults.loses_data = True
+    objects, west = await written(clients, many("blobs", 900)), world.storage.sites["west"].bodies["blobs"]
     with faults.stopped("east"):
+        west.objects |= dict.fromkeys(spoiled := objects[::4] + objects[1::4], Payload(b"noise"))
         failover = await operator.order(Failover("west"))
-        assert lines(world, "west", failover.id).keys() == {objects[-1][0]}
+        assert await is_verified(world, failover)
+        assert lines(world, "west", failover.id).keys() == {key for key, _ in spoiled}
 
 
-def test_a_report_lists_what_the_auditors_know_of_and_its_sample_misses():
-    assert offences(fail_over_while_one_waits_for_its_repair) == []
+def test_everything_is_read_when_a_sample_fails(monkeypatch):
+    monkeypatch.setattr(Scrubber, "read_slowly", no_walk)
+    assert offences(spoil_what_is_still_listed) == []
+
+
+async def give_up_at_once(world, clients, faults, operator):
+    faults.loses_data = True
+    objects = await written(clients, many("blobs", 300))
+    await clients.write(Change(1000, PAGES[0], links=(objects[-1][0],)), "east")
+    await asyncio.sleep(3)
+    with faults.stopped("east"):
+        world.storage.sites["west"].bodies["blobs"].lose(objects[-1:])
+        world.kill("west-auditor-0")
+        failover = await operator.order(Failover("west"))
+        assert (failover.complete, failover.stores_verified) == (True, False)
+        giving_up = asyncio.create_task(operator.order(Reconcile(give_up_on="east")))
+        assert not await is_verified(world, failover, 5) and not giving_up.done()
+        world.start("west-auditor-0")
+        assert (await giving_up).outcome == "done" and await is_verified(world, failover, 0)
+        assert (await clients.read(objects[-1][0], "west")).outcome == "absent"
+        assert (await clients.read(PAGES[0], "west")).outcome == "found"
+
+
+def test_giving_up_first_waits_until_the_stores_are_verified():
+    assert offences(give_up_at_once) == []
+
+
+async def lose_twice(world, clients, faults, operator):
+    faults.loses_data = True
+    [file], sites = await written(clients, FILES[:1]), world.storage.sites
+    body = sites["east"].bodies["blobs"].objects[file]
+    for _ in range(2):
+        for site in sites.values():
+            site.bodies["blobs"].lose([file])
+        await asyncio.sleep(MENDED_UNREAD_S)
+        assert lines(world, "east", DAMAGE) == {FILES[0]: ("dangling", ("blobs",), "open")}
+        sites["west"].bodies["blobs"].objects[file] = body
+        await asyncio.sleep(MENDED_UNREAD_S)
+        assert lines(world, "east", DAMAGE) == {FILES[0]: ("dangling", ("blobs",), "restored")}
+        assert file in sites["east"].bodies["blobs"].objects
+
+
+def test_a_body_that_is_lost_again_after_its_repair_is_reported_again():
+    assert offences(lose_twice) == []
 
 
 async def lose_a_third_behind_tombstones(world, clients, faults, operator, failover):
+    faults.loses_data = True
     for start in range(0, 640, 160):
         old = [("media", f"2019-{number:03}") for number in range(start, start + 160)]
         await written(clients, old)
@@ -220,8 +307,11 @@ async def lose_a_third_behind_tombstones(world, clients, faults, operator, failo
     if failover:
         with faults.stopped("east"):
             report = await operator.order(Failover("west"))
+            world.start("west-auditor-0")
+            assert await is_verified(world, report)
             assert lines(world, "west", report.id).keys() == {key for key, _ in objects[::3]}
-    world.start("west-auditor-0")
+    else:
+        world.start("west-auditor-0")
     await asyncio.sleep(10)
     assert failover or set(objects) <= west.objects.keys()
 
@@ -274,15 +364,71 @@ def test_a_body_that_always_fails_stops_neither_removals_nor_the_walk():
     assert offences(keep_one_body_unreadable) == []
 
 
-async def search_for_too_long(world, clients, faults, operator):
+async def fail_every_read_of_one_body(world, clients, faults, operator):
+    [file, *_] = await written(clients, many("blobs", 20))
+    stores = [site.bodies["blobs"] for site in world.storage.sites.values()]
+    for store in stores:
+
+        async def digests(asked, digests=store.digests):
+            if file in asked:
+                raise StoreError("the download broke off")
+            return await digests(asked)
+
+        store.digests = digests
+    await asyncio.sleep(2 * MENDED_UNREAD_S)
+    audit = await operator.order(Audit())
+    assert (audit.outcome, audit.complete, audit.counts) == ("needs_attention", False, {})
+    assert "could not be read" in audit.reason
+    assert (await operator.order(Reconcile(give_up_on="west"))).outcome == "done"
+    assert not any(site.findings() for site in world.storage.sites.values())
+    for store in stores:
+        del store.digests
+    assert (await clients.read(file[0], "east")).outcome == "found"
+
+
+def test_a_failed_read_is_no_finding_and_no_clean_audit():
+    assert offences(fail_every_read_of_one_body) == []
+
+
+async def fail_over_with_a_silent_store(world, clients, faults, operator):
+    faults.loses_data = True
     objects = await written(clients, many("blobs"))
     with faults.stopped("east"):
-        world.storage.sites["west"].bodies["blobs"].lose(objects[::3])
-        failover = await operator.order(Failover("west"), 300)
-        assert (failover.outcome, failover.complete) == ("needs_attention", False)
-    await asyncio.sleep(MENDED_S)
+        failover = asyncio.create_task(operator.order(Failover("west"), 300))
+        while not (world.state().writer == "west" and not world.state().failover):
+            await asyncio.sleep(0.001)
+        with faults.hung(world.storage.sites["west"].servers["blobs"]):
+            world.storage.sites["west"].bodies["blobs"].lose(objects[::3])
+            failover = await failover
+            assert not await is_verified(world, failover, 60)
+            assert not lines(world, "west", failover.id)
+        assert await is_verified(world, failover, 15)
+        assert lines(world, "west", failover.id).keys() == {key for key, _ in objects[::3]}
 
 
-def test_a_report_that_cannot_check_every_key_in_time_is_incomplete(monkeypatch):
-    monkeypatch.setattr(vanished, "_report_on", lambda *_: asyncio.Future())
-    assert offences(search_for_too_long) == []
+def test_a_store_that_does_not_answer_is_not_verified():
+    assert offences(fail_over_with_a_silent_store) == []
+
+
+async def rest(world, clients, faults, operator):
+    await written(clients, many("blobs", 300))
+    west, read = world.storage.sites["west"].bodies["blobs"], []
+    digests = west.digests
+
+    async def counting(asked):
+        read.extend(asked)
+        return await digests(asked)
+
+    west.digests = counting
+    await asyncio.sleep(70)
+    assert 100 < len(read) < 300
+    world.kill("west-auditor-0")
+    before = list(read)
+    world.start("west-auditor-0")
+    await asyncio.sleep(3)
+    assert before[len(before) // 2] < read[len(before)] <= before[-1]
+
+
+def test_the_slow_walk_keeps_to_its_bytes_and_resumes_from_its_bookmark(monkeypatch):
+    monkeypatch.setattr(scrubber, "_size", lambda head: 16 << 10)
+    assert offences(rest) == []

@@ -13,23 +13,21 @@ from itertools import product
 from typing import Any, Literal
 
 from siteswitch.auditor import upkeep
-from siteswitch.auditor.patrol import patrol
-from siteswitch.auditor.rebuild import rebuild
-from siteswitch.auditor.spot_checks import SpotChecks
 from siteswitch.auditor.sweep import Sweeper
 from siteswitch.auditor.throttle import throttled
 from siteswitch.journal.feed import Feed
 from siteswitch.protocol.journal import LANES
-from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping, StandAside, Trouble, Troubles
-from siteswitch.protocol.messages.scrubbing import Suspect
+from siteswitch.protocol.messages.scrubbing import Listing, Scrub, Suspect
 from siteswitch.protocol.messages.transfers import Fetch
 from siteswitch.replication.follower import Follower, run_cache_node
 from siteswitch.replication.source import Sender
 from siteswitch.replication.transactions import share_keys
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import repeat
+from siteswitch.scrub.copy import full_copy
+from siteswitch.scrub.scrubber import Scrubber
 from siteswitch.site import Site
 
 log = logging.getLogger(__name__)
@@ -48,7 +46,7 @@ class _Duty:
     """A switch copies the last blobs itself. Copying them twice, or sweeping meanwhile, would only slow it."""
 
 
-def _duties(site: Site, lanes: list[Follower], spot_checks: SpotChecks) -> list[_Duty]:
+def _duties(site: Site, lanes: list[Follower], scrubber: Scrubber) -> list[_Duty]:
     publisher, shards, caches = upkeep.Publisher(site), range(len(site.stores.rows)), range(len(site.stores.caches))
 
     async def publish() -> None:
@@ -71,8 +69,12 @@ def _duties(site: Site, lanes: list[Follower], spot_checks: SpotChecks) -> list[
         _Duty("installing the schema", partial(upkeep.install, site), 2, while_fenced=True),
         _Duty("sharing the sealing keys", partial(share_keys, site), 2),
         _Duty("closing the fence", partial(upkeep.close_fence, site), 0.5, while_fenced=True),
-        *(_Duty(f"patrolling {store}", partial(patrol, site, store), 0) for store in site.stores.bodies),
-        *(_Duty(f"spot checks of {store}", partial(spot_checks.walk, store), 1) for store in site.stores.bodies),
+        *(
+            _Duty(f"{name} {store} {cell.index}", partial(work, cell, store), 1, stands_aside="sweeping")
+            for name, work in (("reading", scrubber.read_slowly), ("comparing", scrubber.compare))
+            for store in site.stores.bodies
+            for cell in site.stores.cells
+        ),
     ]
 
 
@@ -94,9 +96,9 @@ class Auditor:
         self._feed = Feed(site.journal, len(site.stores.rows) * site.config.slices)
         self._sender = Sender(site)
         parts = product(LANES, range(len(site.stores.rows)), range(site.config.slices))
-        self._lanes = [Follower(site, self._feed, rebuild, *part) for part in parts]
-        self._spot_checks = SpotChecks(site)
-        self._duties = _duties(site, self._lanes, self._spot_checks)
+        self._lanes = [Follower(site, self._feed, full_copy, *part) for part in parts]
+        self._scrubber = Scrubber(site)
+        self._duties = _duties(site, self._lanes, self._scrubber)
         self._aside_until = {"copying": 0.0, "sweeping": 0.0}
         self._running: dict[_Duty, asyncio.Task[None]] = {}
 
@@ -107,17 +109,18 @@ class Auditor:
             self._site.tasks.spawn(repeat("watching the lanes", self._complain, _COMPLAIN_S))
             for name in self._heard_at:
                 self._site.tasks.spawn(repeat(f"calling {name}", partial(self._ping, name), 0.3))
-            self._site.tasks.spawn(repeat("mending bodies", self._spot_checks.mend, 0.5))
+            self._site.tasks.spawn(repeat("mending bodies", self._scrubber.mend_waiting, 0.5))
             await repeat("sharing duties", self._share, 0.1)
         finally:
             self._site.tasks.cancel()
 
-    async def handle(self, call: Call[Any]) -> list[str] | list[Key] | list[Trouble] | bytes | None:
+    async def handle(self, call: Call[Any]) -> object:
         if isinstance(call, Fetch):
             return await self._sender.fetch(call)
-        if isinstance(call, Suspect):
-            return self._spot_checks.suspect(call.keys)
+        if isinstance(call, Suspect | Listing | Scrub):
+            return await self._scrubber.handle(call)
         if isinstance(call, StandAside):
+            self._scrubber.hurry()
             for work in ("sweeping",) if call.keep_copying else self._aside_until:
                 self._aside_until[work] = clock.now() + call.seconds
             await self._share()

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from siteswitch.operations.peer import await_peer, usable_peer
 from siteswitch.operations.repair import open_count, repair_all
 from siteswitch.operations.run import Ended, Run, counted
+from siteswitch.operations.verify import verify_now
 from siteswitch.protocol import cases
 from siteswitch.protocol.journal import State
 from siteswitch.runtime.faults import FAULTS
@@ -20,6 +21,9 @@ async def reconcile(run: Run, order: cases.Reconcile, begun_on: Iterable[str] = 
     if order.give_up_on == site.name:
         next_step = f"If {site.peer_name}'s data is gone, name that site."
         return Ended("refused", f"{site.name} is the writer, so it cannot be given up on.", next_step)
+    if order.give_up_on and not order.dry_run:
+        run.step("verify the stores")
+        await verify_now(site)
     peer = await usable_peer(run)
     if order.give_up_on and not peer and not order.dry_run:
         await run.set_peer_standing("abandoned", state)

@@ -13,7 +13,6 @@ from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import DURABLE, PendingFailover
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages.scribes import Lose
-from siteswitch.recovery.report.vanished import report_vanished
 from siteswitch.recovery.report.window import PAGE, WindowReader, passes
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import batches
@@ -59,11 +58,6 @@ async def write_report(run: Run, failover: PendingFailover, reader: WindowReader
         for moot in batches(window.moot, PAGE):
             await persist(partial(site.journal.amend, Lose(site.name, list(moot))), _DEADLINE_S)
 
-    async def report_on_window() -> str:
-        for part in range(parts):
-            await report_on(part)
-        return ""
-
     async def move_mark(store: BodyStore) -> None:
         bodies = site.stores.bodies.get(store)
         if failover.since < site.journal.state.sites[site.name].required.get(store, 0):
@@ -72,13 +66,14 @@ async def write_report(run: Run, failover: PendingFailover, reader: WindowReader
         if bodies and not unchecked and await bodies.beacon() < failover.opened:
             await bodies.set_beacon(failover.opened)
 
-    _, unsearched = await together([report_on_window(), report_vanished(site, failover, deadline)])
+    for part in range(parts):
+        await report_on(part)
     unfinished = await persist(lambda: _check_tables(site, failover.operation), _DEADLINE_S)
     # From here on the findings, not the watermarks, stand for what is missing.
     await together([move_mark("content"), move_mark("blobs")])
     late = f"a store did not answer, so {unchecked:,} keys are listed as maybe lost unchecked" if unchecked else ""
     doubt = failover.doubt or await persist(partial(_check_rows, site, failover), _DEADLINE_S)
-    return "; ".join(filter(None, [doubt, unfinished, unsearched, late]))
+    return "; ".join(filter(None, [doubt, unfinished, late]))
 
 
 async def _check_rows(site: Site, failover: PendingFailover) -> str:

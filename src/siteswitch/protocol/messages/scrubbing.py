@@ -1,16 +1,60 @@
-"""Calls that compare rows with the bodies that they name."""
+"""Calls to an auditor's scrubber. Each is safe to repeat, at any auditor of the site."""
 
 from typing import Literal
+
+from msgspec import Struct
 
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.versions import Version
 
+WalkName = Literal["rows", "names", "bytes", "links", "strays", "cache"]
+
 
 class Suspect(Call[list[Key]]):
-    """Tells an auditor that these keys' verified bodies seem to be gone. The reply has all that it has yet to mend."""
+    """Reads have missed these keys' bodies. The reply has those that have been fetched from the other site."""
 
     keys: list[Key]
+
+
+class Listing(Call[tuple[int, list[bytes]]]):
+    """The hashes of one cell's names, in the part of a shared store that falls to the cell `lister`.
+
+    They are those from the range `low` on. The reply also has the range at which they stop.
+    """
+
+    store: Literal["content", "blobs"]
+    lister: int
+    cell: int
+    low: int
+    after: Version
+    """The listing must have begun after this entry of the journal."""
+
+
+class Coverage(Struct, frozen=True):
+    cursor: str | None
+    """None once the walk has ended."""
+    keys: int
+    found: dict[str, int]
+    """By finding."""
+    unread: int
+    """Bodies that could not be read, of which nothing is known."""
+
+
+class Scrub(Call[Coverage]):
+    """One step of a walk. Its findings go to the callee's casebook. The fields are those of a `scrub.walk.Job`."""
+
+    walk: WalkName
+    part: int
+    """A cell, or a cache node."""
+    store: Literal["content", "blobs"] | None
+    operation: str
+    horizon: Version
+    listed_after: Version = 0
+    keys_per_s: float | None = None
+    audit: bool = False
+    acting: bool = True
+    cursor: str = ""
 
 
 class Digests(Call[list[bytes | None]]):

@@ -10,8 +10,7 @@ from siteswitch.protocol.messages.recovery import Examine
 from siteswitch.protocol.transactions import transaction_of
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch.recovery.report.window import Window
-from siteswitch.replication.bodies import missing_bodies
-from siteswitch.replication.vanished import unexplained, unwhole
+from siteswitch.replication.bodies import intents_of, missing_bodies
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.wholeness import verified, with_broken_links
@@ -53,8 +52,14 @@ async def _vanished_among(site: Site, operation: str, keys: set[Key]) -> list[Fi
     if not keys:
         return []
     marks, heads = await site.stores.marks(), await site.stores.heads(sorted(keys))
-    gone = await unexplained(site, await unwhole(site.stores, verified(heads.values(), marks)))
-    return [Finding(operation, h.key, h.version, "dangling", (h.body.store,)) for h in gone if h.body]
+    listed = newest_by_key(await site.stores.findings_of(sorted(keys), "open"))
+    sure = [head for head in verified(heads.values(), marks) if listed.get(head.key, 0) < head.version]
+    gone = [
+        i for store in site.stores.bodies for i in await missing_bodies(site.stores, store, intents_of(sure, store))
+    ]
+    now = await site.stores.heads(intent.key for intent in gone)
+    current = [intent for intent in gone if now.get(intent.key) == heads[intent.key]]
+    return [Finding(operation, i.key, i.version, "dangling", (i.body.store,)) for i in current if i.body]
 
 
 async def _findings(site: Site, operation: str, window: Window, keys: list[Key]) -> list[Finding]:

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from siteswitch.auditor import patrol
+from siteswitch.scrub import compare
 from siteswitch.stores.cassandra_timestamps import PLAIN
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -21,7 +21,7 @@ async def deliver_a_hint_after_a_wipe(world, clients, faults, operator):
     await asyncio.sleep(5)
     assert await content.get(first)
 
-    patrol._LEAST_REST_S = 2  # The script has a process of its own.
+    compare._LEAST_PERIOD_S = 2  # The script has a process of its own.
     with faults.stopped("west"):
         await asyncio.sleep(1)
     await asyncio.sleep(10)

@@ -1,0 +1,95 @@
+"""Has the auditors take the scrubber's walks a step at a time, and adds up what they say."""
+
+import asyncio
+import contextlib
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterable
+from dataclasses import dataclass, field
+from functools import partial
+
+from msgspec.structs import replace
+
+from siteswitch.guard.errors import WrongSite
+from siteswitch.protocol.cases import DAMAGE
+from siteswitch.protocol.messages.scrubbing import Scrub, WalkName
+from siteswitch.protocol.transactions import is_row
+from siteswitch.recovery.repair.means import Means, repair_writer
+from siteswitch.recovery.repair.page import repair_keys
+from siteswitch.runtime.retry import persist
+from siteswitch.runtime.tasks import regardless
+from siteswitch.site import Site
+from siteswitch.site.auditors import ask_auditor
+
+_FINISHED = "finished"
+_STEP_S = 24 * 3600.0
+"""A listing is one step, and takes minutes. The network itself notices an auditor that has died."""
+_RETRY_S = 30
+_PAGE = 1000
+_LEAST_REST_S, _MOST_REST_S = 30, 3600
+
+
+@dataclass
+class Walks:
+    site: Site
+    terms: Scrub
+    """What all the calls have in common."""
+    cursors: dict[str, str]
+    """Where each walk has got to. If the caller stores them, another controller can carry on."""
+    after_step: Callable[[], Awaitable[None]]
+    keys: int = 0
+    found: Counter[str] = field(default_factory=Counter)
+    unread: int = 0
+
+    async def take(self, walks: Iterable[WalkName], places: Iterable[str]) -> None:
+        """To their ends, in every cell at once. One that fails lets the others finish before it raises."""
+        calls = [(place, call) for walk in walks for place in places for call in self._calls(walk, place)]
+        await regardless(self._walk(*call) for call in calls)
+
+    def _calls(self, walk: WalkName, place: str) -> list[Scrub]:
+        stores, rate = self.site.stores_of(place), self.terms.keys_per_s
+        parts = len(stores.caches if walk == "cache" else stores.cells)
+        each_rate = rate if rate is None or walk == "cache" else rate / parts
+        return [
+            replace(self.terms, walk=walk, part=part, store=store, keys_per_s=each_rate)
+            for part in range(parts)
+            for store in (stores.bodies if walk in ("names", "bytes", "strays") else [None])
+        ]
+
+    async def _walk(self, place: str, call: Scrub) -> None:
+        name = " ".join(filter(None, ["scrub", place, call.walk, str(call.part), call.store]))
+        while (stored := self.cursors.get(name, "at ")) != _FINISHED:
+            step = replace(call, cursor=stored.removeprefix("at "))
+            coverage = await persist(partial(ask_auditor, self.site, place, call.part, step, _STEP_S), _RETRY_S)
+            self.cursors[name] = _FINISHED if coverage.cursor is None else f"at {coverage.cursor}"
+            self.keys += coverage.keys
+            self.unread += coverage.unread
+            self.found.update(coverage.found)
+            await self.after_step()
+
+
+async def repair_dangling(site: Site, operation: str) -> None:
+    """What a copy could not mend may be rendered again, and a row may have waited for a file that it lists."""
+    both = site.journal.state.sites[site.peer_name].standing == "member"
+    casebook, after = site.stores.casebook, None
+    with repair_writer(site) as writer, contextlib.suppress(WrongSite):
+        means = Means(site, writer, site.peer if both else None)
+        while page := await casebook.findings(operation, ["open"], after=after, limit=_PAGE):
+            if dangling := [line for line in page if line.finding == "dangling" and not is_row(line.key)]:
+                await casebook.record(await repair_keys(means, dangling))
+            after = page[-1].key, page[-1].operation
+
+
+async def keep_repairing_damage(site: Site, repairing: asyncio.Lock, leads: Callable[[], bool]) -> None:
+    """A controller's duty. The scrubber leaves a line open when the other site is silent, and the body may come back
+    by other means. It looks ever more rarely while that ends no line."""
+    rest_s, left = _LEAST_REST_S, 0
+    while True:
+        await asyncio.sleep(rest_s)
+        state, before = site.journal.state, left
+        whole = not state.failover and all(one.standing == "member" for one in state.sites.values())
+        if not (leads() and whole and state.writer == site.name):
+            continue
+        if left := (await site.stores.casebook.counts(DAMAGE)).get(("dangling", "open"), 0):
+            async with repairing:
+                await repair_dangling(site, DAMAGE)
+        rest_s = min(2 * rest_s, _MOST_REST_S) if left == before > 0 else _LEAST_REST_S

@@ -1,0 +1,87 @@
+"""The second half of a failover's report: the new site's stores, compared with its rows.
+
+The journal accounts for every write above the watermarks. What a store has lost below them shows only here. It goes on
+after the failover has answered, and keeps its cursors in the failover's record, so any controller can carry it on.
+"""
+
+import asyncio
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from siteswitch.operations.run import counted, notable
+from siteswitch.operations.scrubbing import Walks, repair_dangling
+from siteswitch.protocol import cases
+from siteswitch.protocol.cases import DAMAGE, Operation
+from siteswitch.protocol.messages.scrubbing import Scrub
+from siteswitch.protocol.versions import Version, pack
+from siteswitch.scrub.walk import operation_in_force
+from siteswitch.site import Site
+
+
+async def verify_failovers(site: Site, repairing: asyncio.Lock) -> None:
+    """A controller's duty."""
+    for operation in await _unverified(site):
+        found = await _verify(site, operation)
+        # A rejoin that ended meanwhile has not seen the new lines.
+        if found and site.journal.state.sites[site.peer_name].standing == "member":
+            async with repairing:
+                await repair_dangling(site, operation.id)
+
+
+async def verify_now(site: Site) -> None:
+    """Returns once the writer's stores have been compared with its rows, so that giving up misses nothing."""
+    for operation in (unverified := await _unverified(site)):
+        await _verify(site, operation)
+    if not unverified:
+        now = site.journal.tip.last
+        await _compare(site, operation_in_force(site), now, {}, partial(asyncio.sleep, 0))
+
+
+async def _unverified(site: Site) -> list[Operation]:
+    """The failovers to this site. One that is still running is its own controller's to change."""
+    state = site.journal.state
+    if state.failover or state.sites[site.name].standing != "member":
+        return []
+    return [
+        operation
+        for operation in await notable(site)
+        if isinstance(operation.order, cases.Failover) and operation.order.to == site.name
+        if operation.outcome and operation.stores_verified is False and operation.resume.get("report") == operation.id
+    ]
+
+
+async def _verify(site: Site, operation: Operation) -> bool:
+    """Whether it found anything."""
+    casebook = site.stores.casebook
+
+    async def save() -> None:
+        stored = await casebook.operation(operation.id) or operation
+        if not stored.stores_verified:
+            operation.revision = max(operation.revision, stored.revision) + 1
+            await casebook.save(operation)
+
+    horizon = pack(operation.epoch or site.journal.state.epoch, 0)
+    walks = await _compare(site, operation.id, horizon, operation.resume, save)
+    counts = Counter[str]()
+    for (finding, _), lines in (await casebook.counts(operation.id)).items():
+        counts[finding] += lines
+    added = counted(max(counts.total() - sum(operation.counts.values()), 0), "key")
+    operation.reason += f" The stores have since been compared with the rows, which added {added}."
+    if walks.unread:
+        operation.reason += f" Nothing is known of {walks.unread:,} of the bodies, which could not be read."
+    operation.counts, operation.stores_verified = dict(+counts), True
+    await save()
+    return bool(walks.found)
+
+
+async def _compare(
+    site: Site, operation: str, horizon: Version, cursors: dict[str, str], after_step: Callable[[], Awaitable[None]]
+) -> Walks:
+    walks = Walks(site, Scrub("names", 0, None, operation, horizon, listed_after=horizon), cursors, after_step)
+    await walks.take(["names"], [site.name])
+    # Which rows list a missing key? The report has already answered that for the writes that it found lost.
+    own, damage = await site.stores.casebook.counts(operation), await site.stores.casebook.counts(DAMAGE)
+    if own.get(("dangling", "open")) or any(state == "open" for _, state in damage):
+        await walks.take(["links"], [site.name])
+    return walks

@@ -1,0 +1,12 @@
+"""The scrubber compares each cell's rows with its stores. It also does an audit's work, and names a full copy's.
+
+| Module | Job |
+| --- | --- |
+| `compare` | The decisions, with no I/O |
+| `walk` | What all walks share: their terms, their pages and their findings |
+| `listing` | Which bodies a store lists, as hashes |
+| `bodies`, `links`, `strays`, `rows`, `caches` | One walk each |
+| `mend` | Fetches a damaged body from the other site, or reports it |
+| `copy` | The full copy |
+| `scrubber` | When an auditor walks, and its answers to calls |
+"""

@@ -1,0 +1,146 @@
+"""Finds the bodies that a cell's rows name and its stores lack.
+
+A listing is quick, but shows only which names are there. So a sample is read too, and everything if that fails. Only
+a read confirms a difference, and a read that fails confirms nothing.
+"""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from dataclasses import dataclass, field
+
+from siteswitch.config import BodyStore
+from siteswitch.protocol.keys import Head
+from siteswitch.runtime.tasks import together
+from siteswitch.scrub.compare import RANGES, Sampler
+from siteswitch.scrub.listing import take_inventory
+from siteswitch.scrub.walk import Job, Unsettled, Walk, cursor_of, key_of, pages, retried
+from siteswitch.stores.base import Bodies, Busy, StoreError
+from siteswitch.stores.wholeness import flaws
+
+log = logging.getLogger(__name__)
+_READING = "reading "
+"""Begins the cursor of a comparison whose sample has failed."""
+_READ_PAGE = 500
+_TRIES = 3
+_AGAIN_S = 0.3
+
+
+@dataclass
+class Damage:
+    gone: list[Head] = field(default_factory=list)
+    """The store said that it has none, or gave other bytes."""
+    unreadable: list[Head] = field(default_factory=list)
+    """Every read fails, though the store answers others. The bytes may be whole."""
+
+    def __bool__(self) -> bool:
+        return bool(self.gone or self.unreadable)
+
+
+OnDamage = Callable[[Job, Damage], Awaitable[object]]
+
+
+async def read(job: Job, heads: Sequence[Head]) -> Damage:
+    """Raises if a whole store fails."""
+    damage = Damage()
+    for store, bodies in job.cell.bodies.items():
+        await _read(bodies, [head for head in heads if head.body and head.body.store == store], damage)
+    return damage
+
+
+async def _read(bodies: Bodies, heads: Sequence[Head], damage: Damage, tries: int = _TRIES) -> None:
+    """A batch that fails is halved, so that one body cannot stop a walk."""
+    try:
+        found = await flaws(bodies, heads)
+    except Busy:
+        raise
+    except StoreError:
+        await bodies.beacon()
+        if len(heads) > 1:
+            for half in (heads[: len(heads) // 2], heads[len(heads) // 2 :]):
+                await _read(bodies, half, damage)
+        elif tries > 1:
+            await asyncio.sleep(_AGAIN_S)
+            await _read(bodies, heads, damage, tries - 1)
+        else:
+            damage.unreadable += heads
+    else:
+        for head in (head for head in heads if head.version in found):
+            (damage.unreadable if found[head.version] == "unreadable" else damage.gone).append(head)
+
+
+async def still_named(job: Job, damage: Damage) -> Damage:
+    """Less what a write has replaced or deleted meanwhile."""
+    if not (keys := [head.key for head in damage.gone + damage.unreadable]):
+        return damage
+    site, state = job.site, job.site.journal.state
+    # A removal can reach the standby's content store ahead of its delete.
+    shards = [job.cell.rows] + ([] if state.writer == site.name else [site.peer.cells[job.cell.index].rows])
+    (floors, here), *others = await together(rows.heads(keys) for rows in shards)
+    # Rows that have gone backwards name bodies that were rightly removed.
+    if state.failover or floors.rows < state.sites[site.name].marks.get("rows", 0):
+        raise Unsettled("a failover is under way, or the database has gone backwards")
+
+    def is_named(head: Head) -> bool:
+        newest = max((there.get(head.key, head).version for _, there in others), default=0)
+        return head.key in here and here[head.key].version == head.version >= newest
+
+    return Damage([*filter(is_named, damage.gone)], [*filter(is_named, damage.unreadable)])
+
+
+async def examine(job: Job, heads: Sequence[Head]) -> Damage:
+    return await still_named(job, await read(job, heads))
+
+
+def kinds_in(job: Job, store: BodyStore) -> list[str]:
+    return [name for name, kind in job.site.config.kinds.items() if kind.body == store]
+
+
+def judged(job: Job, store: BodyStore, heads: Sequence[Head]) -> list[Head]:
+    return [head for head in heads if head.body and head.body.store == store and head.version <= job.horizon]
+
+
+async def unlisted(job: Job, store: BodyStore) -> AsyncIterator[list[Head]]:
+    """The heads whose bodies the store does not list, unconfirmed."""
+    low = 0
+    while low < RANGES:
+        inventory = await take_inventory(job, store, low)
+        async for page in pages(job.cell.rows, None, job.page_size, kinds_in(job, store)):
+            yield inventory.sort(judged(job, store, page))[1]
+        low = inventory.high
+
+
+async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDamage) -> Walk:
+    """It can resume only between the rounds of a listing, or once it is reading everything."""
+    sampler = Sampler(job.listed_after)
+
+    async def check(listed: list[Head], absent: list[Head]) -> bool:
+        """Whether the listing can still be believed."""
+        damage = await examine(job, await job.unreported(absent + listed))
+        if unsure := set(absent).intersection(damage.unreadable):
+            raise StoreError(f"the {store} store neither lists {min(h.key for h in unsure)}, nor says that it is gone")
+        await on_damage(job, damage)
+        return set(listed).isdisjoint(damage.gone + damage.unreadable)
+
+    while not cursor.startswith(_READING):
+        inventory, keys, believed = await take_inventory(job, store, int(cursor or 0)), 0, True
+        async for page in pages(job.cell.rows, None, job.page_size, kinds_in(job, store)):
+            listed, absent = inventory.sort(judged(job, store, page))
+            believed &= await retried(check, sampler.pick(listed), absent)
+            keys += len(listed) + len(absent)
+        if not believed:
+            log.warning("the %s of shard %d list bodies that they lack, so all are read", store, job.cell.index + 1)
+        cursor = str(inventory.high) if believed else _READING
+        del inventory
+        if cursor == str(RANGES):
+            yield None, keys
+            return
+        yield cursor, keys
+    async for reached, keys in read_all(job, store, cursor.removeprefix(_READING), on_damage):
+        yield f"{_READING}{reached}", keys
+
+
+async def read_all(job: Job, store: BodyStore, cursor: str, on_damage: OnDamage) -> Walk:
+    async for page in pages(job.cell.rows, key_of(cursor), min(job.page_size, _READ_PAGE), kinds_in(job, store)):
+        await on_damage(job, await examine(job, await job.unreported(judged(job, store, page))))
+        yield cursor_of(page[-1].key), len(page)

@@ -1,0 +1,123 @@
+"""The scrubber's decisions, with no I/O.
+
+Each store lists in an order of its own, so listings are never merged. They are compared as sets of hashes, eight bytes
+to a body. A set that would outgrow its limit keeps only a range of the hashes, and the rest take another round.
+"""
+
+from collections.abc import Iterable, Sequence
+from hashlib import blake2b
+
+from siteswitch.protocol.keys import Head, Key, Revision
+from siteswitch.protocol.versions import Version
+
+HASH_BYTES = 8
+RANGES = 256
+"""A hash's first byte says which range it is in."""
+_LEAST_SAMPLE = 128
+_SAMPLE_ONE_IN = 500
+_SAMPLE_BYTES = 4 << 20
+_RESTING_NAMES_PER_S = 25
+_LEAST_PERIOD_S = 600
+_MOST_PERIOD_S = _LEAST_PERIOD_S << 7
+
+
+def hash_of(key: Key, version: Version) -> bytes:
+    """Among 11 million bodies, one that is missing passes for another less than once in a million million."""
+    return blake2b(f"{key[0]}\0{key[1]}\0{version}".encode(), digest_size=HASH_BYTES).digest()
+
+
+def _split(packed: bytes | bytearray) -> Iterable[bytes | bytearray]:
+    return (packed[start : start + HASH_BYTES] for start in range(0, len(packed), HASH_BYTES))
+
+
+class Tally:
+    """The hashes of a listing's names, for each cell, in the ranges from `low` up to but not including `high`."""
+
+    def __init__(self, low: int, most: int) -> None:
+        self.low, self.high = low, RANGES
+        self._most, self._count = most, 0
+        self._cells: dict[int, dict[int, bytearray]] = {}
+
+    def add(self, cell: int, hashed: bytes) -> None:
+        if self.low <= hashed[0] < self.high:
+            self._cells.setdefault(cell, {}).setdefault(hashed[0], bytearray()).extend(hashed)
+            self._count += 1
+            if self._count > self._most and self.high > self.low + 1:
+                self.high -= 1
+                self._count -= sum(len(ranges.pop(self.high, b"")) for ranges in self._cells.values()) // HASH_BYTES
+
+    def of(self, cell: int) -> list[bytes]:
+        """Packed, a range at a time."""
+        return [bytes(packed) for packed in self._cells.get(cell, {}).values()]
+
+
+class Inventory:
+    """One cell's hashes, from every part of a listing."""
+
+    def __init__(self, low: int, high: int) -> None:
+        self.low, self.high = low, high
+        self._buckets: dict[int, bytearray] = {}
+        """By their first two bytes. A set of as many objects would take ten times the memory."""
+
+    def add(self, packed: bytes) -> None:
+        for hashed in _split(packed):
+            self._buckets.setdefault(hashed[0] << 8 | hashed[1], bytearray()).extend(hashed)
+
+    def sort(self, heads: Iterable[Head]) -> tuple[list[Head], list[Head]]:
+        """Those whose bodies are listed, and those whose bodies are not. Other rounds' heads are in neither."""
+        listed, unlisted = list[Head](), list[Head]()
+        for head in heads:
+            hashed = hash_of(head.key, head.version)
+            if self.low <= hashed[0] < self.high:
+                (listed if hashed in self._buckets.get(hashed[0] << 8 | hashed[1], b"") else unlisted).append(head)
+        return listed, unlisted
+
+
+class Sampler:
+    """Picks the listed bodies to read: all of the first few, and then one in many. A listing can outlive the bytes."""
+
+    def __init__(self, turn: int) -> None:
+        self._turn = turn
+        """Each pass picks others."""
+        self._seen = self._picked = 0
+
+    def pick(self, heads: Sequence[Head]) -> list[Head]:
+        self._seen += len(heads)
+        due = max(_LEAST_SAMPLE + self._seen // _SAMPLE_ONE_IN - self._picked, 0)
+        stride, picked, room = max(len(heads) // max(due, 1), 1), list[Head](), _SAMPLE_BYTES
+        for head in heads[self._turn % stride :: stride][:due]:
+            if head.body and head.body.size <= room:
+                picked.append(head)
+                room -= head.body.size
+        self._picked += len(picked)
+        return picked
+
+
+def period_s(keys: int) -> int:
+    """How often a store of this size is listed at rest. Cells of like size agree, so they can share their listings."""
+    return min(_LEAST_PERIOD_S << (keys // (_LEAST_PERIOD_S * _RESTING_NAMES_PER_S)).bit_length(), _MOST_PERIOD_S)
+
+
+def differ(heads: Sequence[Head | None], horizon: Version) -> bool:
+    """Whether the sites disagree on a key. They are read at different moments, and newer writes are in transit."""
+    return max((head.version for head in heads if head), default=0) <= horizon and len(set(heads)) > 1
+
+
+def agreed(versions: Iterable[Version], horizon: Version) -> Version:
+    """What every site's head says is true, even if no site has the revision any more. 0 if they disagree."""
+    distinct = set(versions)
+    return version if len(distinct) == 1 and (version := min(distinct)) <= horizon else 0
+
+
+def owed(head: Head | None, good: Iterable[Revision], horizon: Version) -> tuple[list[Revision], bool]:
+    """The revisions that a site's head must follow from, the newest first, and whether it is behind them."""
+    due = sorted(
+        (r for r in good if r.version <= horizon or (head and r.version == head.version)), key=lambda r: -r.version
+    )
+    needed = due[:1] + [revision for revision in due if revision.deleted][:1]
+    return needed, any(r.version > (0 if not head else head.last_delete if r.deleted else head.version) for r in needed)
+
+
+def is_replaced(version: Version, head: Head | None, superseded_through: Version) -> bool:
+    """Whether a delete, or a write that both sites have verified, has taken the place of this version."""
+    return bool(head and (version < head.last_delete or version < head.version <= superseded_through))

@@ -1,0 +1,112 @@
+"""A full copy, for a store whose mark is older than the journal: it is new, was wiped, or was away too long.
+
+The mark stays low until the copy is done, so the site cannot become the writer meanwhile. The copy only adds: whatever
+the source lacks is left alone. What a body store lists is not sent again, so a copy that was cut short goes on.
+"""
+
+import logging
+from collections.abc import AsyncIterator
+
+from siteswitch.config import BodyStore
+from siteswitch.network.calls import Unreachable
+from siteswitch.protocol.cases import DAMAGE
+from siteswitch.protocol.journal import Intent, Lane
+from siteswitch.protocol.keys import Head, Revision
+from siteswitch.protocol.messages.scribes import Distrust
+from siteswitch.protocol.transactions import is_row
+from siteswitch.protocol.versions import ORIGIN, Version
+from siteswitch.replication import watch
+from siteswitch.replication.transfer import Wanted
+from siteswitch.scrub.bodies import Damage, compare_names, unlisted
+from siteswitch.scrub.listing import sharing
+from siteswitch.scrub.mend import can_fetch, fetch, mend
+from siteswitch.scrub.moot import moot_among
+from siteswitch.scrub.walk import Job, Unsettled, begin, operation_in_force, pages
+from siteswitch.site import Site
+from siteswitch.stores.base import Rows
+from siteswitch.stores.cell import Cell
+from siteswitch.stores.losses import pages_of_losses
+from siteswitch.stores.sharded import cache_name
+
+log = logging.getLogger(__name__)
+_PAGE = 5_000
+
+
+async def full_copy(site: Site, lane: Lane, shard: int, _slice: int) -> None:
+    cell, start = site.stores.cells[shard], site.journal.tip.start
+    record = await cell.rows.record()
+    if min(record.marks[lane]) >= start:
+        return
+    if lane == "rows" or (lane == "tombstones" and min(record.marks["rows"]) >= start):
+        incarnation = await watch.begin_copy(cell, "rows")
+        await watch.finish_copy(cell, "rows", incarnation, await _copy_rows(site, cell))
+        return
+    mark = record.mark("rows")
+    if lane == "tombstones" or mark < max(start, site.journal.state.sites[site.name].required.get(lane, 0)):
+        return  # The rows come first, since they say what else there must be.
+    incarnation = await watch.begin_copy(cell, lane)
+    if lane == "cache":
+        for index in range(len(site.stores.caches)):
+            await site.journal.amend(Distrust(site.name, cache_name(index)))
+    elif lane in cell.bodies:
+        log.warning("checking all of shard %d's %s", shard, lane)
+        await _copy_bodies(site, cell, lane, mark)
+    await watch.finish_copy(cell, lane, incarnation, mark)
+
+
+async def _copy_bodies(site: Site, cell: Cell, store: BodyStore, through: Version) -> None:
+    if site.journal.state.failover:
+        raise Unsettled("a failover is under way")
+    job = Job(site, cell, operation_in_force(site), through, site.journal.tip.last)
+
+    async def wanted() -> AsyncIterator[list[Wanted]]:
+        async for heads in unlisted(job, store):
+            yield [Wanted.body(head) for head in heads]
+
+    async def mend_all(job: Job, damage: Damage) -> None:
+        if failed := (await mend(job, damage)).failed:
+            raise Unreachable(f"{len(failed)} bodies, such as that of {failed[0].key!r}, could not be copied")
+
+    if can_fetch(job) and await fetch(job, wanted()):
+        job.listed_after = max(site.journal.tip.last, job.listed_after + 1)
+    # What is left is corrupt, lies beneath a removal in the content store, or is at neither site.
+    async for _ in compare_names(job, store, "", mend_all):
+        pass
+    # Bodies from before the copy may have lost their rows, and their places in the removal queue.
+    for index in sharing(site, cell, store):
+        await begin(site.stores.rows[index], "strays", store)
+
+
+async def _copy_rows(site: Site, cell: Cell) -> Version:
+    state, rows, source = site.journal.state, cell.rows, site.peer.cells[cell.index].rows
+    mark = (await source.record()).mark("rows")
+    if mark < ORIGIN and not state.intents and site.name == site.config.first_writer:
+        return ORIGIN  # Nothing has ever been written, and the first writer's rows are the truth.
+    if mark < site.journal.tip.start or state.sites[site.peer_name].standing != "member":
+        raise Unreachable(f"{site.peer_name} has no whole copy of the rows to give")
+    log.warning("copying shard %d from %s", cell.index, site.peer_name)
+    for above, below in state.voids:
+        await rows.void(above, below)
+    async for losses in pages_of_losses(source, _PAGE):
+        await rows.strand(losses)
+        await rows.release(await moot_among(site, source, losses))
+    request = b""
+    while requests := await source.requests(request, 10 * _PAGE):
+        await rows.apply([Intent(("", ""), request=hashed, origin=version) for hashed, version in requests])
+        request = requests[-1][0]
+
+    async def wanted() -> AsyncIterator[list[Wanted]]:
+        async for page in pages(source, None, _PAGE):
+            heads = [head for head in page if head.version <= mark or not is_row(head.key)]
+            await rows.copy_in([Revision(h.key, h.last_delete, deleted=True) for h in heads if h.last_delete])
+            await rows.copy_in(await _decided(source, set(page).difference(heads), mark))
+            yield [Wanted.row(head) for head in heads if not head.deleted]
+
+    await fetch(Job(site, cell, DAMAGE, mark), wanted())
+    return mark
+
+
+async def _decided(source: Rows, heads: set[Head], mark: Version) -> list[Revision]:
+    """These adopted rows as they were at the mark. Later transactions may be undecided, and come from the journal."""
+    histories = [await source.history(key) for key in sorted(head.key for head in heads)]
+    return [revision for history in histories for revision in history if revision.version <= mark]

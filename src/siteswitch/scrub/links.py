@@ -1,0 +1,47 @@
+"""Finds the rows that cannot be served for want of a key that they list. It may be in any cell."""
+
+from msgspec.structs import replace
+
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.journal import STORES
+from siteswitch.protocol.keys import Head
+from siteswitch.scrub.walk import Job, Unsettled, Walk, cursor_of, key_of, pages
+from siteswitch.stores.damage import record_damage
+from siteswitch.stores.wholeness import with_broken_links
+
+
+async def check_links(job: Job, cursor: str) -> Walk:
+    """It runs once every cell's bodies have been compared, and takes their findings for what is missing."""
+    async for page in pages(job.cell.rows, key_of(cursor), job.page_size):
+        if listing := [head for head in page if head.links and head.version <= job.horizon]:
+            await _check(job, listing)
+        yield cursor_of(page[-1].key), len(page)
+
+
+async def _check(job: Job, heads: list[Head]) -> None:
+    site, stores = job.site, job.site.stores
+    links = dict.fromkeys(link for head in heads for link in head.links if link.version)
+    keys = list(dict.fromkeys(link.key for link in links))
+    listed = await stores.heads(keys)
+    # An audit names a damaged file once, not with every row that lists it.
+    lines = [] if job.audit or not keys else await stores.findings_of(keys, "open")
+    damaged = {line.key for line in lines if line.operation == job.operation}
+    doubtful = {k for k in links if k.key in damaged or k.key not in listed or listed[k.key].version < k.version}
+    suspects = await job.unreported([head for head in heads if not doubtful.isdisjoint(head.links)])
+    faults = await with_broken_links(
+        stores, (replace(head, links=tuple(filter(doubtful.__contains__, head.links))) for head in suspects)
+    )
+    if not faults:
+        return
+    now, state = await stores.heads(faults), site.journal.state
+    if state.failover or (await stores.marks())["rows"] < max(state.sites[site.name].marks.get("rows", 0), 1):
+        raise Unsettled("a failover is under way, or a database has gone backwards")
+    findings = [
+        Finding(job.operation, head.key, head.version, "dangling", tuple(s for s in STORES if s in faults[head.key]))
+        for head in suspects
+        if head.key in faults and now.get(head.key) == head
+    ]
+    job.found.update(finding.finding for finding in findings)
+    if job.acting:
+        await record_damage(stores, findings)
+        await stores.evict([(finding.key, finding.version + 1) for finding in findings], failed=set())

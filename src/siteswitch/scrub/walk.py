@@ -1,0 +1,148 @@
+"""What all the scrubber's walks share.
+
+A walk is a generator that starts at a cursor, and gives the next one after each page. Its caller may stop there, store
+the cursor, and go on in another process. So every page is safe to do twice.
+"""
+
+import asyncio
+import math
+from collections import Counter
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Collection, Sequence
+from contextlib import aclosing
+from dataclasses import dataclass, field
+from functools import partial
+from typing import TypeVar
+
+from msgspec import json
+
+from siteswitch.config import BodyStore
+from siteswitch.protocol.cases import DAMAGE, Finding, newest_by_key
+from siteswitch.protocol.keys import Head, Key
+from siteswitch.protocol.messages.scrubbing import Coverage, WalkName
+from siteswitch.protocol.versions import Version
+from siteswitch.runtime import clock
+from siteswitch.runtime.faults import Fault
+from siteswitch.runtime.retry import persist
+from siteswitch.site import Site
+from siteswitch.stores.base import Rows
+from siteswitch.stores.cell import Cell
+
+T = TypeVar("T")
+Walk = AsyncGenerator[tuple[str | None, int]]
+"""After each page, the cursor that resumes behind it, and how many keys it had. The last cursor may be None."""
+
+_PAGE = 2_500
+_STEP_S = 1.0
+_RETRY_S = 10.0
+_AT = "at "
+
+
+class Unsettled(Fault):
+    """The rows cannot be taken at their word just now."""
+
+
+@dataclass
+class Job:
+    site: Site
+    cell: Cell
+    operation: str
+    """Whose report gets the findings."""
+    horizon: Version
+    """Later writes are not judged."""
+    listed_after: Version = 0
+    """A listing that began before this entry of the journal is too old to share."""
+    keys_per_s: float = math.inf
+    audit: bool = False
+    """An operator asked, so it lists what other reports have too, and removes all that no row needs."""
+    acting: bool = True
+    found: Counter[str] = field(default_factory=Counter)
+    unread: int = 0
+
+    @property
+    def page_size(self) -> int:
+        return int(max(min(self.keys_per_s, _PAGE), 1))
+
+    @property
+    def with_peer(self) -> bool:
+        return self.site.journal.state.sites[self.site.peer_name].standing == "member"
+
+    async def step(self, walk: Walk) -> Coverage:
+        """Walk for about a second, at the job's pace."""
+        began, keys, cursor = clock.now(), 0, None
+        async with aclosing(walk):
+            async for reached, count in walk:
+                keys += count
+                await asyncio.sleep(began + keys / self.keys_per_s - clock.now())
+                if reached is None or clock.now() - began >= _STEP_S:
+                    cursor = reached
+                    break
+        return Coverage(cursor, keys, dict(self.found), self.unread)
+
+    async def confirm(self, *shards: Rows) -> None:
+        """Call this after reading these shards, and before acting on what they said."""
+        if self.site.journal.state.failover:
+            raise Unsettled("a failover is under way")
+        for rows in shards:
+            marks = await rows.marks()
+            if min(*marks["rows"], *marks["tombstones"]) < self.horizon:
+                raise Unsettled("a database is behind, or has gone backwards")
+
+    async def unreported(self, heads: Sequence[Head]) -> list[Head]:
+        """Less those that an operation's open finding stands for. Its repair sees to the writer's stores."""
+        if self.audit or not heads or self.site.journal.state.writer != self.site.name:
+            return list(heads)
+        lines = await self.site.stores.findings_of([head.key for head in heads], "open")
+        listed = newest_by_key(line for line in lines if line.operation != DAMAGE)
+        return [head for head in heads if listed.get(head.key, 0) < head.version]
+
+    async def report(self, findings: Sequence[Finding]) -> None:
+        """A key has one line, so one that is open is not replaced by the news of a lesser repair."""
+        self.found.update({finding.key: finding.finding for finding in findings}.values())
+        if findings and self.acting:
+            casebook, keys = self.site.stores.casebook, [finding.key for finding in findings]
+            unsettled = {line.key for line in await casebook.findings(self.operation, ["open"], keys=keys)}
+            await casebook.record([finding for finding in findings if finding.key not in unsettled])
+
+
+def operation_in_force(site: Site) -> str:
+    """Where damage is listed when nobody has asked: in the failover's report until the old site is back."""
+    state = site.journal.state
+    return state.operation if state.sites[site.peer_name].standing == "fenced" else DAMAGE
+
+
+def retried(work: Callable[..., Awaitable[T]], *arguments: object) -> Awaitable[T]:
+    """For the pages of a walk that has no cursor to resume from."""
+    return persist(partial(work, *arguments), _RETRY_S)
+
+
+def cursor_in(bookmarks: dict[str, str], walk: WalkName, store: BodyStore) -> str | None:
+    """None if no such walk is under way."""
+    return stored.removeprefix(_AT) if (stored := bookmarks.get(f"{walk} {store}")) else None
+
+
+async def note_cursor(rows: Rows, walk: WalkName, store: BodyStore, cursor: str | None) -> None:
+    await rows.set_bookmark(f"{walk} {store}", "" if cursor is None else _AT + cursor)
+
+
+async def begin(rows: Rows, walk: WalkName, store: BodyStore) -> None:
+    """Have the cell's scrubber take this walk from its start."""
+    await note_cursor(rows, walk, store, "")
+
+
+def cursor_of(key: Key) -> str:
+    return json.encode(key).decode()
+
+
+def key_of(cursor: str) -> Key | None:
+    return json.decode(cursor, type=Key) if cursor else None
+
+
+async def pages(
+    rows: Rows, after: Key | None, size: int, kinds: Collection[str] | None = None
+) -> AsyncIterator[list[Head]]:
+    """The heads in order, of these kinds or of all."""
+    for kind in [None] if kinds is None else sorted(kinds):
+        start = after if kind is None else max(after or (kind, ""), (kind, ""))
+        while page := [head for head in await retried(rows.scan, start, size) if kind in (None, head.key[0])]:
+            yield page
+            start = page[-1].key
