@@ -234,7 +234,8 @@ async def test_a_failover_leaves_no_wrong_answer_and_a_rejoin_repairs_it(app, dj
     assert app.report()["media", "attachments/late.txt"]["finding"] == "dangling"
     for path in ("/wiki/Pictured/", link, lost_link):
         assert (await browser.send("west", path))[0] == 503
-    assert (await browser.send("west", "/wiki/Lost/"))[0] == 404
+    assert (await browser.send("west", "/wiki/Lost/"))[0] == 503  # Its rows are here, and its file is not.
+    assert app.report()["media", "attachments/lost.txt"]["finding"] == "lost"
     assert (await browser.send("west", "/wiki/Older/delete", {}))[0] == 302
     assert await browser.titles("east") == 503
     assert "Unavailable" in django_site.shell("east", "print(Page.objects.count())", check=False)
@@ -247,11 +248,8 @@ async def test_a_failover_leaves_no_wrong_answer_and_a_rejoin_repairs_it(app, dj
     for site in ("east", "west"):
         assert await browser.titles(site) == ["Admin", "Lost", "Old", "Pictured", "Unseen"]
         assert await browser.files(site, "Pictured") == ["late"]
-        assert await browser.files(site, "Lost") == ["another"]
-    conflicts = app.must("conflicts", "list")["conflicts"]
-    assert {found["kind"] for found in conflicts} == {"table:wiki_page", "table:wiki_edit", "table:wiki_attachment"}
-    for found in conflicts:
-        app.must("conflicts", "resolve", found["kind"], found["key"], "--keep", "current")
+        assert await browser.files(site, "Lost") == ["another", "lost"]
+    assert app.must("conflicts", "list")["conflicts"] == []
 
 
 async def test_a_migration_crosses_both_sites(app, django_site, tmp_path):
@@ -275,7 +273,7 @@ async def test_after_removal_the_plain_site_has_everything(app, django_site, bro
     django_site.code = plain
     django_site.start("east")
     assert await browser.files("east", "Old") == ["one", "one again"]
-    assert await browser.files("east", "Lost") == ["another"]
+    assert await browser.files("east", "Lost") == ["another", "lost"]
     listing = "from django.core.files.storage import default_storage as s; print(s.listdir('attachments')[1])"
     assert "doomed" not in (names := django_site.shell("east", listing)) and "late.txt" in names
     await browser.edit("east", "Free", "text")

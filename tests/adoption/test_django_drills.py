@@ -82,7 +82,7 @@ async def test_emergency(app, drill):
     def emergency(trial):
         failover = lose_writer(trial, 5, "rows", "blobs")
         trial.premise(
-            {"lost", "resurrected"} <= findings(trial, failover).keys(), "lost edits, and deletes not arrived"
+            {"lost", "resurrected"} <= findings(trial, failover).keys(), "lost files, and deletes not arrived"
         )
         repair(trial)
         switch_under_load(trial)

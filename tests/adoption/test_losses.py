@@ -337,7 +337,7 @@ async def test_what_a_site_wrote_alone_is_kept_as_conflicts(app):
         app.lab.cut(lone, place)
     confirm = "--confirm-down", other, "--confirm-down", "witness"
     await asyncio.sleep(3)
-    app.lab.run("failover", "--to", lone, "--via", lone, *confirm)
+    app.must("failover", "--to", lone, "--via", lone, *confirm, "--accept-missed-deletes", outcome="needs_attention")
     await app.write(
         transfer(80, 81), "INSERT INTO accounts VALUES (9100, 'taken'); INSERT INTO cards VALUES (9100, 9100)"
     )

@@ -5,9 +5,11 @@ import copy
 
 import pytest
 
-from siteswitch.guard import carrying
+from siteswitch.guard import WrongSite, carrying
 from siteswitch.journal import chain
-from siteswitch.protocol.cases import Failover, Switch
+from siteswitch.protocol.cases import Failover, Rejoin, Switch
+from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.keys import Revision, Write
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.application import KIND, transact, watch_tables
 from siteswitch_lab.simulation.layout import SITES, Layout
@@ -188,5 +190,39 @@ def test_a_failover_to_a_database_that_has_lost_erased_transactions_is_not_compl
             west.rows[0].restore(backup)
             assert (await operator.order(Failover("west"))).complete is False
             assert {f.key[1]: f.finding for f in west.findings()} == {"row-0": "lost", "row-1": "lost"}
+
+    run(script)
+
+
+def test_a_row_that_the_last_release_stranded_becomes_a_conflict_and_one_that_adopt_copied_is_put_back():
+    async def script(world, clients, faults, operator):
+        intents = [Intent((KIND, "old"), part=1, parts=1), Intent((KIND, "copied"))]
+        with faults.lagging("rows", 30):
+            first, floors = await world.ask(WEB, world.services[WEB].transactions.intend_copies(intents), 5)
+            writes = [Write(Revision(intent.key, version, data=b"{}")) for version, intent in enumerate(intents, first)]
+            await world.storage.sites["east"].rows[0].commit(writes, floors)
+            await asyncio.sleep(4)
+            with faults.stopped("east"):
+                await operator.order(Failover("west"))
+        await asyncio.sleep(5)
+        assert (await operator.order(Rejoin("east"))).outcome == "done"
+        states = {f.key[1]: f.state for f in world.storage.sites["west"].findings() if f.key[0] == KIND}
+        assert states == {"old": "conflict", "copied": "restored"}
+
+    run(script)
+
+
+def test_a_switch_lets_a_commit_s_sequel_finish_and_refuses_to_begin_another():
+    async def script(world, clients, faults, operator):
+        journal = world.services[WEB].transactions
+        await world.ask(WEB, journal.begin_sequel("under way"), 1)
+        switch = asyncio.create_task(operator.order(Switch("west")))
+        await asyncio.sleep(2.5)
+        with pytest.raises(WrongSite):
+            await world.ask(WEB, journal.begin_sequel("too late"), 1)
+        assert (await transact(world, WEB, ["row-0"], deletes=1)).outcome == "acknowledged"
+        await world.ask(WEB, journal.end_sequel("under way"), 1)
+        await asyncio.sleep(1)
+        assert switch.done() and switch.result().outcome == "done"
 
     run(script)

@@ -44,7 +44,6 @@ DATABASES = {
     "default": {
         "ENGINE": "siteswitch.django.postgresql",
         "NAME": os.environ["PGDATABASE"],
-        "ATOMIC_REQUESTS": True,
         "CONN_MAX_AGE": 600,
         "CONN_HEALTH_CHECKS": True,
     }

@@ -1,7 +1,8 @@
-"""Checks each request before it reads, and turns the guard's errors into answers. It goes first in `MIDDLEWARE`."""
+"""Checks each request, makes it one transaction, and answers for the guard's errors. It goes first in `MIDDLEWARE`."""
 
 import sys
 from collections.abc import Callable
+from typing import Any
 
 import redis
 from django.core.signals import got_request_exception
@@ -9,10 +10,13 @@ from django.db import OperationalError
 from django.dispatch import receiver
 from django.http import HttpRequest, HttpResponse, HttpResponseBase
 
-from siteswitch.django.scope import current, guard, reading
+from siteswitch.django.requests import RequestTransaction
+from siteswitch.django.scope import Scope, current, guard, reading
 from siteswitch.guard import ConditionFailed, GuardError, InvalidRequest, NotFound, Overtaken, Unavailable, WrongSite
 
 _SAFE_METHODS = ("GET", "HEAD", "OPTIONS", "TRACE")
+_TRANSACTION = "siteswitch.transaction"
+_STORE_AWAY = "This site's database or cache does not answer."
 _STATUSES = {WrongSite: 307, InvalidRequest: 400, NotFound: 404, Overtaken: 409, ConditionFailed: 412, Unavailable: 503}
 
 
@@ -28,14 +32,32 @@ class GuardMiddleware:
             if request.method not in _SAFE_METHODS:
                 guard().expect_write()
             with reading() as scope:
-                response = self._get_response(request)
-                if scope.error and response.status_code == 500:
-                    return _answer(request, scope.error, committed=scope.committed)
-                return response
+                return self._respond(request, scope)
         except GuardError as error:
             return _answer(request, error, committed=False)
 
+    def _respond(self, request: HttpRequest, scope: Scope) -> HttpResponseBase:
+        try:
+            with RequestTransaction() as whole:
+                request.META[_TRANSACTION] = whole
+                response = self._get_response(request)
+                if response.status_code == 500:
+                    whole.roll_back()
+        except GuardError as error:
+            return _answer(request, error, committed=scope.committed)
+        except OperationalError:
+            if request.method not in _SAFE_METHODS:
+                raise
+            return _answer(request, Unavailable(_STORE_AWAY), committed=scope.committed)
+        if scope.error and response.status_code == 500:
+            return _answer(request, scope.error, committed=scope.committed)
+        return response
+
+    def process_view(self, request: HttpRequest, view: Callable[..., Any], *_: object) -> None:
+        request.META[_TRANSACTION].begin(view)
+
     def process_exception(self, request: HttpRequest, error: Exception) -> HttpResponse | None:
+        request.META[_TRANSACTION].roll_back()
         return _answer(request, error, committed=current().committed) if isinstance(error, GuardError) else None
 
 
@@ -44,7 +66,7 @@ def _note_outage(request: HttpRequest | None = None, **_: object) -> None:
     """A store that goes away during a read makes it unavailable. After a write, the outcome stays unknown."""
     away = isinstance(sys.exception(), (OperationalError, redis.ConnectionError, redis.TimeoutError))
     if away and request and request.method in _SAFE_METHODS:
-        current().error = Unavailable("This site's database or cache does not answer.")
+        current().error = Unavailable(_STORE_AWAY)
 
 
 def _answer(request: HttpRequest, error: GuardError, *, committed: bool) -> HttpResponse:

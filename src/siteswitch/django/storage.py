@@ -10,11 +10,13 @@ from typing import Any
 
 from django.core import signing
 from django.core.files import File, storage
+from django.db import connections, transaction
 from django.http import FileResponse, Http404, HttpRequest
 from django.urls import reverse
 from django.utils.deconstruct import deconstructible
 from django.utils.http import urlencode
 
+from siteswitch.django.postgresql.base import DatabaseWrapper
 from siteswitch.django.scope import current, guard
 from siteswitch.guard import Condition, ConditionFailed, InvalidRequest, Missing, NotFound, Overtaken, Payload
 from siteswitch.payload import CHUNK_BYTES
@@ -77,6 +79,11 @@ class Storage(storage.Storage):
                 return name
 
     def delete(self, name: str) -> None:
+        """In a transaction, it waits for the commit: until then the rows may still name the file."""
+        guarded = (one for one in connections.all(initialized_only=True) if isinstance(one, DatabaseWrapper))
+        if connection := next((one for one in guarded if one.in_atomic_block), None):
+            connection.on_commit(lambda: self.delete(name))
+            return
         scope = current()
         with contextlib.suppress(NotFound):
             guard().delete(self.kind, name)
@@ -106,6 +113,7 @@ class Storage(storage.Storage):
         return f"{path}?{urlencode({'signature': self.signer.sign(name).removeprefix(name)})}"
 
 
+@transaction.non_atomic_requests
 def serve(request: HttpRequest, kind: str, name: str) -> FileResponse:
     stores = (storage.storages[alias] for alias in storage.storages.backends)
     store = next((one for one in stores if isinstance(one, Storage) and one.kind == kind), None)

@@ -10,12 +10,13 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import Any, Protocol
 
-from siteswitch.guard.errors import OutcomeUnknown, Unavailable, asking_the_database
+from siteswitch.guard.errors import OutcomeUnknown, Unavailable, WrongSite, asking_the_database
 from siteswitch.guard.writes import FENCED_S, Writer
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.messages.keepers import Read
 from siteswitch.protocol.messages.scribes import Carry, Conclude, Extend
+from siteswitch.protocol.messages.sequels import BeginSequel, EndSequel
 from siteswitch.protocol.transactions import intent_for
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock, sealing
@@ -117,6 +118,17 @@ class Transactions:
                 standing = await tables.standing()
             if problem := standing.shortfall(self._writer.floors()):
                 raise Unavailable(problem)
+
+    async def begin_sequel(self, name: str) -> None:
+        """Asks a planned switch to wait for the writes that follow the next commit. Raises if it is too late."""
+        site, state = self._site, self._lease.holder.state
+        with contextlib.suppress(Unreachable):
+            if state and state.writer == site.name and not await site.network.call(state.scribe, BeginSequel(name), 1):
+                raise WrongSite(site.peer_name, site.config.places[site.peer_name].url)
+
+    async def end_sequel(self, name: str) -> None:
+        for scribe in self._site.config.places[self._site.name].scribes:
+            self._site.tasks.spawn(self._site.network.call(scribe, EndSequel(name), 1))
 
     async def intend_copies(self, intents: list[Intent]) -> tuple[Version, Floors]:
         """For rows that `adopt` copies as they stand. Each is a write of its own. Returns the first version."""

@@ -149,16 +149,20 @@ class SyncGuard:
             raise
         transaction.version = self.commit(connection)
 
-    def commit(self, connection: Any, *, migration: bool = False) -> Version:
+    def commit(self, connection: Any, *, migration: bool = False, sequel: str = "") -> Version:
         """As `Guard.commit`. The connection is used only on the caller's thread.
 
-        A `migration` may change tables that are not adopted at a site that is waiting for `adopt`.
+        A `migration` may change tables that are not adopted at a site that is waiting for `adopt`. A `sequel` is a
+        unique name for writes that will follow the commit. A planned switch waits up to 5 s for `end_sequel`.
         """
 
         async def on_loop(step: Callable[[Transactions], Awaitable[R]]) -> R:
             return self.run(lambda guard: step(guard.transactions))
 
-        return blocking(transactions.commit(connection, on_loop, migration=migration))
+        return blocking(transactions.commit(connection, on_loop, migration=migration, sequel=sequel))
+
+    def end_sequel(self, name: str) -> None:
+        self.run(lambda guard: guard.transactions.end_sequel(name))
 
     def run(self, work: Callable[[Guard], Awaitable[R]]) -> R:
         """Await `work(guard)` on the guard's loop. It must not block, and it goes on if the caller is interrupted."""

@@ -80,11 +80,13 @@ async def roll_back(connection: Any) -> bool:
     return True
 
 
-async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False) -> Version:
+async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False, sequel: str = "") -> Version:
     try:
         rows, wrote = await _changed_rows(connection)
         if wrote and not rows and not migration:  # No trigger has seen it, but the triggers may have been lost.
             await on_loop(Transactions.expect_whole)
+        if rows and sequel:
+            await on_loop(lambda journal: journal.begin_sequel(sequel))
     except BaseException:
         await roll_back(connection)
         raise

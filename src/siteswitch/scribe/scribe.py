@@ -15,6 +15,7 @@ from siteswitch.protocol.election import Mandate, Refusal
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.moves import Handoff, Inherit, Inquire, Seize, Yield
 from siteswitch.protocol.messages.scribes import Admitted, Amend, Carry, Intend, Settle
+from siteswitch.protocol.messages.sequels import BeginSequel, EndSequel
 from siteswitch.protocol.tips import newest, voting
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
@@ -25,6 +26,7 @@ from siteswitch.scribe.election import elect
 from siteswitch.scribe.move import Move
 from siteswitch.scribe.office import Office
 from siteswitch.scribe.term import Term
+from siteswitch.scribe.transactions import Sequels
 from siteswitch.site import Site
 
 log = logging.getLogger(__name__)
@@ -51,6 +53,7 @@ class Scribe:
         self._moves: dict[str, Move] = {}
         self._heir: Move | None = None
         self._yielding = False
+        self._sequels = Sequels()
         self._just_started = True
         self._entered_at = -math.inf
 
@@ -70,6 +73,10 @@ class Scribe:
                 return self._office.hear(call) if self._office else None
             case Amend():
                 return await self._office.amend(call) if self._office else None
+            case BeginSequel(name):
+                return self._sequels.begin(name)
+            case EndSequel(name):
+                return self._sequels.end(name)
             case Yield():
                 return await self._yield(call)
             case Inherit() | Seize() if call.begun and call.operation not in self._moves:
@@ -178,11 +185,15 @@ class Scribe:
         if self._opening.locked() or not office or not office.may_yield(call.epoch) or call.operation in self._moves:
             return None
         await self._opening.acquire()
-        self._yielding = office.yielded = True
-        handing = office.term.tasks.spawn(handoff.hand_over(self._site, office.term))
+        handing = office.term.tasks.spawn(self._hand_over(office, call))
         self._move(call.operation, partial(self._stand_by, office.term, call))
         await asyncio.wait([handing])
         return None if handing.cancelled() or handing.exception() else handing.result()
+
+    async def _hand_over(self, office: Office, call: Yield) -> Handoff:
+        await self._sequels.wind_down(call.budget_s / 3)
+        self._yielding = office.yielded = True
+        return await handoff.hand_over(self._site, office.term)
 
     async def _stand_by(self, term: Term, call: Yield, move: Move) -> None:
         paused_at = clock.now()
@@ -194,7 +205,7 @@ class Scribe:
         finally:
             move.progress.pause_s = self._entered_at - paused_at if self._entered_at > paused_at else None
             move.end("done")
-            self._yielding = False
+            self._yielding = self._sequels.closed = False
             self._opening.release()
 
     # Moves.

@@ -5,10 +5,43 @@ from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.messages.scribes import Conclude, Extend
 from siteswitch.protocol.transactions import LEFT_OUT, rows_of
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime import clock
+from siteswitch.runtime.tasks import Signal
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 
 _WAIT_S = 2.0
+_SEQUEL_S = 5.0
+
+
+class Sequels:
+    """Work that follows a commit, such as deleting a deleted row's file. A fence between the two would leave half of a
+    save, so a switch first refuses the commits that have such work, and lets that of the others finish."""
+
+    def __init__(self) -> None:
+        self.closed = False
+        self._until: dict[str, float] = {}
+        self._changed = Signal()
+
+    def begin(self, name: str) -> bool:
+        if not self.closed:
+            self._forget()
+            self._until[name] = clock.now() + _SEQUEL_S
+        return not self.closed
+
+    def end(self, name: str) -> None:
+        self._until.pop(name, None)
+        self._changed.notify()
+
+    def _forget(self) -> None:
+        self._until = {name: until for name, until in self._until.items() if until > clock.now()}
+
+    async def wind_down(self, most_s: float) -> None:
+        self.closed = True
+        self._forget()
+        await self._changed.until(
+            lambda: not self._until, min(most_s, max(self._until.values(), default=0) - clock.now())
+        )
 
 
 async def carry_on(term: Term, call: Extend | Conclude) -> Version | None:

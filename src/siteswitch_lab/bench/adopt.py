@@ -1,4 +1,4 @@
-"""`siteswitch adopt` on a small table and a large one, transactions of few rows and many, and their repair."""
+"""`siteswitch adopt` on a small table and a large one, transactions of few rows and many, and a failover."""
 
 import asyncio
 import statistics
@@ -27,6 +27,7 @@ _ROWS = "(email, about, joined) SELECT md5(n::text), repeat(md5(n::text), 6), no
 _DIGEST = "SELECT count(*), sum(hashtext(t::text)) FROM bench_large t"
 _CLIENTS = 64
 _LOAD_S = 5
+_LARGE = 200_000
 
 
 def _seconds(work: Callable[[], object]) -> float:
@@ -87,6 +88,16 @@ class _Bench:
                 done.set()
             list(editors)
 
+    def large(self, statement: str, arrived: str) -> Figures:
+        """One commit, until the standby shows it, and the commits of four other writers meanwhile."""
+        with self.editing("bench_small", 4) as taken, self.connect(self._trial.standby) as standby:
+            commit_s, began = self.median_ms([statement]) / 1000, time.perf_counter()
+            while not standby.execute(arrived).rowcount:
+                time.sleep(0.05)
+            standby_s = time.perf_counter() - began
+        others_ms = percentiles_ms(taken) | {"max": round(1000 * max(taken))}
+        return {"commit_s": round(commit_s, 1), "then_standby_s": round(standby_s, 1), "others_ms": others_ms}
+
     def digests(self) -> set[object]:
         self._trial.settle(drained=True)
         found: set[object] = set()
@@ -137,7 +148,13 @@ def _measure(trial: Trial, guard: SyncGuard, rows: int) -> Figures:
     figures["commits_from_tasks"] = uvloop.run(_async_commits(trial.lab.config(trial.writer), trial.writer))
     trial.expect(len(bench.digests()) == 1, "both sites have the same rows")
 
-    trial.fault("stall", "rows")
+    most = min(_LARGE, rows // 2)
+    figures["large_update"] = bench.large(update(most), f"SELECT FROM bench_large WHERE id = {most} AND visits > 0")
+    delete = f"DELETE FROM bench_large WHERE id > {rows - most}"
+    figures["large_delete"] = bench.large(delete, f"SELECT WHERE (SELECT max(id) FROM bench_large) = {rows - most}")
+
+    auditors = [node.name for node in trial.lab.nodes(trial.standby, "auditor")]
+    trial.lab.pause(*auditors)
     bench.median_ms(
         [f"UPDATE bench_large SET visits = -1 WHERE id > {n} AND id <= {n + 500}" for n in range(0, 20_000, 500)]
     )
@@ -146,9 +163,9 @@ def _measure(trial: Trial, guard: SyncGuard, rows: int) -> Figures:
     cut_off(trial, trial.writer)
     failover = trial.require(trial.command("failover", "--to", trial.standby, "--via", trial.standby), "done")
     trial.fault("heal")
-    trial.fault("unstall", "rows")
+    trial.lab.resume(*auditors)
     rejoin = trial.rejoin()
-    figures["lost_rows"] = failover.result["counts"].get("lost")
+    trial.expect(not failover.result["counts"], "the failover lost nothing")
     figures["failover_s"], figures["rejoin_s"] = (round(step.end - step.start, 2) for step in (failover, rejoin))
     trial.expect(bench.digests() == {expected}, "both sites have every row as it was last written")
     figures["remove_s"] = bench.adopt("--remove")
@@ -161,7 +178,7 @@ def _measure(trial: Trial, guard: SyncGuard, rows: int) -> Figures:
 @benchmark
 @click.option("--rows", type=click.IntRange(30_000, 10_000_000), default=1_000_000, show_default=True)
 def adopt(rows: int) -> Benchmark:
-    """Time `adopt` on 100 rows and on so many, of 250 bytes each; then transactions, and a repair of 20,000 rows."""
+    """Time `adopt` on 100 rows and on so many, of 250 bytes each; then transactions, and a failover with a backlog."""
 
     def script(trial: Trial) -> Figures:
         with connect_sync(trial.lab.config(trial.writer), trial.writer) as guard:

@@ -1,7 +1,9 @@
 """Django's PostgreSQL backend, with every commit made by the guard and every read checked."""
 
 import re
+import secrets
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from django.db import transaction
@@ -34,7 +36,8 @@ class _DebugCursor(_Cursor, utils.CursorDebugWrapper):
 class DatabaseWrapper(base.DatabaseWrapper):
     last_version = 0
     """What the latest commit on this connection returned."""
-    _migrating = False
+    _migrating = _in_sequel = False
+    _sequel = ""
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
@@ -69,10 +72,25 @@ class DatabaseWrapper(base.DatabaseWrapper):
         if self.connection is None:
             return
         scope = current()
+        # What `on_commit` has queued may write too, and a switch must not come between.
+        sequel = secrets.token_hex(8) if self.run_on_commit and not self._in_sequel else ""
+        self._sequel = sequel or self._sequel
+        commit = partial(guard().commit, self.connection, migration=self._migrating, sequel=sequel)
         try:
             with self.wrap_database_errors:
-                self.last_version = scope.noting(lambda: guard().commit(self.connection, migration=self._migrating))
+                self.last_version = scope.noting(commit)
         except BaseException:
             self.run_on_commit = []  # Django clears them only after its own errors.
+            self.run_and_clear_commit_hooks()
             raise
         scope.committed |= bool(self.last_version)
+
+    def run_and_clear_commit_hooks(self) -> None:
+        nested, self._in_sequel = self._in_sequel, True
+        try:
+            super().run_and_clear_commit_hooks()
+        finally:
+            self._in_sequel = nested
+            if self._sequel and not nested:
+                guard().end_sequel(self._sequel)
+                self._sequel = ""

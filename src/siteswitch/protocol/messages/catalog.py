@@ -12,10 +12,11 @@ from siteswitch.protocol.messages import (
     relays,
     scribes,
     scrubbing,
+    sequels,
     transfers,
 )
 
-_MODULES = (auditors, controllers, keepers, moves, recovery, relays, scribes, scrubbing, transfers)
+_MODULES = (auditors, controllers, keepers, moves, recovery, relays, scribes, scrubbing, sequels, transfers)
 
 CALLS: tuple[type[Call[Any]], ...] = tuple(
     call
