@@ -395,3 +395,9 @@ async def test_the_extent_is_the_fence_and_the_newest_revision_up_to_its_epoch(w
     assert await writer.extent() == Extent(1, True, v(5))
     await writer.fence(2, writable=False)
     assert await writer.extent() == Extent(2, False, v(9, epoch=2))
+
+
+async def test_a_trial_write_passes_a_closed_fence_and_leaves_nothing(rows):
+    for _ in range(2):
+        await rows.try_write()
+    assert (await rows.scan(None, 10), await rows.extent()) == ([], Extent(0, False, 0))

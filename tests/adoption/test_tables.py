@@ -8,7 +8,7 @@ import psycopg
 import pytest
 
 from siteswitch import guard
-from siteswitch.controller.inspect import check
+from siteswitch.operations.survey import Survey
 from siteswitch.site.wiring import open_site
 from siteswitch.stores.postgres import PostgresRows
 
@@ -76,7 +76,7 @@ async def test_a_standby_with_no_copy_of_observed_tables_does_not_pass_for_one(a
 
 async def test_check_names_the_tables_that_match_and_are_not_adopted(app):
     async with open_site(guard.load_config(app.path_of("east")), "east") as site:
-        [problem] = [problem for problem in await check(site) if "protects" in problem.problem]
+        [problem] = [problem for problem in (await Survey(site, "").check())[0] if "protects" in problem.problem]
     assert problem.problem.startswith('Nothing protects Odd "name" %s, posts, users yet.')
 
 

@@ -109,7 +109,7 @@ class ScriptedDesk:
         return {"key": key[1]}
 
     async def check(self):
-        return []
+        return [], []
 
 
 class Pair:

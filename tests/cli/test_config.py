@@ -9,7 +9,7 @@ import pytest
 import trustme
 
 from siteswitch import config
-from siteswitch.cli.look import check
+from siteswitch.cli.check import check
 from siteswitch.cli.outcome import Failure
 from siteswitch.site import wiring
 

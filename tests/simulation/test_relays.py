@@ -101,7 +101,13 @@ async def delete_each_page_then_switch(world, clients, faults, operator):
         assert await seconds_to_delete(clients, key) < 3 * RELAYED.round_trip_seconds
         assert [(await clients.read(key, site)).outcome for site in SITES] == ["absent"] * 2
     await operator.order(Switch("west"))
-    assert {target for source, target in calls if source == "web"} == {"relay", "scribe", "cache", "content"}
+    assert {target for source, target in calls if source == "web"} == {
+        "relay",
+        "scribe",
+        "cache",
+        "content",
+        "controller",
+    }
 
 
 def test_guards_reach_neither_keepers_nor_databases_and_a_delete_takes_under_three_round_trips():

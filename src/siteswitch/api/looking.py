@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from siteswitch.api import views
 from siteswitch.api.routing import Call, Input, KeyQuery, OperationId, Refusal, Right, Routes
 from siteswitch.protocol import cases
+from siteswitch.protocol.messages.readiness import Process
 
 routes = Routes()
 
@@ -42,13 +43,14 @@ async def lagging(call: Call, _: Input) -> views.Lagging:
 class Check(Struct):
     outcome: cases.Outcome
     problems: list[cases.Problem]
+    processes: list[Process]
 
 
 @routes.get("/api/check")
 async def check(call: Call, _: Input) -> Check:
-    """Problems with the live stores, each with its fix."""
-    problems = await call.desk.check()
-    return Check("needs_attention" if problems else "done", problems)
+    """Problems with the nodes, the guards and the stores, each with its fix, and every process that is running."""
+    problems, processes = await call.desk.check()
+    return Check("needs_attention" if problems else "done", problems, processes)
 
 
 @routes.get("/api/explain")

@@ -10,7 +10,7 @@ from typing import NoReturn
 
 import click
 
-from siteswitch.cli import adopt, findings, install, look, orders, wording
+from siteswitch.cli import adopt, check, findings, install, look, orders, wording
 from siteswitch.cli.client import still_asking
 from siteswitch.cli.outcome import USAGE_EXIT, Failure, note, print_json
 from siteswitch.cli.session import common_options, examples
@@ -78,7 +78,7 @@ for _command in (
     orders.audit,
     look.explain,
     look.history,
-    look.check,
+    check.check,
     install.init,
     adopt.adopt,
     install.serve,

@@ -4,16 +4,11 @@ import time
 from contextlib import suppress
 
 import click
-import msgspec
 
 from siteswitch.cli import wording
 from siteswitch.cli.client import NoContact
-from siteswitch.cli.outcome import USAGE_EXIT, Failure, Json, say
+from siteswitch.cli.outcome import say
 from siteswitch.cli.session import Session, complete_site, examples, with_session
-from siteswitch.config import ConfigError
-from siteswitch.config.exposure import exposures
-from siteswitch.config.slips import slips
-from siteswitch.protocol.cases import Problem
 
 
 @click.command(epilog=examples("status", "status --watch", "status --via west --json"))
@@ -63,45 +58,3 @@ def explain(session: Session, kind: str, key: str) -> None:
 def history(session: Session, last: int) -> None:
     """List every operation, with its steps and outcome."""
     session.finish(session.at_writer().get("/api/operations", limit=last), wording.history)
-
-
-@click.command(epilog=examples("check", "-c new.toml check --offline"))
-@click.option("--offline", is_flag=True, help="Check the file alone, and contact nothing.")
-@with_session
-def check(session: Session, offline: bool) -> None:
-    """Check the configuration and the stores, and print fixes."""
-    try:
-        if found := [*slips(session.config), *exposures(session.config)]:
-            raise ConfigError("\n".join(f"{session.path}: {slip}" for slip in found))
-    except ConfigError as error:
-        failure = Failure("refused", str(error), USAGE_EXIT)
-        fix = "Correct the file, then run `check` again."
-        problems = [{"where": str(session.path), "problem": line, "fix": fix} for line in str(error).splitlines()]
-        failure.fields = {"problems": problems}
-        raise failure from error
-    if offline:
-        session.finish({"outcome": "done", "problems": []}, lambda _: "The configuration is in order.")
-    try:
-        result = session.at_writer().get("/api/check", 90)
-    except NoContact as error:
-        result = _check_from_here(session, error)
-    session.finish(result, wording.check)
-
-
-def _check_from_here(session: Session, silence: NoContact) -> Json:
-    """So that the stores can be put in order before any node has been started."""
-    import asyncio
-
-    from siteswitch.controller import inspect
-    from siteswitch.site.wiring import open_site
-
-    async def ask() -> list[Problem]:
-        async with open_site(session.config, session.via or session.config.first_writer) as site:
-            return await inspect.check(site)
-
-    problems = [Problem("controllers", str(silence), "Start them with `siteswitch serve`.")]
-    try:
-        problems += asyncio.run(ask())
-    except ConfigError as error:
-        problems.append(Problem("this machine", str(error), "Supply it, or run `check` where the nodes will run."))
-    return {"outcome": "needs_attention", "problems": msgspec.to_builtins(problems)}

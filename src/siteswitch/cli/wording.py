@@ -1,11 +1,14 @@
 """Turns the API's answers into text for people. A figure that is not known reads "unknown", never zero."""
 
 import time
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from textwrap import indent
 
 from siteswitch import escaping
 from siteswitch.cli.outcome import Json
+
+_PROBLEMS_SHOWN = 5
 
 
 def count(value: int | None) -> str:
@@ -130,8 +133,19 @@ def status(status: Json) -> str:
         for store, lag in (site["stores"] or {"": {}}).items():
             stores.append((*label, store, count(lag.get("behind_keys")), duration(lag.get("behind_seconds"))))
             label = "", ""
-    notes = "\n".join(f"{name}: {site['note']}" for name, site in status["sites"].items() if site["note"])
+    notes = "\n".join(line for name, site in status["sites"].items() for line in _readiness(name, site))
     return f"{table(summary)}\n\n{table(stores)}\n\n{notes}".strip()
+
+
+def _readiness(name: str, site: Json) -> Iterator[str]:
+    if site["note"] and site["note"] not in site.get("problems", ()):
+        yield f"{name}: {site['note']}"
+    if "ready" in site:
+        yield f"{name} is {'ready.' if site['ready'] else 'not ready:'}"
+        yield from (f"  {problem}" for problem in site["problems"][:_PROBLEMS_SHOWN])
+        yield from (f"  Warning: {warning}" for warning in site["warnings"][:_PROBLEMS_SHOWN])
+        if max(len(site["problems"]), len(site["warnings"])) > _PROBLEMS_SHOWN:
+            yield "  `check` lists more."
 
 
 def history(history: Json) -> str:
@@ -146,8 +160,14 @@ def history(history: Json) -> str:
 
 
 def check(check: Json) -> str:
-    problems = (f"{each['where']}: {each['problem']}\n  Fix: {each['fix']}" for each in check["problems"])
-    return "\n".join(problems) or "The configuration and the stores are in order."
+    lines = [
+        f"{each['where']}: {each['problem']}" + (each["fix"] and f"\n  Fix: {each['fix']}")
+        for each in check["problems"]
+    ]
+    releases = Counter(process["version"] for process in check["processes"])
+    running = ", ".join(f"{number:,} of release {version}" for version, number in sorted(releases.items()))
+    verdict = "\n".join(lines) or "The configuration, the nodes and the stores are in order."
+    return verdict + (running and f"\nProcesses running: {running}.")
 
 
 def adoption(result: Json) -> str:

@@ -19,6 +19,7 @@ T = TypeVar("T")
 def load(path: Path) -> Config:
     config = read_toml(path, Config)
     _refuse(path, list(_contradictions(config)))
+    config.__dict__["source"] = path.absolute()  # It is no field, since the file must not be able to set it.
     return config
 
 

@@ -172,7 +172,7 @@ class Adopt(Section, frozen=True):
     """By the kind that their objects become."""
 
 
-class Config(Section, frozen=True):
+class Config(Section, frozen=True, dict=True):
     format: Literal[1]
     first_writer: str
     places: dict[str, Place]
@@ -199,6 +199,11 @@ class Config(Section, frozen=True):
             raise ValueError(f"`first_writer` must be one of {', '.join(self.sites)}")
         if len({len(self.places[site].rows) for site in self.sites}) != 1:
             raise ValueError("both sites need the same number of `rows` shards")
+
+    @property
+    def source(self) -> Path | None:
+        """The file that it was loaded from, if it was."""
+        return self.__dict__.get("source")
 
     @property
     def sites(self) -> list[str]:

@@ -9,21 +9,25 @@ from typing import Any
 
 from siteswitch.auditor.strays import sift
 from siteswitch.controller import hooks, inspect
+from siteswitch.controller.check import check
 from siteswitch.controller.dispatch import perform
 from siteswitch.controller.lagging import lagging
 from siteswitch.controller.orphans import Orphans
 from siteswitch.controller.release import release_settled
+from siteswitch.controller.roll import Roll
 from siteswitch.network.calls import NotDelivered, Unreachable
 from siteswitch.operations import conflicts
 from siteswitch.operations.colleagues import CHANGES, Colleagues
 from siteswitch.operations.run import Ended, Run, notable
 from siteswitch.operations.status import Observer
-from siteswitch.protocol import cases
+from siteswitch.operations.survey import Survey
+from siteswitch.protocol import cases, readiness
 from siteswitch.protocol.cases import AnyOrder, Finding, FindingState, Lagging, Operation, Problem, Status
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.controllers import Changes, Start, Sync, Watch
+from siteswitch.protocol.messages.readiness import CheckIn, Guards, Process
 from siteswitch.protocol.messages.scrubbing import Digests, Sift
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.faults import FAULTS
@@ -40,7 +44,8 @@ class Controller:
         self._site, self._name, self._casebook = site, name, site.stores.casebook
         self.site = site.name
         self._colleagues = Colleagues(site, name)
-        self._observer = Observer(site, self._colleagues)
+        self._survey, self._roll = Survey(site, name), Roll()
+        self._observer = Observer(site, self._colleagues, self._survey)
         self._runs: dict[str, Run] = {}
         self._repairing = asyncio.Lock()
         self._orphans = Orphans(site, name, self._colleagues, self._runs, self._launch)
@@ -49,6 +54,7 @@ class Controller:
         site = self._site
         try:
             site.journal.watch()
+            self._survey.start()
             self._observer.start()
             self._colleagues.start()
             site.tasks.spawn(repeat("releasing stranded writes", self._release_if_leading, 2))
@@ -60,6 +66,10 @@ class Controller:
         match call:
             case Ping():
                 return [id_ for id_, run in self._runs.items() if run.operation.outcome is None]
+            case CheckIn():
+                return await self._roll.check_in(call), self._survey.local
+            case Guards():
+                return await self._guards(call)
             case Start(id_, order, who, only_copy):
                 return await self._start_here(id_, order, who, only_copy)
             case Watch(id_, revision, wait_s):
@@ -253,5 +263,10 @@ class Controller:
     async def lagging(self) -> Lagging:
         return await lagging(self._site)
 
-    async def check(self) -> list[Problem]:
-        return await inspect.check(self._site)
+    async def check(self) -> tuple[list[Problem], list[Process]]:
+        return await check(self._site.config, self._survey)
+
+    async def _guards(self, call: Guards) -> tuple[list[Problem], list[Process]]:
+        guards, vanished = await self._roll.guards(roll_call=call.roll_call)
+        problems = [*readiness.of_guards(self.site, guards, vanished), *self._survey.of_processes(guards)]
+        return problems, guards if call.listed else []

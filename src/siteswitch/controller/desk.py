@@ -6,6 +6,7 @@ from typing import Any, Protocol
 from siteswitch.operations.conflicts import Sides
 from siteswitch.protocol.cases import AnyOrder, Finding, FindingState, Lagging, Operation, Problem, Status
 from siteswitch.protocol.keys import Key
+from siteswitch.protocol.messages.readiness import Process
 from siteswitch.protocol.versions import Version
 
 
@@ -55,4 +56,5 @@ class Desk(Protocol):
     async def lagging(self) -> Lagging:
         """The writes that this site's stores lack now."""
 
-    async def check(self) -> list[Problem]: ...
+    async def check(self) -> tuple[list[Problem], list[Process]]:
+        """Everything that is wrong at any place, and every node and guard that is running."""

@@ -13,6 +13,7 @@ from siteswitch.guard import transactions
 from siteswitch.guard.carrying import Transactions
 from siteswitch.guard.crowds import Crowds
 from siteswitch.guard.errors import InvalidRequest, asking_the_database
+from siteswitch.guard.health import Health
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.pooling import through_relays
 from siteswitch.guard.reads import Found, Reader
@@ -22,7 +23,9 @@ from siteswitch.guard.writes import Receipt, Writer
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Body, Condition, Key, Revision, Write
 from siteswitch.protocol.originals import is_original
+from siteswitch.protocol.readiness import Use, sentences
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.site.wiring import open_site
 
@@ -42,6 +45,9 @@ class Guard:
         self._crowds = Crowds(site.tasks, self._lease, self._reader.get)
         self._viewer = Viewer(site, self._lease)
         self.transactions = Transactions(site, self._writer)
+        self.cells: Sequence[int] = ()
+        """Those whose keys a load balancer sends to this process. Empty if it sends any."""
+        self.health = Health(site, self._writer, holder_name, lambda: self.cells)
         self._originals = None
         if site.config.adopt.buckets:
             from siteswitch.guard.originals import Originals  # It loads the S3 client.
@@ -57,13 +63,21 @@ class Guard:
 
     async def stop_reading(self) -> None:
         """For good, so that no delete waits for this process. `connect` does it on the way out."""
-        await self._lease.give_back()
+        await together([self._lease.give_back(), self.health.leave()])
 
     def writable(self) -> bool:
         """As far as this process knows. It is a hint for load balancers: each write is checked by itself."""
         state = self._lease.holder.state
         opened = state and state.writer == self._site.name and state.promoted
         return bool(opened) and self._lease.valid
+
+    async def problems(self, use: Use, cell: int | None = None) -> list[str]:
+        """Why a load balancer should not send reads, or writes, here. It speaks for that cell, or else for its own."""
+        if self.readable() if use == "read" else self.writable():
+            return sentences(await self.health.problems(use, cell))
+        if use == "write" and self._lease.valid:
+            return [f"{self._site.name} is not the writer, or has not finished taking over."]
+        return [f"{self._site.name} is cut off or has not rejoined, or this process is starting."]
 
     async def expect_write(self) -> None:
         """Raise now what a write would raise for being at the wrong site, before a large body is taken in."""

@@ -127,6 +127,7 @@ class SyncGuard:
     is_lost = _blocking(Guard.is_lost)
     expect_read = _blocking(Guard.expect_read)
     expect_write = _blocking(Guard.expect_write)
+    problems = _blocking(Guard.problems)
     wait_readable = _blocking(Guard.wait_readable)
 
     def readable(self) -> bool:

@@ -7,6 +7,7 @@ import logging
 import signal
 import sqlite3
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -20,10 +21,13 @@ from siteswitch.journal.log import Damaged, Log
 from siteswitch.journal.mending import Mender
 from siteswitch.network import answerer
 from siteswitch.network.caller import TlsNetwork
+from siteswitch.network.calls import Handler
+from siteswitch.node.answering import describing, probing
 from siteswitch.node.services import SERVICES, Service
 from siteswitch.runtime import metrics
 from siteswitch.scribe.scribe import Scribe
 from siteswitch.site.wiring import open_site
+from siteswitch.stores.connect import connect
 
 
 class _JsonLines(logging.Formatter):
@@ -54,17 +58,24 @@ async def _serve(config: Config, name: str, data_dir: Path) -> None:
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, main.cancel)
     if role != "keeper":
         async with open_site(config, place) as site:
-            await _host(config, node, SERVICES[role](site, name))
+            service = SERVICES[role](site, name)
+            await _host(
+                config, node, service, probing(service.handle, site, name, partial(connect, config.site(place)))
+            )
         return
     data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     links, path, damaged = TlsNetwork(config), data_dir / "journal.sqlite", False
+
+    async def host(keeper: Keeper | Mender) -> None:
+        await _host(config, node, keeper, describing(keeper.handle, config, name, links))
+
     while True:
         try:
             if damaged:
-                await _host(config, node, Mender(config, name, links, path))
+                await host(Mender(config, name, links, path))
                 damaged = False
             with contextlib.closing(Log(path)) as disk:
-                await _host(config, node, Keeper(config, name, links, disk))
+                await host(Keeper(config, name, links, disk))
         except Damaged as error:
             logging.error("%s is damaged (%s), so this keeper mends it from its peers", path, error)
             metrics.DAMAGE.inc()
@@ -74,9 +85,9 @@ async def _serve(config: Config, name: str, data_dir: Path) -> None:
             await asyncio.sleep(1)
 
 
-async def _host(config: Config, node: Node, service: Keeper | Mender | Service) -> None:
+async def _host(config: Config, node: Node, service: Keeper | Mender | Service, handler: Handler) -> None:
     desk = service if isinstance(service, Controller) else None
-    async with answerer.serve(config, node, service.handle) as leave, api.serve(config, node, desk):
+    async with answerer.serve(config, node, handler) as leave, api.serve(config, node, desk):
         if isinstance(service, Scribe):
             # Only a scribe has no stand-in for a call in progress: a delete that it drops has an unknown outcome.
             _before_stopping(leave, service.resign)

@@ -3,7 +3,8 @@
 import contextlib
 from functools import partial
 
-from siteswitch.operations.moves import OPEN_S, await_scribe, bodies_answer, check_whole, expect_epoch, follow
+from siteswitch.operations import trial
+from siteswitch.operations.moves import OPEN_S, await_scribe, expect_epoch, follow
 from siteswitch.operations.report import write_report
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status import Observer
@@ -17,10 +18,10 @@ from siteswitch.protocol.tips import remembering
 from siteswitch.recovery.report.window import WindowReader
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist, repeat
+from siteswitch.runtime.tasks import together
 from siteswitch.scribe.election import look
 from siteswitch.site import Site
 
-_ALIVE_S = 0.5
 _NOTICED_S = 1.5
 _READ_AHEAD_S = 0.05
 
@@ -42,7 +43,7 @@ async def failover(run: Run, order: cases.Failover, observer: Observer) -> Ended
     finally:
         reading.cancel()
         del reading  # Its traceback would keep the first window in memory throughout the report.
-    return await _failure(run, progress) or await _report(run, reader)
+    return await _failure(run, progress) or await trial.after_failover(run, observer.survey, _report(run, reader))
 
 
 async def _failure(run: Run, progress: Progress | None) -> Ended | None:
@@ -146,12 +147,7 @@ async def _check_failover(run: Run, order: cases.Failover) -> None:
     if len(answering) < 2 and not order.accept_missed_deletes:
         await _check_missed_deletes(run)
     if journal.state.writer != site.name:
-        writer_is_alive = min(tip.silent_s for tip in tips.values()) < _ALIVE_S
-        # Without the writer the holes cannot be filled, and the report lists them.
-        await check_whole(run, holes_will_do=not writer_is_alive)
-        if writer_is_alive and not await bodies_answer(run):
-            why = f"One of {site.name}'s stores does not answer, and {site.peer_name} is still taking writes."
-            raise Ended("refused", why, "Run `check`.")
+        await trial.before_failover(run)
 
 
 async def _check_missed_deletes(run: Run) -> None:
@@ -172,7 +168,7 @@ async def _rehearse(run: Run, order: cases.Failover, observer: Observer) -> Ende
     if order.confirm_down:  # Without that, a failover whose election has a doubt is refused.
         with contextlib.suppress(Refusal, Undecided, *FAULTS):
             doubt = (await look(run.site, Mandate(run.operation.id, order.confirm_down))).doubt
-    predicted = await _predict_loss(run, observer)
+    predicted = "".join(await together([_predict_loss(run, observer), trial.warning(run, observer.survey)]))
     if not doubt:
         return Ended("done", predicted)
     run.operation.complete = False

@@ -13,11 +13,10 @@ from functools import partial
 from siteswitch.network.calls import NotDelivered, Unreachable
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import cases
-from siteswitch.protocol.journal import DURABLE, HOLED, State, whole_through
+from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.moves import Inquire, Progress
 from siteswitch.runtime import clock
-from siteswitch.runtime.faults import FAULTS
 
 MAX_PAUSE_S = 60.0
 _SCRIBE_SILENT_S = 3.0
@@ -27,35 +26,6 @@ OPEN_S = 240.0
 def expect_epoch(state: State, expected: int | None) -> None:
     if expected not in (None, state.epoch):
         raise Ended("refused", f"The epoch is {state.epoch}, not {expected}.", "See `status` before you decide again.")
-
-
-async def check_whole(run: Run, *, holes_will_do: bool = False) -> None:
-    site = run.site
-    try:
-        async with asyncio.timeout(5):
-            marks = await site.stores.proven_marks()
-    except FAULTS as error:
-        raise Ended("refused", f"{site.name}'s database does not answer.", "Run `check`.") from error
-    if holed := [store for store in site.stores.bodies if marks[store] == HOLED]:
-        if not holes_will_do:
-            why = f"{site.name} has lost some of its {' and '.join(holed)}, and is still copying them back."
-            raise Ended("refused", why, "Watch `status`, then run the same command again.")
-        marks |= dict.fromkeys(holed, site.journal.tip.start)
-    if partial := [store for store in DURABLE if marks[store] < site.journal.tip.start]:
-        why = f"{site.name} has not finished its first copy of {' and '.join(partial)}."
-        raise Ended("refused", why, f"Run `rejoin --site {site.name}`, which waits for it.")
-    if whole_through(marks) < site.journal.tip.start:
-        raise Ended("refused", f"{site.name} has not applied the deletes yet.", "Try again in a moment.")
-
-
-async def bodies_answer(run: Run) -> bool:
-    try:
-        async with asyncio.timeout(3):
-            for bodies in run.site.stores.bodies.values():
-                await bodies.beacon()
-    except FAULTS:
-        return False
-    return True
 
 
 async def _choose_scribe(run: Run) -> str | None:

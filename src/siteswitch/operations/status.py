@@ -12,17 +12,19 @@ from functools import partial
 
 from siteswitch.operations.colleagues import Colleagues
 from siteswitch.operations.peer import why_stuck
-from siteswitch.operations.pulses import Pulses
 from siteswitch.operations.run import notable
+from siteswitch.operations.survey import Survey
 from siteswitch.protocol import quorum
 from siteswitch.protocol.cases import Operation, SiteStatus, Status, StoreLag
 from siteswitch.protocol.journal import DURABLE, HOLED, STORES, Intent, Lane, State, Store
 from siteswitch.protocol.ledger import Ledger
+from siteswitch.protocol.readiness import Verdict, sentences
 from siteswitch.protocol.tips import newest
 from siteswitch.protocol.versions import Version, sequence_of
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import repeat
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 
 _WRITES_KEPT = 200_000
@@ -80,9 +82,17 @@ def _concerns(intent: Intent, store: Store) -> bool:
     return store in ("rows", "cache") or (intent.body is not None and intent.body.store == store)
 
 
+def _judged(status: SiteStatus, verdict: Verdict) -> SiteStatus:
+    status.ready, status.takes_writes = verdict.ready, status.state == "writer" and verdict.takes_writes
+    status.problems, status.warnings = sentences(verdict.problems), sentences(verdict.warnings)
+    if status.state == "writer" and not status.takes_writes:
+        status.note = status.note or status.problems[0]
+    return status
+
+
 class Observer:
-    def __init__(self, site: Site, colleagues: Colleagues) -> None:
-        self._site, self._journal, self._colleagues = site, site.journal, colleagues
+    def __init__(self, site: Site, colleagues: Colleagues, survey: Survey) -> None:
+        self._site, self._journal, self._colleagues, self.survey = site, site.journal, colleagues, survey
         self._backlogs: dict[str, dict[Store, _Backlog]] = {}
         self._ledger = Ledger(0)
         self._flaws: dict[str, str] = {}
@@ -90,13 +100,11 @@ class Observer:
         self._troubles: dict[str, str] = {}
         """Why a watermark of each site stands still."""
         self._own_marks: tuple[float, dict[Lane, Version]] = (-_SILENT_S, {})
-        self._pulses = Pulses(site.journal)
 
     def start(self) -> None:
         tasks = self._site.tasks
         tasks.spawn(repeat("following the journal", self._follow, 0.2))
         tasks.spawn(repeat("reading the watermarks", self._read_marks, 0.2))
-        tasks.spawn(repeat("watching the writer's pulses", self._pulses.note, 0.5))
         for name in self._site.config.sites:
             tasks.spawn(repeat(f"asking {name}'s auditors", partial(self._read_trouble, name), 1.0))
         for name in self._site.config.sites if self._site.stores.tables() else ():
@@ -150,6 +158,7 @@ class Observer:
         site, journal = self._site, self._journal
         await journal.refresh_nearest()
         ledger, reading = self._ledger, site.tasks.spawn(self._latest())
+        judging = site.tasks.spawn(together(map(self.survey.verdict, site.config.sites)))
         status = Status(None, None, None, None, None, {}, quorum.holding(journal.places, journal.tips))
         with contextlib.suppress(*FAULTS):
             # A database that is only slow is waited for, until it counts as silent.
@@ -158,17 +167,17 @@ class Observer:
                 status.open_findings = sum(lines for (_, state), lines in counts.items() if state == "open")
                 status.conflicts = sum(lines for (_, state), lines in counts.items() if state == "conflict")
                 status.operation = next(filter(self._is_running, await notable(site)), None)
-        latest = await reading
+        latest, verdicts = await reading, dict(zip(site.config.sites, await judging, strict=True))
         if not any(tip.state for tip in journal.tips.values()):
             unknown = {store: StoreLag() for store in STORES}
-            silent = SiteStatus("unreachable", unknown, "no keeper answers", problems=["No keeper answers."])
-            status.sites = dict.fromkeys(site.config.sites, silent)
+            for name, verdict in verdicts.items():
+                status.sites[name] = _judged(SiteStatus("unreachable", unknown, "no keeper answers"), verdict)
             return status
         state = journal.state
         if not (self._prune() and self._ledger is ledger):
             latest = None
         status.epoch, status.writer = state.epoch, state.writer
-        status.sites = {name: self._site_status(name, state, latest) for name in site.config.sites}
+        status.sites = {name: _judged(self._site_status(name, state, latest), verdicts[name]) for name in verdicts}
         standby = site.config.peer_of(state.writer)
         if (
             latest is not None
@@ -199,17 +208,6 @@ class Observer:
                     return [*committed, *ledger.open.values()]
         return None
 
-    def _unfit(self, state: State) -> str:
-        """Why the writer's databases take no commits, if they take none."""
-        marks, required = self._marks(state.writer), state.sites[state.writer].required.get("rows", 0)
-        if not state.promoted:
-            return "it has not finished taking over"
-        if self._pulses.stopped():
-            return "one of its databases does not answer"
-        if min(marks.get("rows", 0), marks.get("tombstones", 0)) < required:
-            return "its rows have gone backwards and are not yet whole again"
-        return ""
-
     def _site_status(self, name: str, state: State, latest: list[Intent] | None) -> SiteStatus:
         journal, published = self._journal, state.sites[name]
         result = SiteStatus("standby", {store: StoreLag() for store in STORES})
@@ -218,13 +216,8 @@ class Observer:
             result.state = "unreachable"
         elif name == state.writer and not journal.decisive(journal.tips):
             result.state, result.note = "fenced", "it cannot reach a second place, so it takes no writes"
-        elif name == state.writer and journal.is_full(state.voters):
-            full = ", ".join(keeper for keeper, tip in journal.tips.items() if tip.full)
-            result.state, result.note = "writer", f"it refuses writes, for want of disk space at {full}"
         elif name == state.writer:
-            why = "no scribe is in office" if silent_s > _SILENT_S else self._unfit(state)
-            result.state, result.takes_writes = "writer", not why
-            result.note = why and f"{why}, so it takes no writes"
+            result.state = "writer"
         elif published.standing != "member":
             result.state = "rejoining" if published.standing == "rejoining" else "fenced"
         fresh = journal.tip.elapsed_ms - published.reported_ms < 1000 * _SILENT_S and silent_s < _SILENT_S
@@ -243,6 +236,4 @@ class Observer:
             result.note = "; ".join(filter(None, (result.note, self._troubles.get(name))))
         if flaw := self._flaws.get(name):
             result.stores["rows"], result.stores["blobs"], result.note = StoreLag(), StoreLag(), flaw
-        why = result.note or ("" if result.state in ("writer", "standby") else f"it is {result.state}")
-        result.ready, result.problems = not why, [f"{why[0].upper()}{why[1:]}."] if why else []
         return result

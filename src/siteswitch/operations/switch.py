@@ -4,7 +4,8 @@ import asyncio
 from functools import partial
 
 from siteswitch.network.calls import Unreachable
-from siteswitch.operations.moves import MAX_PAUSE_S, await_scribe, bodies_answer, check_whole, expect_epoch, follow
+from siteswitch.operations import trial
+from siteswitch.operations.moves import MAX_PAUSE_S, await_scribe, expect_epoch, follow
 from siteswitch.operations.run import Ended, Run, counted, notable
 from siteswitch.operations.status import Observer
 from siteswitch.protocol import cases
@@ -12,7 +13,6 @@ from siteswitch.protocol.journal import DURABLE, State, Store
 from siteswitch.protocol.messages.moves import Inherit, Inquire, Progress
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist
-from siteswitch.site.layouts import table_divergences
 
 
 async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
@@ -24,16 +24,17 @@ async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
         if state.writer == site.name:
             operation.write_pause_seconds = 0
             return Ended("done", f"{site.name} already writes.")
-        await _check_standby(run, state)
+        warnings = await trial.before_switch(run, state, observer.survey)
         if order.dry_run:
-            return await _predict_pause(run, order, observer)
+            predicted = await _predict_pause(run, order, observer)
+            return Ended(predicted.outcome, predicted.happened + warnings, predicted.next_step)
         operation.resume |= {"after": state.operation, "epoch": str(state.epoch)}
         await run.save()
     epoch = int(operation.resume["epoch"]) if "epoch" in operation.resume else None
     order = cases.Switch(order.to, min(order.max_pause_s, MAX_PAUSE_S), order.drain_timeout_s, epoch)
     patience_s = order.drain_timeout_s + order.max_pause_s
     progress = await follow(run, partial(Inherit, operation.id, order), patience_s)
-    return await _how_it_ended(run, progress, epoch)
+    return await trial.after_switch(run, order, observer.survey, await _how_it_ended(run, progress, epoch))
 
 
 async def _how_it_ended(run: Run, progress: Progress | None, epoch: int | None) -> Ended:
@@ -118,23 +119,6 @@ async def _state_or_refuse(run: Run) -> State:
         return await run.state(1.0)
     except Unreachable as error:
         raise Ended("refused", f"From {run.site.name}, {error}.", "See `status`.") from error
-
-
-async def _check_standby(run: Run, state: State) -> None:
-    site = run.site
-    if state.failover or state.sites[site.name].standing != "member":
-        why = f"{site.name} has not rejoined since the last failover."
-        raise Ended("refused", why, f"Run `rejoin --site {site.name}` first.")
-    await check_whole(run)
-    if problems := await table_divergences(site, leaving=state.writer):
-        raise Ended("refused", f"{site.name} cannot take over. {' '.join(problems)}")
-    try:
-        await site.network.call(state.scribe, Inquire(""), 2.0)
-    except Unreachable as error:
-        next_step = f"If {state.writer} is lost, use `failover`."
-        raise Ended("refused", f"{state.writer}'s scribe does not answer.", next_step) from error
-    if not await bodies_answer(run):
-        raise Ended("refused", f"One of {site.name}'s stores does not answer.", "Run `check`.")
 
 
 async def _predict_pause(run: Run, order: cases.Switch, observer: Observer) -> Ended:

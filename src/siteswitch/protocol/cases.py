@@ -174,7 +174,7 @@ class SiteStatus(Struct):
     stores: dict[Store, StoreLag]
     note: str = ""
     takes_writes: bool = False
-    """As far as the journal shows. A writer does not while it lacks a scribe, a database, or room at the keepers."""
+    """A writer does not while it lacks a scribe, any of its stores, or room at the keepers."""
     ready: bool = False
     """It could take every kind of write and read now."""
     problems: list[str] = field(default_factory=list)
@@ -212,5 +212,6 @@ class Problem(Struct):
     where: str
     problem: str
     fix: str
-    severity: Literal["warning", "blocker", "outage"] = "warning"
-    """Any problem fails `check`. A blocker makes the site unfit to take over, and an outage fails requests now."""
+    severity: Literal["warning", "blocker", "degraded", "outage"] = "warning"
+    """Any problem fails `check`. A blocker makes the site unfit to take over. A site that is degraded may fail some
+    requests now, and in an outage it fails some kind of write."""

@@ -224,6 +224,9 @@ class Rows(Protocol):
     async def shape(self) -> dict[str, str]:
         """Each part of the schema that must be the same at the other site, and what it is here."""
 
+    async def try_write(self) -> None:
+        """Store a row and take it back, whatever the fence says, and wait as a commit does for it to be durable."""
+
     async def problems(self) -> list[Problem]:
         """Settings of the live store that would break a promise."""
 

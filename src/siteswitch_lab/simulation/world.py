@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 
 from siteswitch.guard import Guard
 from siteswitch.journal.keeper import Keeper
+from siteswitch.node.answering import describing, probing
 from siteswitch.node.services import SERVICES, Service
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.versions import Version, epoch_of
@@ -136,6 +137,7 @@ class World:
         service: Keeper | Service
         if role == "keeper":
             service = Keeper(self.config, name, self.network, self.disks[name])
+            listener.handler = describing(service.handle, self.config, name, self.network)
         else:
             own, peer = self.storage.connect(place), self.storage.connect(self.config.peer_of(place))
             site = Site.assemble(self.config, place, self.network, own, peer)
@@ -143,7 +145,8 @@ class World:
                 self.services[name] = Guard(site, f"{name}/{self._lives}")
                 return
             service = SERVICES[role](site, name)
-        self.services[name], listener.handler = service, service.handle
+            listener.handler = probing(service.handle, site, name)
+        self.services[name] = service
         try:
             await service.run()
         except Exception as error:

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+import re
 import signal
 import socket
 import ssl
@@ -60,7 +61,7 @@ class Front(ABC):
         started = time.perf_counter()
         try:
             if request.rel_url.raw_path in _PROBES:
-                response = self._probe(request)
+                response = await self._probe(request)
             else:
                 with self.overload.admit_read() if request.method in READS else self.overload.admit_write():
                     response = await self.route(request)
@@ -79,14 +80,18 @@ class Front(ABC):
         self.answered(request.method, response.status, time.perf_counter() - started)
         return response
 
-    def _probe(self, request: web.BaseRequest) -> web.StreamResponse:
+    async def _probe(self, request: web.BaseRequest) -> web.StreamResponse:
         allow(request, READS)
         asked = request.rel_url.raw_path[1:]
         if asked == "metrics":
             content_type = prometheus_client.CONTENT_TYPE_LATEST
             return web.Response(body=prometheus_client.generate_latest(), headers={"Content-Type": content_type})
-        if not (self.guard.readable() if asked == "readable" else self.guard.writable()):
-            raise Problem(503, f"{self.site} is not {asked} now.")
+        if not re.fullmatch(r"[0-9]{0,9}", cell := request.query.get("cell", "")):
+            raise Problem(400, "`cell` is the number of a shard, from 0.")
+        if problems := await self.guard.problems(
+            "read" if asked == "readable" else "write", int(cell) if cell else None
+        ):
+            raise Problem(503, " ".join([f"{self.site} is not {asked} now.", *problems]))
         return web.Response(text=f"{self.site} is {asked}.\n", headers={"Cache-Control": "no-store"})
 
 
@@ -100,6 +105,7 @@ def run(
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
         async with connect(config, site) as guard, _listen(front(guard, site), address, tls):
+            guard.health.watch()
             log.info("listening on %s, at %s", address, site)
             gc.freeze()  # Full collections would otherwise walk every imported module while requests wait.
             gc.set_threshold(20_000, 20, 50)

@@ -17,7 +17,7 @@ from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.trust import Record
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.stores.base import Claim, Extent, Floors, Garbage, NotSent, ObjectId, Rows, StoreError
-from siteswitch.stores.postgres import columns, replication
+from siteswitch.stores.postgres import checks, columns, replication
 from siteswitch.stores.postgres.database import TIMEOUT_S, Database, allowance, script
 from siteswitch.stores.postgres.replica import Replica
 from siteswitch.stores.postgres.tables import Tables
@@ -338,13 +338,10 @@ class PostgresRows:
         return {row[0]: row[1] for row in await self._primary.fetch(script("shape"))}
 
     async def problems(self) -> list[Problem]:
-        found = [tuple(row) for row in await self._primary.fetch(script("problems"), len(self._primary.urls) > 1)]
-        if await self._primary.value("SELECT to_regclass('subscription') IS NULL"):
-            found.append(("The harness's tables are missing.", "Start this site's auditors, which create them."))
-        elif not await self._primary.value("SELECT attached AND streaming FROM subscription"):
-            fix = "Check that this site's auditors run and that this server reaches the other site's. See its log."
-            found.append(("Rows are not replicating from the other site.", fix))
-        return [Problem(self._primary.name, problem, fix) for problem, fix in found]
+        return await checks.problems(self._primary, self._replica.urls if self._replica else [])
+
+    async def try_write(self) -> None:
+        await self._primary.fetch(script("trial"))
 
     async def close(self) -> None:
         await self._primary.close()

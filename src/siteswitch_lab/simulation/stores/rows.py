@@ -102,6 +102,9 @@ class MemoryRows:
     async def shape(self) -> dict[str, str]:
         return {}
 
+    async def try_write(self) -> None:
+        pass
+
     async def problems(self) -> list[Problem]:
         return []
 

@@ -1,0 +1,124 @@
+"""Looks at some of a site's stores for a controller, which only asks and adds up.
+
+Each store is tried with a write, asked about its nodes and settings, and judged by its state. What was found is kept,
+so any number of controllers cost the stores no more than one.
+"""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import Callable
+from functools import partial
+
+from msgspec import structs
+
+from siteswitch.config import ConfigError
+from siteswitch.guard.trial import write_each_kind
+from siteswitch.protocol import readiness
+from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.journal import State
+from siteswitch.protocol.messages.readiness import Depth, Probe, Probed
+from siteswitch.replication import watch
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.latest import Latest
+from siteswitch.runtime.tasks import together
+from siteswitch.site import Site
+from siteswitch.site.trials import LIMIT_S, Part, attempt, parts_of, try_read, try_write
+from siteswitch.stores.connect import SiteStores
+from siteswitch.stores.sharded import Stores
+
+TRIAL_S = 1.0
+REVIEW_S = 5.0
+LONGEST_S = 12.0
+"""For a look at a store that is silent, or slow to connect to."""
+_BRIEF_S = 0.3
+_FIRST_S = 2.0
+
+
+class Prober:
+    def __init__(self, site: Site, name: str, of: str, reconnect: Callable[[], SiteStores] | None = None) -> None:
+        """It looks at the stores `of` either site. `reconnect` gives the same stores with no connection open."""
+        self._site, self._name, self._of, self._reconnect = site, name, of, reconnect
+        self._stores = site.stores_of(of)
+        self._parts = parts_of(self._stores)
+        self._trials = {
+            n: Latest(site.tasks, partial(self._try, p, self._stores, name)) for n, p in self._parts.items()
+        }
+        self._reviews = {n: Latest(site.tasks, partial(self._review, p)) for n, p in self._parts.items()}
+        self._numbers = itertools.count()
+
+    async def handle(self, call: Probe) -> dict[str, Probed]:
+        parts = [self._parts[name] for name in call.stores if name in self._parts]
+        fresh = self._reconnect() if self._reconnect and call.depth in ("switch", "check") else None
+        try:
+            stores = Stores(fresh) if fresh else self._stores
+            found = await together(self._probe(part, call.depth, stores) for part in parts)
+        finally:
+            if fresh:
+                self._site.tasks.spawn(fresh.close())
+        return {part.name: probed for part, probed in zip(parts, found, strict=True) if probed}
+
+    async def _probe(self, part: Part, depth: Depth, stores: Stores) -> Probed | None:
+        trial, review = self._trials[part.name], self._reviews[part.name]
+        if depth == "write":
+            cell = part.indexes[0]
+            return Probed(await attempt(f"{self._of} cell {cell}", "write", write_each_kind(self._site, cell)))
+        if depth == "routine":
+            # Bad news is confirmed sooner, so that a store that has been mended is not slandered for long.
+            failing = bool(trial.value) or any(found.severity != "warning" for found in review.value or ())
+            tried, reviewed = await asyncio.gather(
+                trial.get(_BRIEF_S if failing else TRIAL_S, _BRIEF_S, _FIRST_S),
+                review.get(TRIAL_S if failing else REVIEW_S, 0, _FIRST_S),
+            )
+        else:
+            # A switch does not wait long for a node that is frozen, if others stand in for it.
+            tried, reviewed = await asyncio.gather(
+                self._try(part, stores, f"{self._name} {next(self._numbers)}", LONGEST_S),
+                review.get(0, _BRIEF_S if depth == "switch" else LONGEST_S + 1, LONGEST_S + 1),
+            )
+        if tried is None or reviewed is None:
+            return Probed(tried) if tried else None
+        probed = Probed(tried + reviewed)
+        if part.store == "rows" and not any(found.severity == "outage" for found in tried):
+            with contextlib.suppress(ConfigError, *FAULTS):  # The next trial says why.
+                if depth == "check":
+                    probed.shape = await self._stores.rows[part.indexes[0]].shape()
+        return probed
+
+    def _state(self) -> State | None:
+        with contextlib.suppress(*FAULTS):
+            return self._site.journal.state
+        return None
+
+    async def _try(self, part: Part, stores: Stores, name: str, limit_s: float = LIMIT_S) -> list[Problem]:
+        where = f"{self._of} {part.name}"
+        found = await attempt(where, "write", try_write(stores, part, name, self._of, self._state), limit_s)
+        if found or part.store != "rows" or not (state := self._state()):
+            return found
+
+        async def judge() -> None:
+            cell, start = self._stores.cells[part.indexes[0]], self._site.journal.tip.start
+            for store, trust in (await watch.look(self._site, cell, _FIRST_S)).items():
+                found.extend(readiness.of_trust(f"{self._of} cell {cell.index}", store, trust, start))
+            if not any(each.severity == "outage" for each in found):
+                await try_read(self._stores, part, state.sites[self._of])
+            if cell.index == 0 and (flaw := await self._stores.flaw()):
+                found.append(Problem("adopt.tables", f"{flaw[0].upper()}{flaw[1:]}.", "Run `adopt`.", "blocker"))
+
+        return await attempt(where, "read", judge(), limit_s) or found
+
+    async def _review(self, part: Part) -> list[Problem]:
+        where, cell = f"{self._of} {part.name}", self._stores.cells[0 if part.store == "cache" else part.indexes[0]]
+        if part.store == "cache":
+            problems = self._stores.caches[part.indexes[0]].problems
+        else:
+            problems = cell.rows.problems if part.store == "rows" else cell.bodies[part.store].problems
+        try:
+            async with asyncio.timeout(LONGEST_S):
+                # Connecting can outlast a cache's short timeout, so its problem must show twice.
+                found = await problems()
+                found = await problems() if found and part.store == "cache" else found
+        except (ConfigError, *FAULTS) as error:
+            problem = f"Its settings could not be checked: {str(error).rstrip('.') or 'it does not answer'}."
+            found = [Problem(where, problem, "Start it, or correct its address or password.")]
+        return [structs.replace(problem, where=where) for problem in found]

@@ -1,0 +1,80 @@
+"""`check`: the file itself, then everything that the controllers can find, then the file against what is running."""
+
+import hashlib
+
+import click
+import msgspec
+
+from siteswitch.cli import wording
+from siteswitch.cli.client import NoContact
+from siteswitch.cli.outcome import USAGE_EXIT, Failure, Json
+from siteswitch.cli.session import Session, examples, with_session
+from siteswitch.config import ConfigError
+from siteswitch.config.exposure import exposures
+from siteswitch.config.fingerprint import local_settings, shared_settings
+from siteswitch.config.slips import slips
+from siteswitch.protocol import readiness
+from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.messages.readiness import Process
+
+
+@click.command(epilog=examples("check", "check --rolling", "-c new.toml check --offline"))
+@click.option("--offline", is_flag=True, help="Check the file alone, and contact nothing.")
+@click.option("--rolling", is_flag=True, help="Allow processes that have yet to be restarted with a changed file.")
+@with_session
+def check(session: Session, offline: bool, rolling: bool) -> None:
+    """Check the configuration, the nodes and the stores, and print fixes."""
+    try:
+        if found := [*slips(session.config), *exposures(session.config)]:
+            raise ConfigError("\n".join(f"{session.path}: {slip}" for slip in found))
+    except ConfigError as error:
+        failure = Failure("refused", str(error), USAGE_EXIT)
+        fix = "Correct the file, then run `check` again."
+        lines = [Problem(str(session.path), line, fix) for line in str(error).splitlines()]
+        failure.fields = {"problems": msgspec.to_builtins(lines)}
+        raise failure from error
+    if offline:
+        session.finish({"outcome": "done", "problems": []}, lambda _: "The configuration is in order.")
+    try:
+        answer = session.at_writer().get("/api/check", 90)
+        problems = msgspec.convert(answer["problems"], list[Problem])
+        processes = msgspec.convert(answer.get("processes", []), list[Process])
+    except NoContact as error:
+        problems, processes = _check_from_here(session, error)
+    config = session.config
+    file = Process(str(session.path), "", "", "", shared_settings(config), local_settings(config, controller=True))
+    problems += readiness.of_file(file, processes, config.node_names())
+    if rolling:
+        problems = [problem for problem in problems if problem.where != readiness.CONFIGURATION]
+    outcome = "needs_attention" if problems else "done"
+    result = {"outcome": outcome, "problems": msgspec.to_builtins(problems), "processes": list(map(_view, processes))}
+    session.finish(result, wording.check)
+
+
+def _view(process: Process) -> Json:
+    """Processes that have loaded the same file have the same `configuration`."""
+    local = {key: digest for key, digest in process.local.items() if key.startswith("places.")}
+    digest = hashlib.sha256(msgspec.json.encode([process.shared, local], order="sorted")).hexdigest()[:8]
+    fields = {name: getattr(process, name) for name in ("name", "place", "role", "version")}
+    return fields | {"configuration": digest if process.shared else None}
+
+
+def _check_from_here(session: Session, silence: NoContact) -> tuple[list[Problem], list[Process]]:
+    """So that the stores can be put in order before any node has been started."""
+    import asyncio
+
+    from siteswitch.controller import check
+    from siteswitch.operations.survey import Survey
+    from siteswitch.site.wiring import open_site
+
+    async def ask() -> tuple[list[Problem], list[Process]]:
+        async with open_site(session.config, session.via or session.config.first_writer) as site:
+            site.journal.watch()
+            return await check.check(site.config, Survey(site, ""))
+
+    first = Problem("controllers", str(silence), "Start them with `siteswitch serve`.")
+    try:
+        problems, processes = asyncio.run(ask())
+    except ConfigError as error:
+        return [first, Problem("this machine", str(error), "Supply it, or run `check` where the nodes will run.")], []
+    return [first, *problems], processes

@@ -1,0 +1,48 @@
+"""Short digests of a configuration's parts, by which processes tell whether they have loaded the same one.
+
+No secret and no path enters a digest, since each machine may keep those in its own way.
+"""
+
+import hashlib
+from typing import Any
+
+import msgspec
+
+from siteswitch.config.settings import Config
+
+Digests = dict[str, str]
+"""By the part's key in the file."""
+
+
+def shared_settings(config: Config) -> Digests:
+    """What every process of the deployment must agree on."""
+    parts: dict[str, Any] = {
+        key: getattr(config, key) for key in ("first_writer", "kinds", "slices", "retention", "adopt")
+    }
+    for name, place in config.places.items():
+        parts[f"places.{name}"] = (
+            {role: sorted(nodes) for role, nodes in place.nodes().items()},
+            len(place.rows),
+            place.content and (place.content.datacenter, place.content.keyspace),
+            {key: blobs.bucket for key, blobs in place.buckets().items()},
+            place.cache and (len(place.cache.nodes), place.cache.database),
+        )
+    return {key: _digest(part) for key, part in parts.items()}
+
+
+def local_settings(config: Config, *, controller: bool) -> Digests:
+    """The addresses, which may differ from place to place, and what only a controller uses."""
+    parts: dict[str, Any] = {"hooks": config.hooks, "tokens": config.tokens} if controller else {}
+    for name, place in config.places.items():
+        for role, nodes in place.nodes().items():
+            parts[nodes_key(name, role)] = {node: at.address for node, at in nodes.items()}
+        parts |= {f"places.{name}.{key}": getattr(place, key) for key in ("url", "rows", "content", "blobs", "cache")}
+    return {key: _digest(part) for key, part in parts.items() if part}
+
+
+def nodes_key(place: str, role: str) -> str:
+    return f"places.{place}.{role}s"
+
+
+def _digest(part: object) -> str:
+    return hashlib.sha256(msgspec.json.encode(part, enc_hook=lambda _: "", order="deterministic")).hexdigest()[:8]

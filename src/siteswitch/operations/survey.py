@@ -1,0 +1,214 @@
+"""A controller's knowledge of both sites, for the verdict in `protocol/readiness.py`.
+
+It touches no store. It asks each node about itself, each site's auditors about that site's stores, and a controller of
+each site about the guards there. It keeps asking, so that `status` waits for nobody who is silent.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from functools import partial
+
+from siteswitch.auditor.probes import LONGEST_S, Prober
+from siteswitch.config import ConfigError
+from siteswitch.config.fingerprint import local_settings
+from siteswitch.network.calls import Unreachable
+from siteswitch.protocol import readiness
+from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.journal import State
+from siteswitch.protocol.messages.readiness import Depth, Guards, Probe, Probed, Process
+from siteswitch.protocol.readiness import Verdict
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.latest import Latest
+from siteswitch.runtime.retry import repeat
+from siteswitch.runtime.tasks import together
+from siteswitch.site import Site
+from siteswitch.site.introspection import ANSWER_S, describe
+from siteswitch.site.layouts import table_divergences
+from siteswitch.site.trials import Part, parts_of
+
+_NODES_S = 1.0
+_STORES_S = 0.5
+_BRIEF_S = 0.3
+_FIRST_S = 1.0
+
+
+@dataclass
+class Findings:
+    """What one site's auditors and guards have said."""
+
+    problems: list[Problem] = field(default_factory=list)
+    shapes: dict[str, dict[str, str]] = field(default_factory=dict)
+    guards: list[Process] = field(default_factory=list)
+
+
+class Survey:
+    def __init__(self, site: Site, name: str) -> None:
+        """`name` is the controller's, or empty in a command that has found none."""
+        self._site, self._name, config, tasks = site, name, site.config, site.tasks
+        self.local = local_settings(config, controller=False) if name else {}
+        self._nodes = {node: Latest(tasks, partial(self._describe, node)) for node in config.node_names()}
+        self._findings = {of: Latest(tasks, partial(self.ask, of, "routine")) for of in config.sites}
+        self._parts = {of: list(parts_of(site.stores_of(of)).values()) for of in config.sites}
+
+    def start(self) -> None:
+        self._site.tasks.spawn(repeat("surveying both sites", self._refresh, _STORES_S / 2))
+
+    async def _refresh(self) -> None:
+        for latest in self._nodes.values():
+            await latest.get(_NODES_S)
+        for findings in self._findings.values():
+            await findings.get(_STORES_S)
+
+    async def verdict(self, of: str) -> Verdict:
+        """From what was found in the last seconds. Bad news is confirmed first, if that is quick."""
+        latest = self._findings[of]
+        if not self._judge(of, latest.value).ready:
+            await asyncio.gather(
+                *(self._nodes[node].get(0, _BRIEF_S / 3) for node in self._roles(of) if node in self.silent()),
+                latest.get(0, _BRIEF_S if self._probers(of) else 0, _FIRST_S),
+            )
+        return self._judge(of, latest.value)
+
+    async def hindrances(self, of: str) -> list[Problem]:
+        """What keeps its stores or its guards from serving, though the writes that were tried went through."""
+        findings = await self._findings[of].get(0, _BRIEF_S, _FIRST_S) or Findings()
+        return [found for found in findings.problems if found.severity == "blocker" or found.where == f"{of} guards"]
+
+    async def try_site(self, of: str) -> Verdict:
+        """From a write of each kind that is tried now, on new connections and by each guard."""
+        leaving = self._site.config.peer_of(of)
+        nodes = together(self._nodes[node].get(0, _BRIEF_S, ANSWER_S + 1) for node in self._roles(of))
+        _, findings, tables = await asyncio.gather(nodes, self.ask(of, "switch"), self._tables(leaving))
+        findings.problems = _without_flaws(findings.problems, tables)
+        return self._judge(of, findings)
+
+    async def check(self) -> tuple[list[Problem], list[Process]]:
+        """Everything that is wrong anywhere, looked for now, and every node and guard that is running."""
+        config = self._site.config
+        await asyncio.gather(self._site.journal.survey(), *(n.get(0, ANSWER_S + 1) for n in self._nodes.values()))
+        sites, tables = await asyncio.gather(together(self.ask(of, "check") for of in config.sites), self._tables())
+        found = [
+            problem for of, findings in zip(config.sites, sites, strict=True) for problem in self._all(of, findings)
+        ]
+        for part in self._parts[self._site.name]:
+            shapes = {of: findings.shapes.get(part.name, {}) for of, findings in zip(config.sites, sites, strict=True)}
+            found += readiness.of_shapes(part.name, shapes)
+        distinct = {(problem.where, problem.problem): problem for problem in _without_flaws(found, tables)}
+        return list(distinct.values()), self.processes() + [guard for findings in sites for guard in findings.guards]
+
+    def processes(self) -> list[Process]:
+        return [latest.value for latest in self._nodes.values() if isinstance(latest.value, Process)]
+
+    def silent(self) -> dict[str, str]:
+        answers = {node: latest.value or "it has yet to answer" for node, latest in self._nodes.items()}
+        return {node: answer for node, answer in answers.items() if isinstance(answer, str)}
+
+    def of_processes(self, processes: list[Process]) -> list[Problem]:
+        own = [process for process in self.processes() if process.name == self._name] or self.processes()
+        return list(readiness.of_processes(processes, own[0], self.silent())) if own else []
+
+    def _state(self) -> State | None:
+        with contextlib.suppress(Unreachable):
+            return self._site.journal.state
+        return None
+
+    def _roles(self, place: str) -> dict[str, str]:
+        return {name: role for role, nodes in self._site.config.places[place].nodes().items() for name in nodes}
+
+    def _judge(self, of: str, findings: Findings | None) -> Verdict:
+        state = self._state()
+        return readiness.verdict(self._all(of, findings), writer=bool(state and state.writer == of))
+
+    def _all(self, of: str, findings: Findings | None) -> Iterator[Problem]:
+        """The witness's problems are shown with each site's."""
+        config, journal, silent = self._site.config, self._site.journal, self.silent()
+        yield from readiness.of_journal(of, self._state(), journal.places, journal.tips)
+        for place in (of, *(config.places.keys() - config.sites)):
+            yield from readiness.of_nodes(place if place == of else "", self._roles(place), silent)
+            yield from readiness.of_keepers(journal.places[place], journal.tips)
+            yield from self.of_processes([process for process in self.processes() if process.place == place])
+        yield from findings.problems if findings else [readiness.unchecked(of, "its auditors have yet to answer")]
+
+    async def _describe(self, node: str) -> Process | str:
+        site = self._site
+        return await describe(site.network, site.config, node, self.local if node in self._roles(site.name) else {})
+
+    def _able(self, nodes: list[str]) -> list[str]:
+        """An earlier release has nothing to say."""
+        return [node for node in nodes if isinstance(process := self._nodes[node].value, Process) and process.shared]
+
+    def _probers(self, of: str, turn: int = 0) -> list[str]:
+        """The auditors take the cells in turn. The controllers stand in when none of them answers."""
+        place = self._site.config.places[of]
+        auditors = list(place.auditors)
+        first = turn % len(auditors) if auditors else 0
+        return self._able([*auditors[first:], *auditors[:first], *place.controllers])
+
+    async def ask(self, of: str, depth: Depth) -> Findings:
+        await together(self._nodes[node].get(LONGEST_S, 0, _FIRST_S) for node in self._roles(of))
+        parts = [part for part in self._parts[of] if depth != "write" or part.store == "rows"]
+        probed, (problems, guards) = await asyncio.gather(self._probe(of, parts, depth), self._guards(of, depth))
+        findings = Findings([found for each in probed.values() for found in each.problems], {}, guards)
+        findings.shapes = {name: each.shape for name, each in probed.items()}
+        if missing := [part.name for part in parts if part.name not in probed]:
+            why = "it is slow to answer" if self._probers(of) else f"no auditor or controller at {of} answers"
+            where = f"{of} stores" if len(missing) == len(parts) else f"{of} {', '.join(missing)}"
+            findings.problems.append(readiness.unchecked(where, why))
+        # A store that fails the auditors fails every guard too, which would only repeat it.
+        failed = {found.where for found in findings.problems if found.severity == "outage"}
+        findings.problems += [found for found in problems if found.where not in failed]
+        return findings
+
+    async def _probe(self, of: str, parts: list[Part], depth: Depth) -> dict[str, Probed]:
+        """A part whose prober does not answer goes to the next."""
+        site, failed, probed = self._site, set[str](), dict[str, Probed]()
+
+        async def ask(prober: str, share: list[Part]) -> list[Part]:
+            call = Probe([part.name for part in share], depth)
+            timeout_s = ANSWER_S if depth == "routine" else 2 * LONGEST_S + ANSWER_S
+            try:
+                if prober:
+                    probed.update(await site.network.call(prober, call, timeout_s))
+                elif depth == "check":
+                    probed.update(await Prober(site, self._name or "check", of).handle(call))
+            except Unreachable:
+                failed.add(prober)
+                return share
+            return []
+
+        while parts:
+            shares: dict[str, list[Part]] = {}
+            for part in parts:
+                prober = next((name for name in self._probers(of, part.indexes[0]) if name not in failed), "")
+                shares.setdefault(prober, []).append(part)
+            parts = [part for left in await together(ask(*share) for share in shares.items()) for part in left]
+        return probed
+
+    async def _guards(self, of: str, depth: Depth) -> tuple[list[Problem], list[Process]]:
+        """With no controller there, nothing is known of them. That the controllers are silent is a problem already."""
+        call = Guards(roll_call=depth in ("switch", "check"), listed=depth == "check")
+        controllers = sorted(self._site.config.places[of].controllers, key=self._name.__ne__)
+        for controller in self._able(controllers) if depth != "write" else ():
+            with contextlib.suppress(Unreachable):
+                return await self._site.network.call(controller, call, ANSWER_S)
+        return [], []
+
+    async def _tables(self, leaving: str = "") -> list[Problem]:
+        site, tables = self._site, self._site.stores.tables()
+        try:
+            # Only an application that has adopted tables pays for a look across the link.
+            adopted = site.config.adopt.tables or (tables and await tables.in_use())
+        except (ConfigError, *FAULTS):  # The trial of its rows says why.
+            return []
+        try:
+            found = await table_divergences(site, leaving=leaving) if adopted else []
+        except (ConfigError, *FAULTS) as error:
+            found = [f"The two sites' tables could not be compared: {str(error).rstrip('.') or 'no answer'}."]
+        return [Problem("adopt.tables", sentence, "", "blocker") for sentence in found]
+
+
+def _without_flaws(problems: list[Problem], tables: list[Problem]) -> list[Problem]:
+    """Comparing both sites' tables finds all that a look at one site's does, and words it better."""
+    return [problem for problem in problems if not tables or problem.where != "adopt.tables"] + tables

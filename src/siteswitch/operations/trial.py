@@ -1,0 +1,180 @@
+"""A move tries its new site: before a switch fences, and again once any move has opened writes.
+
+A switch whose new site then takes no writes goes back by an ordinary planned switch. Taking the epoch back in any other
+way could lose a write that the new site had acknowledged. A failover is warned about, and never refused.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable
+
+from siteswitch.network.calls import Unreachable
+from siteswitch.operations.moves import MAX_PAUSE_S, OPEN_S
+from siteswitch.operations.run import Ended, Run
+from siteswitch.operations.survey import Survey
+from siteswitch.protocol import cases, readiness
+from siteswitch.protocol.cases import Operation, Problem
+from siteswitch.protocol.journal import State
+from siteswitch.protocol.messages.controllers import Start, Watch
+from siteswitch.protocol.messages.moves import Inquire
+from siteswitch.protocol.trust import recorded_through
+from siteswitch.runtime import clock
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.retry import persist
+from siteswitch.runtime.tasks import together
+from siteswitch.stores.cell import Cell
+
+TRY, RETURN = "write through a guard", "switch back"
+_FIRST_WRITE_S = 10.0
+_SETTLING_S = 3.0
+"""A store or a guard that has just been started gets this long."""
+_AGAIN_S = 0.25
+_BACK = "-back"
+
+
+async def before_switch(run: Run, state: State, survey: Survey) -> str:
+    """Refuses unless this site is ready. Returns what else is wrong with it, for a dry run to say."""
+    site, began = run.site, clock.now()
+    if state.failover or state.sites[site.name].standing != "member":
+        why = f"{site.name} has not rejoined since the last failover."
+        raise Ended("refused", why, f"Run `rejoin --site {site.name}` first.")
+    writer = site.tasks.spawn(site.network.call(state.scribe, Inquire(""), 2.0))
+    trying = site.tasks.spawn(survey.try_site(site.name))
+    try:
+        await writer
+    except Unreachable as error:
+        trying.cancel()
+        next_step = f"If {state.writer} is lost, use `failover`."
+        raise Ended("refused", f"{state.writer}'s scribe does not answer.", next_step) from error
+    verdict = await trying
+    while not verdict.ready and clock.now() - began < _SETTLING_S:
+        await asyncio.sleep(2 * _AGAIN_S)
+        verdict = await survey.try_site(site.name)
+    if not verdict.ready:
+        why = f"{site.name} cannot take over. {readiness.summary(verdict.problems)}"
+        raise Ended("refused", why, verdict.problems[0].fix)
+    if site.config.adopt.tables and (tables := site.stores.tables()) and not run.operation.order.dry_run:
+        await tables.tend_sequences(site.config.parity_of(site.name))
+    return f" Also note: {readiness.summary(verdict.warnings)}" if verdict.warnings else ""
+
+
+async def after_switch(run: Run, order: cases.Switch, survey: Survey, ended: Ended) -> Ended:
+    """How the switch ends, given how the move of the epoch did."""
+    site, operation = run.site, run.operation
+    if any(step.name == RETURN for step in operation.steps):
+        return await _way_back(run, None, operation.resume.get("failure", ""))
+    if ended.outcome != "done" or not _moved_by(run):
+        return ended
+    run.step(TRY)
+    left_s, began = min(order.max_pause_s, MAX_PAUSE_S) - (operation.write_pause_seconds or 0), clock.now()
+    problems = await _first_writes(run, survey, max(_SETTLING_S, min(_FIRST_WRITE_S, left_s / 2)))
+    if not problems:
+        return ended
+    failure = f"{site.name} took over, but cannot take every kind of write. {readiness.summary(problems)}"
+    left_s -= clock.now() - began
+    # One that is taken over late must not start a move that the operator may no longer want.
+    if run.resumed or operation.id.endswith(_BACK) or left_s < 1:
+        return _stuck(run, failure)
+    run.step(RETURN)
+    operation.resume["failure"] = failure
+    with contextlib.suppress(*FAULTS):
+        await asyncio.wait_for(run.save(), 1)
+    back = cases.Switch(site.peer_name, left_s / 2, left_s / 2, why=f"The way back from switch {operation.id}.")
+    ending = await _way_back(run, back, failure)
+    operation.write_pause_seconds = (operation.write_pause_seconds or 0) + clock.now() - began
+    return ending
+
+
+async def _way_back(run: Run, order: cases.Switch | None, failure: str) -> Ended:
+    """Starts the switch back if there is an `order` for it, and follows it."""
+    site, id_ = run.site, run.operation.id[:58] + _BACK
+
+    async def follow() -> Operation | None:
+        if order:
+            await run.colleagues.call_peer(Start(id_, order, run.operation.who), 7.0)
+        back = await run.colleagues.call_peer(Watch(id_, 0, 0), 3.0)
+        while back and back.outcome is None:
+            back = await run.colleagues.call_peer(Watch(id_, back.revision, 1.0), 3.0)
+        return back
+
+    try:
+        back = await persist(follow, _SETTLING_S)
+        await site.journal.survey()
+    except FAULTS:
+        back = None
+    if site.journal.state.operation == id_:
+        happened = f"The switch was aborted: {failure} So writes have been switched back, and none was lost."
+        return Ended("aborted", happened, "Mend that, then run the same command again.")
+    if not _moved_by(run):
+        return Ended("unknown", f"{failure} A later move has overtaken the switch.", "See `history`.")
+    return _stuck(run, f"{failure} " + (f"Switching back failed: {back.reason}" if back else "Switching back failed."))
+
+
+def _stuck(run: Run, happened: str) -> Ended:
+    peer = run.site.peer_name
+    return Ended("needs_attention", happened, f"Mend that now, or run `failover --to {peer}`.")
+
+
+async def before_failover(run: Run) -> None:
+    """No problem of readiness stops a failover. But a site that never held the rows has nothing to take over with."""
+    site = run.site
+
+    async def lacks_rows(cell: Cell) -> bool:
+        with contextlib.suppress(*FAULTS):
+            async with asyncio.timeout(1):
+                return not recorded_through((await cell.rows.record()).state("rows", site.journal.tip.start))
+        return False
+
+    if any(await together(map(lacks_rows, site.stores.cells))):
+        why = f"{site.name} has not finished its first copy of rows."
+        raise Ended("refused", why, f"Run `rejoin --site {site.name}`, which waits for it.")
+
+
+async def warning(run: Run, survey: Survey) -> str:
+    """For a failover's dry run. That the old site is gone, or has yet to rejoin, is no news."""
+    problems = (await survey.verdict(run.site.name)).problems
+    return f" Warning: {run.site.name} is not ready. {readiness.summary(problems)}" if problems else ""
+
+
+async def after_failover(run: Run, survey: Survey, reporting: Awaitable[Ended]) -> Ended:
+    """The site is tried while the report is written."""
+    site = run.site
+
+    async def problems() -> list[Problem]:
+        if not await site.journal.changed.until(lambda: site.journal.state.promoted, OPEN_S):
+            return []
+        return await _first_writes(run, survey, _FIRST_WRITE_S) or await survey.hindrances(site.name)
+
+    trying = site.tasks.spawn(problems())
+    try:
+        ended = await reporting
+        if not (_moved_by(run) and site.journal.state.promoted):
+            return ended
+        run.step(TRY)
+        found = await trying
+    finally:
+        trying.cancel()
+    if not found:
+        return ended
+    happened = f"{ended.happened} But {site.name} cannot serve in full. {readiness.summary(found)}"
+    return Ended("needs_attention", happened, f"{found[0].fix} {ended.next_step}".strip())
+
+
+def _moved_by(run: Run) -> bool:
+    state = run.site.journal.state
+    return state.writer == run.site.name and state.operation == run.operation.id
+
+
+async def _first_writes(run: Run, survey: Survey, patience_s: float) -> list[Problem]:
+    """Why some cell has not taken a write of each kind in that time. Nothing, if a later move has come first."""
+    problems = [readiness.unchecked(run.site.name, f"no write has ended in {patience_s:.0f} s")]
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(patience_s):
+            while (problems := (await survey.ask(run.site.name, "write")).problems) and _moved_by(run):
+                await asyncio.sleep(_AGAIN_S)
+    if problems and _moved_by(run):
+        # A write that hangs names no store, which the auditors' own trials do.
+        return [
+            found for found in (await survey.verdict(run.site.name)).problems if found.severity == "outage"
+        ] or problems
+    return []

@@ -1,0 +1,67 @@
+"""Calls by which controllers learn whether a site is ready."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.messages import Call
+
+
+class Process(Struct):
+    """A node or a guard, in its own words."""
+
+    name: str
+    place: str
+    role: str
+    version: str
+    shared: dict[str, str] = {}
+    local: dict[str, str] = {}
+    """Digests of the configuration that it has loaded. See `config.fingerprint`."""
+    not_loaded: str = ""
+    """What has changed in its file since."""
+    unreachable: dict[str, str] = {}
+    """The nodes that it knows by other addresses than its controller does, and cannot reach there."""
+    problems: list[Problem] = []
+    """What a guard has found in its stores, with its own credentials."""
+
+
+class Describe(Call[Process]):
+    """Any node answers this. A controller of the node's own place gives its `local` digests to compare."""
+
+    local: dict[str, str]
+
+
+class CheckIn(Call[tuple[int, dict[str, str]]]):
+    """From a guard to each controller of its site. The reply has the latest roll call and the `local` digests. It is
+    held for a while, unless there has been a roll call since the one that the guard has `answered`."""
+
+    guard: Process
+    answered: int
+    leaving: bool = False
+
+
+class Guards(Call[tuple[list[Problem], list[Process]]]):
+    """Asks a controller about the guards of its site. With a roll call, each first tries its stores again."""
+
+    roll_call: bool = False
+    listed: bool = False
+    """Otherwise the reply has only their problems."""
+
+
+class Probed(Struct):
+    problems: list[Problem]
+    shape: dict[str, str] = {}
+    """Of a database, for `check`."""
+
+
+Depth = Literal["routine", "switch", "check", "write"]
+"""`routine` takes what was found in the last seconds. `switch` tries a write now, on new connections. `check` also
+waits for a new look at every node and setting. `write` sends a write of each kind through a guard."""
+
+
+class Probe(Call[dict[str, Probed]]):
+    """Asks an auditor, or failing that a controller, about some of its site's stores. One left out is not checked."""
+
+    stores: list[str]
+    depth: Depth

@@ -1,0 +1,211 @@
+"""The one verdict on whether a site can serve, behind `status`, `check`, the moves and the health endpoints.
+
+Others look, and these functions say what the sightings mean. Whatever could not be looked at is a problem too, so
+that silence never passes for health.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Literal
+
+from msgspec.structs import replace
+
+from siteswitch.protocol import quorum
+from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.journal import State, Store
+from siteswitch.protocol.messages.readiness import Process
+from siteswitch.protocol.tips import Tips, decisive
+from siteswitch.protocol.trust import RolledBack, Trust, Verified
+from siteswitch.protocol.versions import Version
+
+Use = Literal["read", "write"]
+CONFIGURATION = "configuration"
+"""The `where` of the problems that end once every process has been restarted with the same file."""
+NO_SCRIBE_S = 2.0
+
+_NAMED = 3
+_RESTART = "Give every machine the same file, and restart the processes one at a time."
+_WITHOUT = {
+    "keeper": "it cannot open an epoch",
+    "scribe": "it cannot record writes",
+    "auditor": "nothing copies or checks its data",
+    "controller": "it cannot run a move",
+}
+
+
+@dataclass(frozen=True)
+class Verdict:
+    problems: list[Problem]
+    """Why the site could not take every kind of write and read now. The gravest come first."""
+    warnings: list[Problem]
+
+    @property
+    def ready(self) -> bool:
+        return not self.problems
+
+    @property
+    def takes_writes(self) -> bool:
+        return all(problem.severity != "outage" for problem in self.problems)
+
+
+def verdict(found: Iterable[Problem], *, writer: bool) -> Verdict:
+    """What would keep a site from taking over is only a warning at the one that writes already."""
+    grave = ("outage", "degraded") if writer else ("outage", "degraded", "blocker")
+    problems = list(found)
+    return Verdict(
+        [problem for severity in grave for problem in problems if problem.severity == severity],
+        [problem for problem in problems if problem.severity not in grave],
+    )
+
+
+def failing(by_cell: Mapping[int, Sequence[Problem]], *, own: bool) -> list[Problem]:
+    """Why a load balancer should avoid a process. A dead shard must fail only its own cell's processes, so one that
+    has no cells of its `own` fails only when most cells do."""
+    failed = [problems for problems in by_cell.values() if problems]
+    if not own and 2 * len(failed) <= len(by_cell):
+        return []
+    return list({problem.where: problem for problems in failed for problem in problems}.values())
+
+
+def sentences(problems: Iterable[Problem]) -> list[str]:
+    return [f"{problem.where}: {problem.problem}" for problem in problems]
+
+
+def summary(problems: Sequence[Problem]) -> str:
+    more = f" `check` lists {len(problems) - _NAMED:,} more." if len(problems) > _NAMED else ""
+    return " ".join(sentences(problems[:_NAMED])) + more
+
+
+def unchecked(where: str, why: str) -> Problem:
+    return Problem(where, f"It has not been checked: {why}.", "Run `check`.", "degraded")
+
+
+def of_nodes(site: str, roles: Mapping[str, str], silent: Mapping[str, str]) -> Iterator[Problem]:
+    """`roles` has each node of one place, and `silent` says why each node that does not answer does not."""
+    for role, consequence in _WITHOUT.items():
+        names = [name for name in roles if roles[name] == role]
+        dead = sum(name in silent for name in names)
+        if site and dead and (2 * dead >= len(names) if role == "keeper" else dead == len(names)):
+            count = f"No {role} at {site} answers" if dead == len(names) else f"Too few of {site}'s keepers answer"
+            yield Problem(site, f"{count}, so {consequence}.", f"Start its {role}s.", "blocker")
+    for name, role in roles.items():
+        if name in silent:
+            yield Problem(name, f"The {role} is silent: {silent[name]}.", "Start it, or correct its address.")
+
+
+def of_keepers(names: Iterable[str], tips: Tips) -> Iterator[Problem]:
+    for name in names:
+        if (tip := tips.get(name)) and tip.health != "voting":
+            yield Problem(name, f"The keeper is {tip.health}.", "Start its peers, and wait for it to catch up.")
+        if tip and tip.full:
+            yield Problem(name, "The keeper's disk is full.", "Make room on it.")
+
+
+def of_journal(site: str, state: State | None, places: quorum.Places, tips: Tips) -> Iterator[Problem]:
+    """`tips` are those of the keepers that have answered lately."""
+
+    def outage(problem: str, fix: str) -> Problem:
+        return Problem(site, problem, fix, "outage")
+
+    if state is None or not tips:
+        yield outage("No keeper answers with an epoch.", "Start the keepers and the first writer's scribe.")
+        return
+    if not decisive(places, tips):
+        yield outage("Fewer than two places answer, so it takes no writes.", "Start the keepers, or mend the links.")
+    elif not quorum.is_quorum(places, state.voters, {name for name, tip in tips.items() if not tip.full}):
+        full = ", ".join(name for name, tip in tips.items() if tip.full)
+        yield outage(f"It refuses writes, for want of disk space at {full}.", "Make room there.")
+    elif site == state.writer and min(tip.silent_s for tip in tips.values()) > NO_SCRIBE_S:
+        yield outage("No scribe is in office, so it takes no writes.", "Start one of its scribes.")
+    if site == state.writer and not state.promoted:
+        yield outage("It has not finished taking over, so it takes no writes.", "Start its stores.")
+    if site == state.writer and state.alone:
+        yield Problem(site, "It writes alone, so it takes no deletes.", "Bring a second place back.", "degraded")
+    if state.sites[site].standing != "member":
+        yield outage(f"{site} has not rejoined since the last failover.", f"Run `rejoin --site {site}` first.")
+
+
+def of_trust(where: str, store: Store, trust: Trust, journal_start: Version) -> Iterator[Problem]:
+    """Whether a store that answers also holds what it should."""
+    severity: Literal["outage", "degraded"] = "outage" if store == "rows" else "degraded"
+    fix = "The auditors do that. Watch `status`."
+    if isinstance(trust.state, RolledBack):
+        yield Problem(where, f"It has lost some of its {store}, and is still copying them back.", fix, severity)
+    elif not isinstance(trust.state, Verified):
+        yield Problem(where, f"It has not finished its first copy of {store}.", fix, severity)
+    elif trust.through is None:
+        yield unchecked(where, f"nothing shows that its {store} are still those that were verified")
+    elif trust.through < journal_start:
+        yield Problem(where, f"It has lost its {store}, which must be copied back.", fix, severity)
+
+
+def of_guards(site: str, guards: Sequence[Process], vanished: Collection[str]) -> Iterator[Problem]:
+    """`vanished` are the guards that fell silent without saying that they were stopping."""
+    if vanished and not guards:
+        problem = f"No guard at {site} is running: {_some(sorted(vanished))} fell silent."
+        yield Problem(f"{site} guards", problem, "Start the application there.", "degraded")
+    by_store: dict[str, list[tuple[str, Problem]]] = defaultdict(list)
+    for guard in guards:
+        for found in guard.problems:
+            by_store[found.where].append((guard.name, found))
+    for sightings in by_store.values():
+        names, first = [name for name, _ in sightings], sightings[0][1]
+        severity = first.severity if len(names) == len(guards) else "degraded"
+        yield replace(first, problem=f"{first.problem} So says the guard in {_some(names)}.", severity=severity)
+
+
+def of_processes(processes: Sequence[Process], reference: Process, silent: Collection[str]) -> Iterator[Problem]:
+    """What they have loaded, against the controller that is the `reference`. A `silent` node answers nobody."""
+    found: dict[tuple[str, str, bool], list[str]] = defaultdict(list)
+    for process in processes:
+        words = ""
+        if process.not_loaded:
+            words = f"The file has changed ({process.not_loaded}) since it was loaded by"
+        elif process.shared and reference.shared and (keys := _differing(process.shared, reference.shared)):
+            words = f"What {reference.name} has loaded as {keys} differs from what is loaded by"
+        if words:
+            found[words, _RESTART, False].append(process.name)
+        for node, address in process.unreachable.items():
+            if node not in silent:
+                words = f"{node} is running, but not at {address}, the address that is loaded by"
+                found[words, "Correct that address, and restart them.", True].append(process.name)
+    for (words, fix, blocks), names in found.items():
+        yield Problem(CONFIGURATION, f"{words} {_some(names)}.", fix, "blocker" if blocks else "warning")
+
+
+def of_file(file: Process, processes: Sequence[Process], nodes: Collection[str]) -> Iterator[Problem]:
+    """The file that `check` was given. Addresses differ from place to place, so each need only be loaded somewhere."""
+    known = [process for process in processes if process.shared]
+    found: dict[str, list[str]] = defaultdict(list)
+    for process in known:
+        if keys := _differing(process.shared, file.shared):
+            found[keys].append(process.name)
+    for keys, names in found.items():
+        yield Problem(CONFIGURATION, f"What {file.name} says of {keys} is not loaded by {_some(names)}.", _RESTART)
+    unused = [key for key, digest in file.local.items() if all(each.local.get(key) != digest for each in known)]
+    if unused and {each.name for each in known}.issuperset(nodes):  # Otherwise a silent one may have.
+        yield Problem(CONFIGURATION, f"No process has loaded what {file.name} says of {_keys(unused)}.", _RESTART)
+
+
+def of_shapes(where: str, shapes: Mapping[str, Mapping[str, str]]) -> Iterator[Problem]:
+    """`shapes` has one shard's schema at each site."""
+    (one, here), (other, there) = shapes.items()
+    for part in sorted({*here, *there}) if here and there else ():
+        if here.get(part) != there.get(part):
+            problem = (
+                f"The {part} is {here.get(part, 'missing')} at {one}, and {there.get(part, 'missing')} at {other}."
+            )
+            yield Problem(where, problem, "Upgrade the auditors of both sites, or undo the change.")
+
+
+def _differing(one: Mapping[str, str], other: Mapping[str, str]) -> str:
+    return _keys(key for key in sorted({*one, *other}) if one.get(key) != other.get(key))
+
+
+def _keys(keys: Iterable[str]) -> str:
+    return ", ".join(f"`{key}`" for key in keys)
+
+
+def _some(names: Sequence[str]) -> str:
+    return ", ".join(names[:_NAMED]) + (f" and {len(names) - _NAMED:,} more" if len(names) > _NAMED else "")

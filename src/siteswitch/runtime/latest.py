@@ -1,0 +1,40 @@
+"""The newest answer to a question that may be slow to answer."""
+
+import asyncio
+import math
+from collections.abc import Callable, Coroutine
+from typing import Any, Generic, TypeVar
+
+from siteswitch.runtime import clock
+from siteswitch.runtime.tasks import Tasks
+
+T = TypeVar("T")
+_EXPIRES_S = 15.0
+
+
+class Latest(Generic[T]):
+    """Any number of callers share one asking. `ask` must end by itself, and answer rather than raise."""
+
+    def __init__(self, tasks: Tasks, ask: Callable[[], Coroutine[Any, Any, T]]) -> None:
+        self._tasks, self._ask = tasks, ask
+        self._asking: asyncio.Task[None] | None = None
+        self._value: T | None = None
+        self._answered_at = -math.inf
+
+    @property
+    def value(self) -> T | None:
+        """None until there is an answer, and again once that is too old to mean anything."""
+        return self._value if clock.now() - self._answered_at < _EXPIRES_S else None
+
+    async def get(self, max_age_s: float, wait_s: float = 0, first_wait_s: float = 0) -> T | None:
+        """Asks again if the answer is older than that, and waits for `wait_s`, or `first_wait_s` if it has none."""
+        if clock.now() - self._answered_at >= max_age_s:
+            if not self._asking or self._asking.done():
+                self._asking = self._tasks.spawn(self._refresh())
+            if patience_s := max(wait_s, first_wait_s if self.value is None else 0):
+                await asyncio.wait([self._asking], timeout=patience_s)
+        return self.value
+
+    async def _refresh(self) -> None:
+        self._value = await self._ask()
+        self._answered_at = clock.now()

@@ -1,0 +1,74 @@
+"""What a process says of itself: its release, the configuration that it has loaded, and the nodes out of its reach."""
+
+from importlib import metadata
+
+from siteswitch.config import Config, ConfigError, load
+from siteswitch.config.fingerprint import Digests, local_settings, nodes_key, shared_settings
+from siteswitch.network.calls import Network, Unreachable
+from siteswitch.protocol.messages.readiness import Describe, Process
+from siteswitch.runtime.latest import Latest
+from siteswitch.runtime.tasks import Tasks, together
+
+VERSION = metadata.version("siteswitch")
+ANSWER_S = 2.5
+_AGAIN_S = 1.0
+
+
+async def describe(network: Network, config: Config, node: str, local: Digests) -> Process | str:
+    """The node's own words, or why there are none."""
+    place, role, at = config.find(node)
+    try:
+        process = await network.call(node, Describe(local), ANSWER_S)
+    except Unreachable as error:
+        if "ValidationError" in str(error):  # It runs, and does not know this call.
+            return Process(node, place, role, "an earlier one")
+        reason = str(error).removeprefix(f"{node}: ")
+        return f"nothing answers at {at.address}" if reason.startswith("no connection") else reason
+    return process if process.name == node else f"its address, {at.address}, leads to {process.name}"
+
+
+class Introspection:
+    def __init__(self, config: Config, name: str, place: str, role: str, network: Network, tasks: Tasks) -> None:
+        self._config, self._network = config, network
+        self._name, self._place, self._role = name, place, role
+        self._shared, self.local = shared_settings(config), self._local_settings(config)
+        self._stamp, self._not_loaded = (0, 0), ""
+        self._doubted: list[str] = []
+        self._unreachable = Latest(tasks, self._try_doubted)
+
+    async def describe(self, controllers: Digests) -> Process:
+        """Only the addresses that differ from a neighbouring controller's are tried, so at rest nothing is."""
+        if controllers:
+            self._doubted = [
+                node
+                for name, place in self._config.places.items()
+                for role, nodes in place.nodes().items()
+                if role == "keeper" or name == self._place
+                if controllers.get(nodes_key(name, role)) != self.local.get(nodes_key(name, role))
+                for node in nodes
+            ]
+        unreachable = await self._unreachable.get(_AGAIN_S) if self._doubted else None
+        identity = self._name, self._place, self._role, VERSION
+        return Process(*identity, self._shared, self.local, self._changes(), unreachable or {})
+
+    async def _try_doubted(self) -> dict[str, str]:
+        doubted, config = self._doubted, self._config
+        answers = zip(doubted, await together(describe(self._network, config, n, {}) for n in doubted), strict=True)
+        return {node: config.find(node)[2].address for node, answer in answers if isinstance(answer, str)}
+
+    def _local_settings(self, config: Config) -> Digests:
+        return local_settings(config, controller=self._role == "controller")
+
+    def _changes(self) -> str:
+        if (path := self._config.source) is None:
+            return ""
+        try:
+            if (stamp := ((found := path.stat()).st_mtime_ns, found.st_size)) != self._stamp:
+                self._stamp, edited = stamp, load(path)
+                now, then = shared_settings(edited) | self._local_settings(edited), self._shared | self.local
+                self._not_loaded = ", ".join(
+                    f"`{key}`" for key in sorted({*now, *then}) if now.get(key) != then.get(key)
+                )
+        except (OSError, ConfigError):
+            self._stamp, self._not_loaded = (0, 0), "it no longer loads"
+        return self._not_loaded

@@ -1,0 +1,89 @@
+"""Trying one store with a read, or with a write that leaves nothing behind. Auditors and guards do it alike."""
+
+import asyncio
+import itertools
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+
+from siteswitch.config import ConfigError
+from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.journal import SiteState, State, Store
+from siteswitch.protocol.keys import Key
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.stores.base import Rows, StoreError
+from siteswitch.stores.sharded import Stores
+
+LIMIT_S = 5.0
+"""As long as a guard waits for a commit."""
+_FENCE_S = 4.0
+
+
+@dataclass(frozen=True)
+class Part:
+    """One of a site's stores."""
+
+    name: str
+    store: Store
+    indexes: tuple[int, ...]
+    """The cells that it serves. For a cache node, its own number."""
+
+
+def parts_of(stores: Stores) -> dict[str, Part]:
+    """By name. A store that several cells share is there once."""
+    parts = [Part(f"rows {cell.index}", "rows", (cell.index,)) for cell in stores.cells]
+    for store in stores.bodies:
+        sharing: dict[int, list[int]] = {}
+        for cell in stores.cells:
+            sharing.setdefault(id(cell.bodies[store]), []).append(cell.index)
+        parts += [Part(f"{store} {c[0]}" if len(sharing) > 1 else store, store, tuple(c)) for c in sharing.values()]
+    parts += [Part(f"cache {index}", "cache", (index,)) for index in range(len(stores.caches))]
+    return {part.name: part for part in parts}
+
+
+async def attempt(where: str, what: str, work: Awaitable[object], limit_s: float = LIMIT_S) -> list[Problem]:
+    """An outage, in the store's own words, if the work fails."""
+    try:
+        async with asyncio.timeout(limit_s):
+            await work
+    except ConfigError as error:
+        return [Problem(where, str(error), "Give the secret to every process, and to `check` if none runs.", "outage")]
+    except FAULTS as error:
+        reason = str(error).rstrip(".") or f"it does not answer in {limit_s:.0f} s"
+        fix = "Start it, make room in it, or correct its address, password or rights."
+        return [Problem(where, f"It takes no {what}: {reason}.", fix, "outage")]
+    return []
+
+
+def trial_key(stores: Stores, kind: str, cell: int) -> Key:
+    keys = ((kind, f"siteswitch-trial-{number}") for number in itertools.count())
+    return next(key for key in keys if stores.shard_index(key) == cell)
+
+
+async def try_read(stores: Stores, part: Part, site: SiteState | None) -> None:
+    cell = stores.cells[part.indexes[0]]
+    key = trial_key(stores, "siteswitch", cell.index)
+    if part.store == "rows":
+        floors, _ = await cell.rows.heads([key])
+        if site and (floors.tombstones < site.floor or floors.rows < site.rows_floor):
+            raise StoreError("its rows have gone backwards, or are still being copied, and are not yet whole")
+    elif part.store != "cache":
+        await cell.bodies[part.store].get((key, 0))
+
+
+async def try_write(stores: Stores, part: Part, name: str, site: str, state: Callable[[], State | None]) -> None:
+    """A site serves without its cache, so that is not tried."""
+    if part.store == "rows":
+        await (rows := stores.rows[part.indexes[0]]).try_write()
+        await _expect_open(rows, site, state)
+    elif part.store != "cache":
+        await stores.cells[part.indexes[0]].bodies[part.store].try_write(name)
+
+
+async def _expect_open(rows: Rows, site: str, state: Callable[[], State | None]) -> None:
+    """The writer's fence is closed for a moment at each new epoch, which is no problem."""
+    for _ in range(int(_FENCE_S * 10)):
+        known = state()
+        if not (known and known.writer == site and known.promoted) or (extent := await rows.extent()).writable:
+            return
+        await asyncio.sleep(0.1)
+    raise StoreError(f"its fence is still closed, at epoch {extent.epoch}")
