@@ -6,6 +6,7 @@ not used because it waits for a cancelled query to end before it returns, which 
 
 import asyncio
 import contextlib
+import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from typing import Any, Literal
 from urllib.parse import urlsplit
@@ -14,6 +15,7 @@ import asyncpg
 import msgspec
 
 from siteswitch.config import Secret
+from siteswitch.runtime import clock
 from siteswitch.stores.base import NotSent, StoreError
 from siteswitch.stores.postgres.schemas import installer
 from siteswitch.stores.postgres.schemas import script as script
@@ -21,6 +23,19 @@ from siteswitch.stores.postgres.schemas import script as script
 TIMEOUT_S = 5.0
 _CONNECTIONS = 6
 _AGAIN_S = 0.5
+_SLOW_S = 1.0
+_BLOCKERS = """
+    WITH ours AS (SELECT pid FROM pg_stat_activity
+                  WHERE application_name = 'siteswitch' AND datname = current_database()),
+         holders AS (SELECT unnest(pg_blocking_pids(pid)) AS pid FROM ours EXCEPT TABLE ours)
+    SELECT string_agg(who, ' or ') FROM (
+        SELECT format('the prepared transaction %L (end it with COMMIT PREPARED or ROLLBACK PREPARED)', gid) AS who
+        FROM pg_prepared_xacts WHERE database = current_database() AND 0 IN (TABLE holders)
+        UNION ALL
+        SELECT format('process %s of %s (end it with pg_terminate_backend)', pid, coalesce(usename, backend_type))
+        FROM pg_stat_activity JOIN holders USING (pid)
+        LIMIT 3) found"""
+"""A prepared transaction has no process, and shows as process 0."""
 _FAILURES = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
 _LIBPQ_ONLY = ("connect_timeout", "keepalives", "tcp_user_timeout", "fallback_application_name", "load_balance_hosts")
 _SETTINGS = {
@@ -73,6 +88,8 @@ class Database:
         self._idle: list[asyncpg.Connection] = []
         self._chores: set[asyncio.Task[None]] = set()
         self._closed = False
+        self._blockers, self._blockers_at = "", -math.inf
+        """Who held the locks that the last slow call waited for, and when that was asked."""
 
     async def fetch(self, sql: str, *args: object, timeout_s: float = TIMEOUT_S) -> list[asyncpg.Record]:
         async with self.session(timeout_s) as connection:
@@ -114,6 +131,7 @@ class Database:
     async def session(self, timeout_s: float) -> AsyncIterator[asyncpg.Connection]:
         connection = None
         notices: list[Any] = []
+        began = clock.now()
 
         def listen(_: object, notice: object) -> None:
             notices.append(notice)
@@ -125,7 +143,7 @@ class Database:
                 try:
                     yield connection
                 except BaseException:
-                    self._abandon(connection)
+                    self._abandon(connection, slow=clock.now() - began > _SLOW_S)
                     raise
                 connection.remove_log_listener(listen)
                 self._idle.append(connection)
@@ -133,7 +151,10 @@ class Database:
             rolled_back = getattr(error, "severity_en", None) == "ERROR"
             if connection and (not rolled_back or isinstance(error, asyncpg.ReadOnlySQLTransactionError)):
                 self._drop_idle()  # They lead to the same node, and another may have taken over.
-            reason = f"no answer in {timeout_s:.1f} s" if isinstance(error, TimeoutError) else str(error) or repr(error)
+            reason = str(error) or repr(error)
+            if isinstance(error, TimeoutError):
+                blockers = self._blockers if clock.now() - self._blockers_at < timeout_s + 3 * TIMEOUT_S else ""
+                reason = f"no answer in {timeout_s:.1f} s{blockers and f', behind a lock of {blockers}'}"
             raise (NotSent if connection is None or rolled_back else StoreError)(f"{self.name}: {reason}") from error
         finally:
             if self._closed:
@@ -188,15 +209,28 @@ class Database:
             raise
         return connection
 
-    def _abandon(self, connection: asyncpg.Connection) -> None:
+    def _abandon(self, connection: asyncpg.Connection, *, slow: bool) -> None:
         """Let the request to cancel reach the server, or backends that wait for a lost replica would pile up."""
 
         async def close() -> None:
+            if slow and clock.now() - self._blockers_at > TIMEOUT_S:
+                await self._look_for_blockers()
             with contextlib.suppress(*_FAILURES):
                 async with asyncio.timeout(TIMEOUT_S):
                     await connection.close()
 
         self.in_background(close()).add_done_callback(lambda _: connection.terminate())
+
+    async def _look_for_blockers(self) -> None:
+        """While the abandoned call still waits. The next one that fails can then say what is in its way."""
+        self._blockers_at = clock.now()
+        with contextlib.suppress(*_FAILURES):
+            async with asyncio.timeout(_SLOW_S):
+                connection = await self._connect(self.url)
+                try:
+                    self._blockers = await connection.fetchval(_BLOCKERS) or ""
+                finally:
+                    connection.terminate()
 
     def _drop_idle(self) -> None:
         while self._idle:

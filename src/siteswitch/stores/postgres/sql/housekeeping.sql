@@ -12,6 +12,27 @@ BEGIN
     SET recurring = g.recurring OR again, added = now(), due = least(g.due, excluded.due);
 END $$;
 
+-- Requests and refusals age by a clock that cannot leap. It moves only by the small steps that housekeeping sees the wall
+-- clock take, so it can fall behind, and then they are kept for longer.
+CREATE SEQUENCE steady_ms;
+CREATE SEQUENCE wall_ms;
+ALTER TABLE requests ALTER added SET DEFAULT to_timestamp(coalesce(pg_sequence_last_value('steady_ms'), 0) / 1000.0);
+ALTER TABLE refusals ALTER added SET DEFAULT to_timestamp(coalesce(pg_sequence_last_value('steady_ms'), 0) / 1000.0);
+
+-- It needs the lock for housekeeping.
+CREATE FUNCTION tick() RETURNS timestamptz LANGUAGE plpgsql AS $$
+DECLARE
+    wall bigint := 1000 * extract(epoch FROM clock_timestamp());
+    step bigint := wall - (SELECT last_value FROM wall_ms);
+    steady bigint := last_value FROM steady_ms;
+BEGIN
+    IF step NOT BETWEEN 0 AND 1000 THEN
+        steady := setval('steady_ms', steady + CASE WHEN step BETWEEN 0 AND 10000 THEN step ELSE 0 END);
+        PERFORM setval('wall_ms', wall);
+    END IF;
+    RETURN to_timestamp(steady / 1000.0);
+END $$;
+
 -- A key's newest tombstone stays for good, so that a copy of the key's revisions carries its last delete.
 CREATE FUNCTION retire(deleted_through bigint, superseded_through bigint, keep integer, most integer)
 RETURNS integer LANGUAGE plpgsql AS $$
@@ -23,6 +44,7 @@ DECLARE
     removed integer := 0;
     of_deleted body_name[];
     of_superseded body_name[];
+    forgotten timestamptz;
 BEGIN
     PERFORM lock_housekeeping(), allow_changes();
     FOR due IN
@@ -62,10 +84,11 @@ BEGIN
     END LOOP;
     PERFORM discard(of_deleted, true), discard(of_superseded, false);
 
+    forgotten := tick() - interval '2 hours';
     DELETE FROM requests WHERE ctid = ANY (ARRAY(
-        SELECT ctid FROM requests WHERE added < now() - interval '2 hours' LIMIT 50000));
+        SELECT ctid FROM requests WHERE added < forgotten LIMIT 50000));
     DELETE FROM refusals WHERE ctid = ANY (ARRAY(
-        SELECT ctid FROM refusals WHERE added < now() - interval '2 hours' LIMIT 50000));
+        SELECT ctid FROM refusals WHERE added < forgotten LIMIT 50000));
     RETURN removed;
 END $$;
 

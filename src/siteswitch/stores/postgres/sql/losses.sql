@@ -1,5 +1,8 @@
 -- Lost writes: taking them out of the live rows, and letting go of them.
 
+-- Losses are kept for good, and reports and releases read only those that are not settled yet.
+CREATE INDEX ON losses (version) WHERE NOT released;
+
 -- This and `set_aside` need the keys' locks.
 CREATE FUNCTION rebuild_heads(keys bytea[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
