@@ -1,12 +1,11 @@
 """Removes five files and five pages' content at the standby, fails over, and times their lines in the report.
 
-Usage: python after_a_move.py FOLDER PAGES FILES [SHARDS]. It starts a lab there, and takes it down.
+Usage: python after_a_move.py FOLDER, on a running lab with preloaded keys. It rejoins the old site afterwards.
 """
 
 import asyncio
 import os
 import random
-import shutil
 import sys
 import time
 from collections import Counter
@@ -20,12 +19,14 @@ from siteswitch_lab import seed
 from siteswitch_lab.bench.usage import cpu_seconds
 from siteswitch_lab.lab import Lab
 
-folder, pages, files = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
-shards = int(sys.argv[4]) if sys.argv[4:] else 1
+lab = Lab(sys.argv[1])
+pages, files = lab.folder.plan.options.pages, lab.folder.plan.options.media
+old = lab.run("status")[1]["writer"]
+new = "west" if old == "east" else "east"
 
 
 async def remove(lab):
-    connected = connect(lab.config().places["west"], far=True)
+    connected = connect(lab.config().places[new], far=True)
     stores = Stores(connected)
     wanted = {"content": (seed.page_name, pages), "blobs": (seed.file_name, files)}
     for store, (name, count) in wanted.items():
@@ -35,27 +36,24 @@ async def remove(lab):
 
 
 def used(lab):
-    return Counter({node.name: cpu_seconds(lab.pid(node.name)) for node in lab.nodes("west")})
+    return Counter({node.name: cpu_seconds(lab.pid(node.name)) for node in lab.nodes(new)})
 
 
-began = time.monotonic()
-options = {"shards": shards, "bucket_per_shard": True} if shards > 1 else {}
-with Lab.up(folder, pages=pages, media=files, web=1, **options) as lab:
-    print(f"loaded in {time.monotonic() - began:.0f} s", flush=True)
-    lab.kill("east")
-    lost, before, began = asyncio.run(remove(lab)), used(lab), time.monotonic()
-    failover = lab.run("failover", "--to", "west")[1]
-    print(f"complete after {time.monotonic() - began:.1f} s", failover["counts"], flush=True)
-    listed = False
-    while time.monotonic() - began < 150:
-        report = lab.run("report")[1]
-        if report["total"] == lost and not listed:
-            listed = print(f"all {lost} listed after {time.monotonic() - began:.1f} s", flush=True) or True
-        if report.get("stores_verified"):
-            break
-    print(f"ended after {time.monotonic() - began:.1f} s", report["counts"], f"load {os.getloadavg()[0]:.0f}")
-    print("processor seconds", {name: round(value, 1) for name, value in (used(lab) - before).most_common(7)})
-    auditors = [psutil.Process(lab.pid(node.name)) for node in lab.nodes("west", "auditor")]
-    peaks = [int(Path(f"/proc/{one.pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10 for one in auditors]
-    print("the auditors' peak MiB", peaks)
-shutil.rmtree(f"{folder}/data")
+lab.kill(old)
+lost, before, began = asyncio.run(remove(lab)), used(lab), time.monotonic()
+failover = lab.run("failover", "--to", new)[1]
+print(f"complete after {time.monotonic() - began:.1f} s", failover["counts"], flush=True)
+listed = False
+while time.monotonic() - began < 150:
+    report = lab.run("report")[1]
+    if report["total"] == lost and not listed:
+        listed = print(f"all {lost} listed after {time.monotonic() - began:.1f} s", flush=True) or True
+    if report.get("stores_verified"):
+        break
+print(f"ended after {time.monotonic() - began:.1f} s", report["counts"], f"load {os.getloadavg()[0]:.0f}")
+print("processor seconds", {name: round(value, 1) for name, value in (used(lab) - before).most_common(7)})
+auditors = [psutil.Process(lab.pid(node.name)) for node in lab.nodes(new, "auditor")]
+peaks = [int(Path(f"/proc/{one.pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10 for one in auditors]
+print("the auditors' peak MiB", peaks)
+lab.start(old)
+print("rejoin", lab.run("rejoin", "--site", old)[1]["counts"])
