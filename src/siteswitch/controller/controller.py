@@ -7,7 +7,6 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import Any
 
-from siteswitch.auditor.strays import sift
 from siteswitch.controller import hooks, inspect
 from siteswitch.controller.check import check
 from siteswitch.controller.dispatch import perform
@@ -19,8 +18,10 @@ from siteswitch.network.calls import NotDelivered, Unreachable
 from siteswitch.operations import conflicts
 from siteswitch.operations.colleagues import CHANGES, Colleagues
 from siteswitch.operations.run import Ended, Run, notable
+from siteswitch.operations.scrubbing import keep_repairing_damage
 from siteswitch.operations.status import Observer
 from siteswitch.operations.survey import Survey
+from siteswitch.operations.verify import verify_failovers
 from siteswitch.protocol import cases, readiness
 from siteswitch.protocol.cases import AnyOrder, Finding, FindingState, Lagging, Operation, Problem, Status
 from siteswitch.protocol.keys import Key
@@ -28,7 +29,6 @@ from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.controllers import Changes, Start, Sync, Watch
 from siteswitch.protocol.messages.readiness import CheckIn, Guards, Process
-from siteswitch.protocol.messages.scrubbing import Digests, Sift
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist, repeat
@@ -58,6 +58,9 @@ class Controller:
             self._observer.start()
             self._colleagues.start()
             site.tasks.spawn(repeat("releasing stranded writes", self._release_if_leading, 2))
+            site.tasks.spawn(repeat("verifying the stores", self._verify_if_leading, 0.3))
+            mending = partial(keep_repairing_damage, site, self._repairing, self._colleagues.leads)
+            site.tasks.spawn(repeat("repairing damage", mending, 0))
             await repeat("looking for orphaned operations", self._orphans.take_over, 0.3)
         finally:
             site.tasks.cancel()
@@ -78,10 +81,6 @@ class Controller:
                 return await self._casebook.changes(cursor, CHANGES)
             case Sync():
                 return await self._colleagues.pull()
-            case Digests(store, objects):
-                return await self._site.stores.bodies[store].digests(objects)
-            case Sift(store, after, count):
-                return await sift(self._site.stores, store, after, count)
         raise Unreachable(f"a controller does not take {type(call).__name__}")
 
     # Starting and following.
@@ -137,6 +136,10 @@ class Controller:
 
     async def _watch_here(self, id_: str, revision: int, wait_s: float) -> Operation | None:
         if run := self._claimed(id_):
+            if run.operation.outcome and run.operation.stores_verified is False:  # Its record may have changed since.
+                with contextlib.suppress(*FAULTS):
+                    if (stored := await self._casebook.operation(id_)) and stored.stores_verified:
+                        return stored
             await run.changed.until(lambda: run.operation.revision > revision or run.operation.outcome, wait_s)
             return run.refresh()
         operation = await self._casebook.operation(id_)
@@ -200,6 +203,10 @@ class Controller:
         if self._colleagues.leads() and not self._repairing.locked():
             await release_settled(self._site, self._colleagues.exchange)
 
+    async def _verify_if_leading(self) -> None:
+        if self._colleagues.leads():
+            await verify_failovers(self._site, self._repairing)
+
     # Looking.
 
     async def status(self) -> Status:
@@ -233,7 +240,7 @@ class Controller:
                 await self._colleagues.pull()
         if operation == cases.DAMAGE:
             found: Operation | None = Operation(
-                operation, cases.Audit(), "the auditors", 0, outcome="done", complete=True
+                operation, cases.Audit(), "the auditors", 0, outcome="done", complete=True, stores_verified=True
             )
         elif operation:
             found = await self._casebook.operation(operation)

@@ -55,19 +55,3 @@ class Scrub(Call[Coverage]):
     audit: bool = False
     acting: bool = True
     cursor: str = ""
-
-
-class Digests(Call[list[bytes | None]]):
-    """The SHA-256 of each body as the callee's site stores it, or None where it has none."""
-
-    store: Literal["content", "blobs"]
-    objects: list[tuple[Key, Version]]
-
-
-class Sift(Call[tuple[str, int, list[tuple[Key, Version] | str]]]):
-    """Lists about `count` objects of the callee's site, behind a cursor. Returns the next cursor, which is empty at the
-    end, how many were listed, and those of them that the site's own rows do not claim."""
-
-    store: Literal["content", "blobs"]
-    after: str
-    count: int
