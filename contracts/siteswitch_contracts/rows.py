@@ -301,13 +301,20 @@ async def test_work_that_began_before_a_store_was_rewound_cannot_raise_its_mark(
     assert (await rows.record()).state("blobs", v(1)) == Verified(after.incarnation("blobs"), v(6))
 
 
-async def test_the_pulse_rises_only_from_where_the_caller_left_it(rows):
-    assert not await rows.pulse(v(1), v(2))
-    assert await rows.pulse(0, v(3))
-    assert await rows.pulse(v(1), v(2))
-    assert not await rows.pulse(v(4), v(9))
-    assert not await rows.pulse(v(4), v(9))
-    assert await rows.pulse(v(3), v(4))
+async def test_a_shard_reaches_no_floor_while_it_owes_rows_and_then_shows_its_incarnation(rows):
+    for lane in ("tombstones", "rows"):
+        await rows.advance(lane, None, 0, v(2))
+    life = (await rows.record()).life
+    await rows.admit(life + " earlier", v(9), v(9))
+    assert (await rows.heads([]))[0] == Floors(v(2), v(2))
+    await rows.admit(life, v(3), 0)
+    assert (await rows.heads([]))[0] == Floors(v(2), v(3))
+    await rows.admit(life, v(1), v(4))
+    await rows.advance("rows", None, 0, v(5))
+    assert (await rows.heads([]))[0] == Floors(0, 0)
+    await rows.advance("tombstones", None, 0, v(4))
+    assert (await rows.heads([]))[0] == Floors(v(4), v(5))
+    assert (await rows.record()).incarnations["rows"] == v(3)
 
 
 async def test_retiring_removes_what_is_deleted_or_superseded_and_no_more(rows):

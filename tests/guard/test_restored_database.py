@@ -3,7 +3,6 @@
 import asyncio
 import time
 
-import asyncpg
 import pytest
 
 from siteswitch import guard
@@ -38,17 +37,12 @@ async def test_a_put_whose_fate_never_reached_the_scribe_is_reported(lab, monkey
 
 
 @pytest.mark.long
-async def test_a_backup_that_has_the_last_pulse_serves_no_older_row(lab):
+async def test_a_backup_serves_no_older_row_while_the_auditors_are_down(lab):
     auditors = [node.name for node in lab.nodes("east", "auditor")]
-    [shard] = lab.config().site("east").rows
     async with guard.connect(lab.config(), "east") as east:
         await east.put("media", "Film", body=Payload(b"first"))
         lab.stall("rows")
         lab.kill(*auditors)
-        admin = await asyncpg.connect(shard.primary, password=shard.password.reveal())
-        async with admin.transaction():  # So the backup will pass every later pulse. The lock is `take_pulse`'s.
-            await admin.execute("SELECT pg_advisory_xact_lock(21335, -8), setval('siteswitch.pulse', 1::bigint << 62)")
-        await admin.close()
         await asyncio.to_thread(lab.snapshot, "east-rows-0")
         await asyncio.sleep(2)
         await east.put("media", "Film", body=Payload(b"second"))

@@ -148,7 +148,7 @@ async def restore_while_the_journal_stands_still(world, clients, faults, operato
     assert [finding.version for finding in await east.casebook.findings(DAMAGE, ["open"], limit=9)] == [put.version]
 
 
-def test_the_pulse_goes_on_while_the_scribe_is_cut_off():
+def test_a_put_that_commits_while_the_scribe_is_cut_off_is_reported():
     assert run_script(restore_while_the_journal_stands_still, Layout()).offences == []
 
 
@@ -258,25 +258,25 @@ async def resend_as_the_restored_rows_return(world, clients, faults, operator):
     first = await clients.write(put, "east")
     assert (await clients.write(replace(clients.new_put(FILE), deleted=True), "east")).outcome == "acknowledged"
     await clients.write(clients.new_put(PAGE), "east")
-    pulse, rows.pulse = rows.pulse, unreachable
+    admit, rows.admit = rows.admit, unreachable
     rows.restore(backup)
     assert (await clients.read(PAGE, "east")).outcome == "unavailable"
     assert (await clients.write(put, "east", resend=True)).outcome == "refused"
-    rows.pulse = pulse
+    rows.admit = admit
     world.start("east-auditor-0")
     await asyncio.sleep(5)
     assert (await clients.write(put, "east", resend=True)).version == first.version
     assert (await clients.read(FILE, "east")).outcome == "absent"
 
 
-def test_a_database_that_has_just_returned_is_not_believed_before_its_pulse_is_taken():
+def test_a_database_that_has_just_returned_is_not_believed_before_it_is_admitted():
     assert run_script(resend_as_the_restored_rows_return, Layout()).offences == []
 
 
-async def restore_to_the_last_pulse(scribe_dies, world, clients, faults, operator):
+async def restore_with_no_mark_fallen(scribe_dies, world, clients, faults, operator):
     rows = await stop_the_marks(world, clients, faults)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(rows, "pulse", unreachable)
+        patch.setattr(rows, "advance", unreachable)  # Or the scribe would raise the mark in the auditor's place.
         await asyncio.sleep(0.2)
         backup = copy.deepcopy(rows.tables)
         delete = replace(clients.new_put(FILE), deleted=True, idempotent=True)
@@ -298,8 +298,8 @@ async def restore_to_the_last_pulse(scribe_dies, world, clients, faults, operato
 
 
 @pytest.mark.parametrize("scribe_dies", [False, True])
-def test_a_database_that_has_its_last_pulse_must_also_have_the_commits_after_it(scribe_dies):
-    assert run_script(partial(restore_to_the_last_pulse, scribe_dies), Layout()).offences == []
+def test_a_database_that_has_its_marks_must_also_have_the_commits_above_them(scribe_dies):
+    assert run_script(partial(restore_with_no_mark_fallen, scribe_dies), Layout()).offences == []
 
 
 async def collect_rows_under_the_search(world, clients, faults, operator):
@@ -360,7 +360,7 @@ async def restore_to_before_the_move(move, world, clients, faults, operator):
     assert (await clients.write(clients.new_put(PAGE), "west")).outcome == "acknowledged"
     await asyncio.sleep(2)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(rows, "pulse", unreachable)
+        patch.setattr(rows, "admit", unreachable)
         await restore_west_and_expect_refusals(rows, backup, clients)
     world.start("west-auditor-0")
 
@@ -388,7 +388,7 @@ async def restore_to_an_aborted_switch(world, clients, faults, operator):
     assert (await clients.write(clients.new_put(FILE), "east")).outcome == "acknowledged"
     await asyncio.sleep(2)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(rows, "pulse", unreachable)
+        patch.setattr(rows, "admit", unreachable)
         patch.setattr(rows, "holds", unreachable)
         rows.restore(backups[0])
         await asyncio.sleep(1)
@@ -434,9 +434,9 @@ async def restore_to_the_opening(move, opened, world, clients, faults, operator)
     await asyncio.sleep(2)
     world.kill("west-auditor-0")
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(rows, "pulse" if opened else "fence", unreachable)
+        patch.setattr(rows, "admit" if opened else "fence", unreachable)
         assert (await operator.order(move)).outcome == "done"
-        await asyncio.sleep(5)  # The scribe raises the mark as far as it will.
+        await asyncio.sleep(5)
         backup = copy.deepcopy(rows.tables)
         assert backup.writable == opened
         if not opened:
@@ -444,13 +444,13 @@ async def restore_to_the_opening(move, opened, world, clients, faults, operator)
             await asyncio.sleep(1)
         assert (await clients.write(clients.new_put(PAGE), "west")).outcome == "acknowledged"
         await asyncio.sleep(3)
-        patch.setattr(rows, "pulse", unreachable)
+        patch.setattr(rows, "admit", unreachable)
         patch.setattr(rows, "holds", unreachable)
         await restore_west_and_expect_refusals(rows, backup, clients)
     world.start("west-auditor-0")
 
 
-@pytest.mark.parametrize("opened", [False, True], ids=["before the fence opens", "before the first pulse"])
+@pytest.mark.parametrize("opened", [False, True], ids=["before the fence opens", "once it has"])
 @pytest.mark.parametrize("move", [Switch("west"), Failover("west")], ids=["switch", "failover"])
 def test_a_backup_from_the_moment_of_the_opening_is_not_believed(move, opened):
     assert run_script(partial(restore_to_the_opening, move, opened), Layout(caches=0)).offences == []

@@ -652,67 +652,49 @@ async def test_a_cursor_from_before_a_restore_starts_again(make, east):
 
 
 async def test_no_mark_moves_for_work_from_before_a_restart(east):
-    before = await east.rows.life()
+    before = await life_of(east)
     assert await east.rows.advance("rows", 0, 0, 1, before)
     east.stop()
     await east.start()
-    after = await until(east.rows.life)
+    after = await life_of(east)
     assert not await east.rows.advance("rows", 0, 1, 3, before)
     assert await east.rows.advance("rows", 0, 1, 2, after)
     assert (await east.rows.marks())["rows"] == [2, 0]
 
 
-async def pulse(server, last, beat):
-    await until(server.rows.life)
-    return await server.rows.pulse(last, beat)
+async def life_of(server):
+    return (await until(server.rows.record)).life
 
 
-async def test_a_writer_that_has_restarted_reaches_no_floor_until_its_pulse_is_taken(east):
+async def test_a_shard_that_has_restarted_reaches_no_floor_until_it_is_admitted(east):
     rows, floors = east.rows, Floors(1, 1)
 
     async def restart():
         east.stop()
         await east.start()
-        await until(rows.life)
+        return await life_of(east)
 
     async def believed():
         [verdict] = await rows.commit([Write(revision())], floors)
-        return (await rows.heads([]))[0] == floors, verdict.committed
+        return (await rows.heads([]))[0] == floors, verdict.committed, (await rows.record()).admitted
 
     for lane in ("tombstones", "rows"):
         await rows.advance(lane, None, 0, 1)
+    searched = await restart()
+    await rows.install(2)
+    assert await believed() == (False, False, False)
+    life = await restart()
+    await rows.admit(searched, 1, 0)
+    assert await believed() == (False, False, False)
+    await rows.admit(life, 1, 0)
+    assert await believed() == (True, True, True)
+    await rows.fence(1, writable=False)
     await restart()
-    assert await believed() == (False, False)  # It has had no pulse yet, but its fence opened in another life.
-    searched = await rows.life()
-    assert await rows.pulse(0, 1, searched)
-    await restart()
-    assert not await rows.pulse(2, 3)
-    with pytest.raises(NotSent):
-        await rows.pulse(1, 2, searched)
-    assert await believed() == (False, False)
-    assert await rows.pulse(1, 2, await rows.life())
-    assert await believed() == (True, True)
-    await restart()
-    for epoch, writable in ((1, False), (2, True)):  # As the standby, and then after a switch.
-        await rows.fence(epoch, writable=writable)
-        assert (await rows.heads([]))[0] == floors
-
-
-async def test_the_pulse_tells_a_crash_from_an_old_disk(east, tmp_path):
-    assert await pulse(east, 0, 1)
-    east.stop()
-    east.copy_to(tmp_path / "old")
-    await east.start()
-    assert await pulse(east, 1, 2)
-    east.stop()
-    east.disk = tmp_path / "old"
-    await east.start()
-    assert not await pulse(east, 2, 3)
-    assert await pulse(east, 0, 3)
+    assert (await rows.heads([]))[0] == Floors(0, 0)  # As the standby too.
 
 
 @pytest.mark.parametrize("synchronous", [False, True])
-async def test_the_pulse_trusts_only_a_synchronous_replica_that_takes_over(make, east, synchronous):
+async def test_a_replica_that_takes_over_is_a_new_incarnation(make, east, synchronous):
     replica = await make.server("replica")
     replica.stop()
     east.stop()
@@ -728,14 +710,13 @@ async def test_the_pulse_trusts_only_a_synchronous_replica_that_takes_over(make,
     wanted = "sync" if synchronous else "async"
     await until(lambda: east.sql(f"SELECT true FROM pg_stat_replication WHERE sync_state = '{wanted}'"))
 
-    assert await pulse(east, 0, 1)
-    await until(lambda: replica.sql("SELECT last_value = 1 FROM pulse"))
+    await east.rows.admit(before := await life_of(east), 7, 0)
+    await until(lambda: replica.sql("SELECT true FROM store_states WHERE incarnation = 7"))
     east.stop()
     await replica.sql("SELECT pg_promote()")
     replica.rows = make.adapter(replica.port)
-    assert await pulse(replica, 1, 2) == synchronous
-    assert await pulse(replica, 0, 2)
-    assert await pulse(replica, 2, 3)
+    assert await life_of(replica) != before
+    assert not (await replica.rows.record()).admitted
 
 
 @pytest.mark.parametrize(("store", "again"), [("blobs", True), ("content", False)])

@@ -129,8 +129,9 @@ async def test_released_data_opens_whole_while_the_released_code_writes(empty, o
     await casebook.install()
     fresh = await shape(empty)
     assert fresh - upgraded == set(), "a change to a table, type or trigger needs a file in sql/migrations"
-    # Functions that only the released code calls stay.
-    assert {part for part in upgraded - fresh if not part.startswith("CREATE OR REPLACE FUNCTION")} == set()
+    # Functions that only the released code calls stay, and so do the sequences of its pulse.
+    left = {part for part in upgraded - fresh if not part.startswith("CREATE OR REPLACE FUNCTION")}
+    assert {part for part in left if "pulse" not in part} == set()
     await asyncio.gather(rows.close(), casebook.close(), database.close())
 
 
@@ -163,27 +164,15 @@ async def test_migrations_run_once_and_an_older_process_takes_nothing_back(empty
     await database.close()
 
 
-async def test_a_restarted_database_serves_nothing_without_a_pulse_whichever_release_opened_it(empty, released):
+async def test_a_released_scribe_cannot_make_a_restarted_shard_serve(empty, released):
     rows, database = PostgresRows(empty), Database(empty.primary, empty.password, "siteswitch")
-
-    async def old_scribe_opens(epoch):
-        command = [sys.executable, "-c", OLD_SCRIBE, empty.primary, empty.password.reveal(), str(epoch)]
-        await asyncio.to_thread(subprocess.run, command, env=released, check=True)
-
-    async def serves_in_a_new_life():
-        await database.fetch("CLUSTER marks USING marks_pkey")
-        return (await rows.heads([]))[0] == Floors(1, 1)
-
     await rows.install(2)
     for lane in ("tombstones", "rows"):
         await rows.advance(lane, None, 0, 1)
-    await rows.fence(1, writable=True)
-    await rows.pulse(0, 1)
-    assert not await serves_in_a_new_life()
-    await old_scribe_opens(2)
-    assert not await serves_in_a_new_life()
-    await rows.fence(3, writable=True)
-    await rows.pulse(0, 2)
-    await old_scribe_opens(2)  # It has yet to notice that it is out of office.
-    assert not await serves_in_a_new_life()
+    await database.fetch("CLUSTER marks USING marks_pkey")  # A new life.
+    command = [sys.executable, "-c", OLD_SCRIBE, empty.primary, empty.password.reveal(), "2"]
+    await asyncio.to_thread(subprocess.run, command, env=released, check=True)
+    assert (await rows.heads([]))[0] == Floors(0, 0)
+    await rows.admit((await rows.record()).life, 1, 0)
+    assert (await rows.heads([]))[0] == Floors(1, 1)
     await asyncio.gather(rows.close(), database.close())

@@ -21,6 +21,7 @@ from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping, StandAside, Trouble, Troubles
 from siteswitch.protocol.messages.scrubbing import Listing, Scrub, Suspect
 from siteswitch.protocol.messages.transfers import Fetch
+from siteswitch.replication import watch
 from siteswitch.replication.follower import Follower, run_cache_node
 from siteswitch.replication.source import Sender
 from siteswitch.replication.transactions import share_keys
@@ -49,11 +50,6 @@ class _Duty:
 def _duties(site: Site, lanes: list[Follower], scrubber: Scrubber) -> list[_Duty]:
     publisher, shards, caches = upkeep.Publisher(site), range(len(site.stores.rows)), range(len(site.stores.caches))
 
-    async def publish() -> None:
-        for index in caches:
-            site.tasks.spawn(publisher.note_cache(index))
-        await publisher.publish()
-
     return [
         *(_Duty(lane.name, lane.run, 0.1, stands_aside="copying" if lane.lane == "blobs" else "") for lane in lanes),
         *(_Duty(f"cache node {index}", partial(run_cache_node, site, index), 0.1) for index in caches),
@@ -64,8 +60,13 @@ def _duties(site: Site, lanes: list[Follower], scrubber: Scrubber) -> list[_Duty
             for store in site.stores.bodies
         ),
         *(_Duty(f"replication of shard {shard}", partial(upkeep.replicate, site, shard), 2) for shard in shards),
-        *(_Duty(f"{store} beacon", partial(upkeep.tend_beacon, site, store), 0.5) for store in site.stores.bodies),
-        _Duty("publishing watermarks", publish, 0.1),
+        *(
+            _Duty(f"watching {store} {cell.index}", watch.BodyWatch(site, cell, store).run, 0.2)
+            for cell in site.stores.cells
+            for store in cell.bodies
+        ),
+        *(_Duty(f"watching rows {cell.index}", partial(publisher.watch, cell), 0.1) for cell in site.stores.cells),
+        _Duty("publishing the floor", publisher.watch_caches, 0.1),
         _Duty("installing the schema", partial(upkeep.install, site), 2, while_fenced=True),
         _Duty("sharing the sealing keys", partial(share_keys, site), 2),
         _Duty("closing the fence", partial(upkeep.close_fence, site), 0.5, while_fenced=True),
@@ -93,7 +94,7 @@ class Auditor:
         self._heard_at = dict.fromkeys(site.config.places[site.name].auditors, clock.now())
         for stores in (site.stores, site.peer):
             stores.bodies.update(throttled(stores.bodies))
-        self._feed = Feed(site.journal, len(site.stores.rows) * site.config.slices)
+        self._feed = Feed(site.journal, len(site.stores.rows), site.config.slices)
         self._sender = Sender(site)
         parts = product(LANES, range(len(site.stores.rows)), range(site.config.slices))
         self._lanes = [Follower(site, self._feed, full_copy, *part) for part in parts]

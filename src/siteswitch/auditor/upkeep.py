@@ -1,20 +1,26 @@
-"""An auditor's duties besides the lanes: the schema and replication, watermarks, beacons and old revisions."""
+"""An auditor's duties besides the lanes: the schema and replication, watermarks and old revisions."""
 
-import asyncio
 import contextlib
 import logging
+import math
+from collections.abc import Sequence
 
-from siteswitch.config import BodyStore
+from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.messages.scribes import Marks
-from siteswitch.protocol.versions import Version, sequence_of, show
-from siteswitch.runtime.tasks import together
+from siteswitch.protocol.trust import Record
+from siteswitch.protocol.versions import sequence_of
+from siteswitch.replication import watch
+from siteswitch.runtime import clock
+from siteswitch.runtime.batcher import Batcher
 from siteswitch.site import Site
-from siteswitch.stores.base import Busy, StoreError
+from siteswitch.stores.base import StoreError
+from siteswitch.stores.cell import Cell
 
 log = logging.getLogger(__name__)
 _CACHE_GRACE = 200_000
 """How many versions a cache node may trail before readers go past it, so as to forget older deletes."""
 _BATCH = 2_000
+_QUIET_S = 0.3
 
 
 async def install(site: Site) -> None:
@@ -38,43 +44,38 @@ async def replicate(site: Site, shard: int) -> None:
 
 
 class Publisher:
-    """Tells the scribe this site's watermarks, and through it every reader which deletes it may forget."""
+    """Tells the scribe the watermarks of this auditor's cells, and through it readers which deletes they may forget."""
 
     def __init__(self, site: Site) -> None:
         self._site = site
         self._cache_marks = [0] * len(site.stores.caches)
+        self._caches_watched_at = self._published_at = -math.inf
+        self._reports = Batcher(site.tasks, self._publish, at_once=4, linger_s=0.005)
 
-    async def note_cache(self, index: int) -> None:
+    async def watch(self, cell: Cell) -> None:
+        await self._reports.submit((cell.index, await watch.admit(self._site, cell)))
+
+    async def watch_caches(self) -> None:
+        """Whoever does this also publishes the floor."""
+        self._caches_watched_at = clock.now()
+        for index in range(len(self._cache_marks)):
+            self._site.tasks.spawn(self._note_cache(index))
+        if clock.now() - self._published_at > _QUIET_S:
+            await self._reports.submit(None)
+
+    async def _note_cache(self, index: int) -> None:
         with contextlib.suppress(StoreError):
             self._cache_marks[index], _ = await self._site.stores.caches[index].get([])
 
-    async def publish(self) -> None:
-        marks = await self._site.checked_marks()
-        applied = marks["tombstones"]
+    async def _publish(self, reports: list[tuple[int, Record] | None]) -> Sequence[None]:
+        site, self._published_at = self._site, clock.now()
+        shards = {shard: {lane: min(record.marks[lane]) for lane in LANES} for shard, record in filter(None, reports)}
+        known = [*shards.values(), *[site.journal.state.sites[site.name].marks] * (len(shards) < len(site.stores.rows))]
+        marks = {lane: min(one.get(lane, 0) for one in known) for lane in LANES}
+        applied = marks["tombstones"] if clock.now() - self._caches_watched_at < 1 else 0
         close = [mark for mark in self._cache_marks if mark and sequence_of(applied) - sequence_of(mark) < _CACHE_GRACE]
-        await self._site.journal.amend(Marks(self._site.name, marks, min([applied, *close])))
-
-
-async def tend_beacon(site: Site, store: BodyStore) -> None:
-    """Keep the store's watermark inside the store, and take the lane back if the store turns out older than that.
-
-    It begins by undoing all that was checked since the last beacon, since a store that failed may have been restored.
-    One that says it is busy has not been, and could least afford to have that checked again.
-    """
-    bodies = site.stores.bodies[store]
-    expected: Version | None = None
-    while True:
-        with contextlib.suppress(Busy):
-            found = await bodies.beacon()
-            if expected is None or found < expected:
-                if expected is not None:
-                    log.warning("%s went back from %s to %s", store, show(expected), show(found))
-                await together(rows.rewind(store, found) for rows in site.stores.rows)
-            mark = max((await site.stores.marks())[store], 1)  # Above what an empty store answers.
-            expected = min(found, mark)  # The write may or may not land.
-            await bodies.set_beacon(mark)
-            expected = mark
-        await asyncio.sleep(1)
+        await site.journal.amend(Marks(site.name, marks, min([applied, *close]), shards))
+        return [None] * len(reports)
 
 
 async def retire(site: Site, shard: int) -> None:

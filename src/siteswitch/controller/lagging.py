@@ -11,10 +11,12 @@ from siteswitch.protocol.journal import DURABLE, Intent, Lane, Store
 from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.tips import Tips, newest, voting
 from siteswitch.protocol.versions import Version
+from siteswitch.replication import watch
 from siteswitch.replication.bodies import missing_bodies
 from siteswitch.replication.tombstones import objects_of
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
+from siteswitch.stores.base import StoreError
 from siteswitch.stores.sharded import Stores
 
 _MOST = 100_000
@@ -24,7 +26,9 @@ async def lagging(site: Site) -> Lagging:
     journal, stores = site.journal, site.stores
     # An acknowledged write is known to some keeper of any quorum. Most can be checked while they are being asked.
     survey = site.tasks.spawn(journal.survey())
-    marks, start = await stores.proven_marks(), journal.tip.start
+    marks, start = await watch.trusted_marks(site), journal.tip.start
+    if silent := [store for store in DURABLE if store not in marks]:
+        raise StoreError(f"{site.name}'s store for {silent[0]} does not answer")
     ledger = Ledger(max(start, min(marks[store] for store in DURABLE)))
     writes: list[LaggingWrite] = []
 

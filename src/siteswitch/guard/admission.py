@@ -45,7 +45,7 @@ class Admission:
         await self.admit([])
 
     def settle(self, version: Version, fate: Fate) -> None:
-        """If this never arrives, the scribe asks the database."""
+        """If this never arrives, or says `UNKNOWN`, the scribe asks the database."""
         self._fates.submit((version, fate))
 
     @contextmanager
@@ -68,7 +68,8 @@ class Admission:
         return sorted(self._scribes, key=lambda name: not state or name != state.scribe)
 
     async def settle_together(self, fates: list[tuple[Version, Fate]]) -> Sequence[None]:
-        self._tell_scribes(Settle(fates))
+        unanswered = tuple(version for version, fate in fates if fate == Fate.UNKNOWN)
+        self._tell_scribes(Settle([known for known in fates if known[1] != Fate.UNKNOWN], unanswered=unanswered))
         return [None] * len(fates)
 
     def _tell_scribes(self, call: Settle) -> None:

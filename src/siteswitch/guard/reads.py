@@ -173,7 +173,7 @@ class Reader:
                 node.shunned_until = clock.now() + _SHUN_S
         for _ in range(_ATTEMPTS):
             floors, head = await self._heads[self._stores.shard_index(key)].submit(key)
-            if floors.rows < holder.required.get("rows", 0) or floors.tombstones < holder.floor:
+            if floors.rows < holder.rows_floor(self._stores.shard_index(key)) or floors.tombstones < holder.floor:
                 continue
             judged = holder.judge(key, head.version)
             row, body = await self._load(head, with_body) if judged == "live" else (CachedRow(head), None)

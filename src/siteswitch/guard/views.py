@@ -43,7 +43,7 @@ class Viewer:
 
     async def _check(self, askers: list[None]) -> Sequence[View]:
         site, holder, tables = self._site, self._holder, self._site.stores.tables()
-        state, floors = holder.state, Floors(holder.floor, holder.required.get("rows", 0))
+        state, floors = holder.state, Floors(holder.floor, holder.rows_floor(0))
         assert state and tables
         # A transaction's delete is acknowledged only once every holder knows its fate. A lone one may be sooner.
         deletes = [
@@ -67,6 +67,6 @@ class Viewer:
             if clock.now() > deadline or standing.unfilled:
                 raise Unavailable(problem)
             await asyncio.sleep(0.01)
-        era = f"{state.operation}.{state.promoted:d}.{state.sites[site.name].required.get('rows', 0)}"
+        era = f"{state.operation}.{state.promoted:d}.{state.sites[site.name].rolled_back}"
         unsure = {delete.key[0]: secrets.token_hex(8) for delete in unapplied}
         return [View(era, (standing.tokens or {}) | unsure)] * len(askers)

@@ -126,6 +126,7 @@ class Writer:
             await self._refuse(version, deleted)
             raise _refusal(Result.FENCED) from error
         except StoreError as error:
+            self.admission.settle(version, Fate.UNKNOWN)
             raise OutcomeUnknown("The database did not say whether the write was committed.") from error
         if verdict.committed:
             self.admission.settle(version, Fate.COMMITTED)
@@ -135,21 +136,21 @@ class Writer:
             return receipt
         await self._refuse(version, deleted)
         if verdict.result == Result.DUPLICATE:
+            if not deleted:  # Its first try may have been given up as unanswered, and is acknowledged now.
+                self.admission.settle(verdict.version, Fate.COMMITTED)
             return await self._acknowledge(write, max(version, verdict.version), Receipt(verdict.version))
         if verdict.result != Result.FENCED:
             raise _refusal(verdict.result)
         return None
 
-    def floors(self) -> Floors:
-        """Restored rows get their idempotency keys back from the lane for tombstones, so a write waits for it too."""
-        holder = self._holder
-        distrusted = holder.state.sites[self._site.name].required.get("rows", 0) if holder.state else 0
-        return Floors(max(holder.floor, distrusted), holder.required.get("rows", 0))
+    def floors(self, shard: int = 0) -> Floors:
+        return Floors(self._holder.floor, self._holder.rows_floor(shard))
 
     async def _preview(self, write: Write) -> Verdict:
         await self.admission.expect()
         try:
-            verdict = await self._stores.shard(write.revision.key).preview(write, self.floors())
+            cell = self._stores.cell(write.revision.key)
+            verdict = await cell.rows.preview(write, self.floors(cell.index))
         except StoreError as error:
             raise _refusal(Result.FENCED) from error
         if verdict.result in _REFUSALS:
@@ -169,7 +170,7 @@ class Writer:
     async def _commit(self, rows: Rows, writes: list[Write]) -> list[Verdict]:
         if self._holder.state is None:  # Without the floors, a database that has gone backwards would pass.
             return [Verdict(Result.FENCED)] * len(writes)
-        return await rows.commit(writes, self.floors())
+        return await rows.commit(writes, self.floors(self._stores.shard_index(writes[0].revision.key)))
 
     async def _refuse(self, version: Version, deleted: bool) -> None:
         self.admission.settle(version, Fate.REFUSED)

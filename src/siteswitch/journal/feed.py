@@ -27,8 +27,8 @@ class _Read:
 
 
 class Feed:
-    def __init__(self, journal: Journal, parts: int) -> None:
-        self._journal, self._parts = journal, parts
+    def __init__(self, journal: Journal, shards: int, slices: int) -> None:
+        self._journal, self._shards, self._parts = journal, shards, shards * slices
         self._start: Version = 0
         self._recent: deque[_Read] = deque()
         self._changed = Signal()
@@ -38,7 +38,7 @@ class Feed:
         try:
             async for batch in self._journal.follow(ledger := Ledger(self._start), pace_s=PACE_S):
                 if ledger.read > batch.since:
-                    self._recent.append(_Read(ledger.read, self.split(batch)))
+                    self._recent.append(_Read(ledger.read, self.split(batch, ledger)))
                     while sequence_of(ledger.read) - sequence_of(self._recent[0].end) > _KEPT_VERSIONS:
                         self._recent.popleft()
                     self._changed.notify()
@@ -52,8 +52,8 @@ class Feed:
         It ends if the shared reader fails, or leaves the caller far behind.
         """
         async for batch in self._journal.follow(ledger := Ledger(mark), pace_s=PACE_S):
-            yield self.split(batch)[part]
-            mark = max(mark, batch.through)
+            yield (own := self.split(batch, ledger)[part])
+            mark = max(mark, own.through)
             if self._can_join(mark, ledger.read):
                 break
         recent, read = self._recent, ledger.read
@@ -77,9 +77,13 @@ class Feed:
             and epoch_of(read) == epoch_of(recent[-1].end)
         )
 
-    def split(self, batch: Batch) -> list[Batch]:
-        parts = [replace(batch, committed=[], refused=[], losses=[], transactions=[]) for _ in range(self._parts)]
-        parts[0].transactions = batch.transactions
+    def split(self, batch: Batch, ledger: Ledger) -> list[Batch]:
+        """The ledger has just read the batch. One shard's open intents do not hold back another's watermarks."""
+        through = ledger.through_by_shard(self._shards)
+        parts = [
+            replace(batch, committed=[], refused=[], losses=[], through=through[part % self._shards])
+            for part in range(self._parts)
+        ]
         for intent in batch.committed:
             parts[key_hash(intent.key) % self._parts].committed.append(intent)
         for intent in batch.refused:

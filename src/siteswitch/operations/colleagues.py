@@ -23,7 +23,7 @@ class Colleagues:
         """When each controller last answered, and what operations it was running."""
         self._pulling = asyncio.Lock()
         self._cursor = ""
-        self._distrusted: Version | None = None
+        self._distrusted: Version = 0
 
     def start(self) -> None:
         for place in self._site.config.places.values():
@@ -68,7 +68,7 @@ class Colleagues:
     async def pull(self) -> None:
         async with self._pulling:
             # Our own copy has lost what we pulled if the database has gone backwards since.
-            if (distrusted := self._site.journal.state.sites[self._site.name].required.get("rows")) != self._distrusted:
+            if (distrusted := self._site.journal.state.sites[self._site.name].rolled_back) != self._distrusted:
                 self._cursor, self._distrusted = "", distrusted
             while True:
                 cursor, operations, findings = await self.call_peer(Changes(self._cursor), 10.0)

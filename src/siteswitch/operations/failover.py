@@ -16,6 +16,7 @@ from siteswitch.protocol.messages.moves import Progress, Seize
 from siteswitch.protocol.messages.scribes import Reported
 from siteswitch.protocol.tips import remembering
 from siteswitch.recovery.report.window import WindowReader
+from siteswitch.replication import watch
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist, repeat
 from siteswitch.runtime.tasks import together
@@ -30,7 +31,7 @@ async def failover(run: Run, order: cases.Failover, observer: Observer) -> Ended
     site, operation = run.site, run.operation
     if not run.resumed:
         run.step(cases.CHECK)
-        site.tasks.spawn(site.stores.proven_marks())  # The stores connect while the keepers answer.
+        site.tasks.spawn(watch.look_at_all(site))  # The stores connect while the keepers answer.
         await _check_failover(run, order)
         if order.dry_run:
             return await _rehearse(run, order, observer)

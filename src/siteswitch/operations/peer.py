@@ -9,8 +9,8 @@ from siteswitch.operations.run import Run, counted
 from siteswitch.protocol.cases import CHECK, REPAIR, SAVE
 from siteswitch.protocol.journal import LANES, Lane, whole_through
 from siteswitch.protocol.messages.auditors import Troubles
-from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.versions import Version, sequence_of
+from siteswitch.replication import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
@@ -33,17 +33,9 @@ async def usable_peer(run: Run, standings: tuple[str, ...] = ("member",)) -> Sto
             await persist(run.colleagues.exchange, UNREACHABLE_S)  # Its controller may only be restarting.
             # It must have set aside every write that is known lost, or one would be taken for never committed.
             await await_peer(run, site.journal.tip.last, lanes=("tombstones",))
-            if not await _has_its_pulses(site):
-                version = await site.journal.amend(Distrust(site.peer_name, "rows"))
-                await await_peer(run, version, lanes=("tombstones",))
+            await together(watch.admitted(site, cell) for cell in site.peer.cells)
             return site.peer
     return None
-
-
-async def _has_its_pulses(site: Site) -> bool:
-    """A backup from while the other site's watermarks stood still has those, but not its scribe's last pulse."""
-    pulses = site.journal.state.sites[site.peer_name].pulses
-    return all(await together(site.peer.rows[shard].pulse(last, 0) for shard, last in pulses.items()))
 
 
 async def await_peer(run: Run, version: Version, lanes: tuple[Lane, ...] = _DURABLE, *, patient: bool = False) -> None:
@@ -119,7 +111,7 @@ async def _behind(site: Site, version: Version, lanes: tuple[Lane, ...]) -> dict
         # A store that came back empty may not have been noticed yet.
         for name in (name for name in site.peer.bodies if name in lanes):
             try:
-                marks[name] = await site.peer.bodies[name].beacon()
+                marks[name] = min(await together(watch.stored_mark(cell, name) for cell in site.peer.cells))
             except StoreError:
                 marks[name] = 0
     return {lane: mark for lane, mark in marks.items() if mark < version}

@@ -6,13 +6,15 @@ So the cost follows the lag, not the size of the stores, and running it again gi
 
 from functools import partial
 
-from siteswitch.config import BodyStore
+from msgspec.structs import replace
+
 from siteswitch.operations.crew import Crew
 from siteswitch.operations.run import Run
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import DURABLE, PendingFailover
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages.scribes import Lose
+from siteswitch.recovery.report.closing import close_window
 from siteswitch.recovery.report.window import PAGE, WindowReader, passes
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import batches
@@ -27,9 +29,18 @@ _DEADLINE_S = 240.0
 async def write_report(run: Run, failover: PendingFailover, reader: WindowReader) -> str:
     """Returns what the report cannot know, if anything."""
     site, deadline = run.site, clock.now() + _DEADLINE_S - run.refresh().seconds
-    parts, through = passes(failover), site.journal.tip.last
     run.step("report")
-    lives = await persist(site.stores.lives, _DEADLINE_S)
+    while True:
+        records = await persist(lambda: together(cell.rows.record() for cell in site.stores.cells), _DEADLINE_S)
+        doubt = await _report_since(run, failover, reader, deadline)
+        since, unknown = await close_window(site, failover, records, deadline)
+        if since is None:
+            return doubt or unknown
+        failover = replace(failover, since=since)
+
+
+async def _report_since(run: Run, failover: PendingFailover, reader: WindowReader, deadline: float) -> str:
+    site, parts, through = run.site, passes(failover), run.site.journal.tip.last
     checked = unchecked = 0
     crew = Crew(site)
     mustered = site.tasks.spawn(crew.muster())
@@ -58,19 +69,9 @@ async def write_report(run: Run, failover: PendingFailover, reader: WindowReader
         for moot in batches(window.moot, PAGE):
             await persist(partial(site.journal.amend, Lose(site.name, list(moot))), _DEADLINE_S)
 
-    async def move_mark(store: BodyStore) -> None:
-        bodies = site.stores.bodies.get(store)
-        if failover.since < site.journal.state.sites[site.name].required.get(store, 0):
-            return  # It lacks more than these findings say, and is to be checked in full.
-        await site.stores.advance(store, failover.since, failover.opened, lives)
-        if bodies and not unchecked and await bodies.beacon() < failover.opened:
-            await bodies.set_beacon(failover.opened)
-
     for part in range(parts):
         await report_on(part)
     unfinished = await persist(lambda: _check_tables(site, failover.operation), _DEADLINE_S)
-    # From here on the findings, not the watermarks, stand for what is missing.
-    await together([move_mark("content"), move_mark("blobs")])
     late = f"a store did not answer, so {unchecked:,} keys are listed as maybe lost unchecked" if unchecked else ""
     doubt = failover.doubt or await persist(partial(_check_rows, site, failover), _DEADLINE_S)
     return "; ".join(filter(None, [doubt, unfinished, late]))

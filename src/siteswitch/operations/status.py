@@ -16,11 +16,12 @@ from siteswitch.operations.run import notable
 from siteswitch.operations.survey import Survey
 from siteswitch.protocol import quorum
 from siteswitch.protocol.cases import Operation, SiteStatus, Status, StoreLag
-from siteswitch.protocol.journal import DURABLE, HOLED, STORES, Intent, Lane, State, Store
+from siteswitch.protocol.journal import DURABLE, STORES, Intent, Lane, State, Store, whole_through
 from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.readiness import Verdict, sentences
 from siteswitch.protocol.tips import newest
 from siteswitch.protocol.versions import Version, sequence_of
+from siteswitch.replication import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import repeat
@@ -99,6 +100,8 @@ class Observer:
         """What each site's adopted tables and buckets were last known to lack."""
         self._troubles: dict[str, str] = {}
         """Why a watermark of each site stands still."""
+        self._lost_track: dict[str, set[Store]] = {}
+        """Each site's stores that have lost a part, as far as their databases last said."""
         self._own_marks: tuple[float, dict[Lane, Version]] = (-_SILENT_S, {})
 
     def start(self) -> None:
@@ -115,6 +118,10 @@ class Observer:
             self._flaws[name] = await self._site.stores_of(name).flaw()
 
     async def _read_trouble(self, name: str) -> None:
+        if whole_through(self._marks(name)) < self._journal.tip.start and self._colleagues.reachable(name):
+            with contextlib.suppress(*FAULTS):
+                looks = await together(watch.look(self._site, cell) for cell in self._site.stores_of(name).cells)
+                self._lost_track[name] = {store for cell in looks for store in cell if cell[store].lost_track}
         stuck = self._colleagues.reachable(name) and any(self.stuck(name, store) for store in STORES)
         self._troubles[name] = await why_stuck(self._site, name) if stuck else ""
 
@@ -228,7 +235,7 @@ class Observer:
             for store in STORES:
                 if marks.get(store, 0) >= journal.tip.start:
                     result.stores[store] = self._backlogs[name][store].lag(latest, now_ms)
-                elif marks.get(store) == HOLED:
+                elif store in self._lost_track.get(name, ()):
                     result.note = f"it has lost some of its {store}, and is copying them back"
                 else:
                     result.note = f"its first copy of {store} is not finished"

@@ -172,15 +172,15 @@ class Ballot:
         stayed = state.writer == site and (state.promoted or bool(state.failover and state.failover.stayed))
         since, theirs = whole_through(state.sites[site].marks), state.sites[peer]
         overcollected = theirs.overcollected or state.sites[site].standing != "member" or bool(self.doubt)
-        pulses = state.pulses if state.writer == peer and state.pulses else theirs.pulses
+        wrote_until = base if state.writer == peer and state.promoted else theirs.wrote_until
+        theirs = replace(theirs, standing="fenced", overcollected=overcollected, wrote_until=wrote_until)
         return replace(
             state,
             writer=site,
             cause="failover",
             operation=operation,
-            sites={**state.sites, peer: replace(theirs, standing="fenced", overcollected=overcollected, pulses=pulses)},
+            sites={**state.sites, peer: theirs},
             failover=PendingFailover(operation, state.opened, self.doubt, since=since, stayed=stayed),
-            pulses=state.pulses if stayed else state.sites[site].pulses,
             voids=(*state.voids, (base, state.opened)) if self.doubt else state.voids,
         )
 

@@ -23,8 +23,6 @@ DURABLE = STORES[:3]
 Lane = Literal["tombstones", "rows", "content", "blobs", "cache"]
 """A watermark's name. At a mark of M, every intent up to M is settled, and that lane's work for it is done."""
 LANES: tuple[Lane, ...] = ("tombstones", *STORES)
-HOLED: Version = 2
-"""The mark of a body store that was whole and has lost a part. It is as void as the 0 or 1 of an empty store."""
 
 
 def whole_through(marks: dict[Lane, Version]) -> Version:
@@ -123,6 +121,16 @@ class PendingFailover(Struct, frozen=True):
     """The writer did not change, so its own database can say how each open intent ended."""
 
 
+class Incarnation(Struct, frozen=True, array_like=True):
+    """A shard's database has restarted, failed over locally or been restored."""
+
+    life: str
+    announced: Version
+    """Readers ignore the shard's earlier incarnations from this entry on. Older intents may have committed in those."""
+    owed: Version = 0
+    """If it has gone backwards, the mark at which it is whole again."""
+
+
 class SiteState(Struct, frozen=True):
     standing: Literal["member", "fenced", "rejoining", "abandoned"] = "member"
     """A failover leaves the old site fenced. Only a member serves reads."""
@@ -133,16 +141,28 @@ class SiteState(Struct, frozen=True):
     floor: Version = 0
     """Readers remember the deletes above this, and trust a store only if it has applied those up to it."""
     required: dict[str, Version] = field(default_factory=dict)
-    """Higher marks that readers demand of `rows`, or of cache node `cache-N`, after it missed something."""
+    """By `cache-N`, the mark that readers demand of a cache node that missed something. By body store, the version
+    below which it must be checked in full. Journals of release 0.3.0 may also have one for the `rows` of all shards."""
     overcollected: bool = False
     """It may have dropped what its lost writes replaced: the site that took over had been given up on, or restored."""
-    pulses: dict[int, Version] = field(default_factory=dict)
-    """The state's `pulses` when a failover took the writes from it, until its rows are next distrusted."""
+    incarnations: dict[int, Incarnation] = field(default_factory=dict)
+    """By shard, until the site's marks have passed them. From then on those tell an earlier incarnation apart."""
+    last_rollback: Version = 0
+    wrote_until: Version = 0
+    """When it last stopped being the writer. Its databases held every commit up to here."""
+
+    @property
+    def rolled_back(self) -> Version:
+        """When any of its databases was last found to have gone backwards, or 0."""
+        return max(self.last_rollback, self.required.get("rows", 0))
+
+    def owed(self, shard: int) -> Version:
+        return max(self.incarnations[shard].owed if shard in self.incarnations else 0, self.required.get("rows", 0))
 
     @property
     def rows_floor(self) -> Version:
-        """Rows whose mark is below this have gone backwards, and are not yet whole again."""
-        return max(self.marks.get("rows", 0), self.required.get("rows", 0))
+        """If the lowest shard's mark is below this, some rows have gone backwards and are not yet whole again."""
+        return max(self.marks.get("rows", 0), self.rolled_back)
 
 
 class State(Struct, frozen=True):
@@ -164,8 +184,6 @@ class State(Struct, frozen=True):
     """How many there have ever been."""
     voids: tuple[tuple[Version, Version], ...] = ()
     """Open ranges of versions that a site may have used alone, unknown to the failover that followed."""
-    pulses: dict[int, Version] = field(default_factory=dict)
-    """By shard, a number that the writer's database has stored. One that lacks it has gone backwards."""
 
     @property
     def epoch(self) -> int:

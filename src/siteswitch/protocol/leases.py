@@ -146,7 +146,12 @@ class Holder:
         self.floor: Version = ORIGIN
         """Deletes up to here are forgotten, so a store may be used only if it has applied them."""
         self.required: dict[str, Version] = {}
+        self._incarnations: dict[int, Version] = {}
         self.serves_until = 0.0
+
+    def rows_floor(self, shard: int) -> Version:
+        """A database whose `Floors.rows` is below this has gone backwards, or is an earlier incarnation."""
+        return max(self.required.get("rows", 0), self._incarnations.get(shard, 0))
 
     def accept(self, keeper: str, lease: Grant, asked_at: float) -> Entry:
         """Returns the deletes and fates that were new, under a version at or above those of their own entries."""
@@ -155,6 +160,8 @@ class Holder:
         self.floor = max(self.floor, site.floor, lease.since if lease.since > self.safe else 0)
         for store, mark in (*site.required.items(), ("rows", site.marks.get("rows", 0))):
             self.required[store] = max(self.required.get(store, 0), mark)
+        for shard, news in site.incarnations.items():
+            self._incarnations[shard] = max(self._incarnations.get(shard, 0), news.announced, news.owed)
         for delete in lease.deletes:
             if delete.version > self.floor and delete.version not in self._deletes:
                 self._deletes[delete.version] = delete

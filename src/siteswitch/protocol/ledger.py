@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from siteswitch.protocol.journal import UNCONFIRMED, Entry, Fate, Intent, Loss, State
+from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.transactions import Carried, left_out
 from siteswitch.protocol.versions import Version
 
@@ -43,6 +44,15 @@ class Ledger:
         other = copy.copy(self)
         other.open, other._pieces = dict(self.open), dict(self._pieces)
         return other
+
+    def through_by_shard(self, shards: int) -> list[Version]:
+        """`Batch.through` for each shard, which only its own open intents hold back."""
+        through = [self.read] * shards
+        for intent in reversed(self.open.values()):
+            # Adopted tables lie in the first shard, whatever their keys.
+            for shard in {key_hash(intent.key) % shards, *((0,) if intent.part else ())}:
+                through[shard] = intent.version - 1
+        return through
 
     def feed(self, entries: Iterable[Entry]) -> Batch:
         batch = Batch(since=self.read)

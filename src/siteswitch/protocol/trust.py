@@ -11,8 +11,8 @@ the watermark in another.
 from msgspec import Struct
 from msgspec.structs import replace
 
-from siteswitch.protocol.journal import Lane, Store
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.journal import Lane, State, Store
+from siteswitch.protocol.versions import ORIGIN, Version
 
 
 class Empty(Struct, frozen=True, tag=True):
@@ -88,6 +88,20 @@ class Record(Struct, frozen=True):
         return Copying(incarnation) if mark else Empty(incarnation)
 
 
+def has_fallen(record: Record, state: State, site: str, shard: int) -> bool:
+    """The shard is below a mark that it had reported, and the journal does not know. `state` must be the older."""
+    published = state.sites[site]
+    return min(record.marks["rows"]) < published.marks.get("rows", 0) >= published.owed(shard)
+
+
+def is_admitted(record: Record, state: State, site: str, shard: int) -> bool:
+    """The database and the journal agree on which incarnation this is, and on what it owes."""
+    news, stored = state.sites[site].incarnations.get(shard), record.incarnations["rows"]
+    wiped = bool(state.intents) and not stored and record.mark("rows") < ORIGIN
+    unstamped = bool(news and (stored < news.announced or record.owed["rows"] < news.owed))
+    return record.admitted and not (wiped or unstamped or has_fallen(record, state, site, shard))
+
+
 def recorded_through(state: StoreState) -> Version:
     """How far the store was verified when it was last heard from. It may have lost any of that since."""
     return state.through if isinstance(state, Verified | RolledBack) else 0
@@ -119,3 +133,13 @@ class Trust(Struct, frozen=True):
     @property
     def through(self) -> Version | None:
         return trusted_through(self.state, self.seen)
+
+    @property
+    def lost_track(self) -> bool:
+        """It was whole, and nothing but a full check can say what it lacks now."""
+        return isinstance(self.state, RolledBack) and not self.state.through
+
+    def continues(self, earlier: "Trust") -> bool:
+        """Whether what was found in the store since the earlier look is still there."""
+        same = self.state.incarnation == earlier.state.incarnation
+        return same and self.through is not None and self.through >= (earlier.through or 0)

@@ -1,8 +1,8 @@
 """The lanes: each follows the journal from its own watermark, does its work, and moves the watermark up.
 
 A lane keeps nothing that matters in memory, so two auditors may run the same one, and one may die at any point. A mark
-is stored beside the data that it speaks for, and moves only from where the lane found it, and in the same life of the
-database. So a store that may have gone backwards stops its lane, which then starts again from the stored mark.
+is stored beside the data that it speaks for, and moves only from where the lane found it, and in the same incarnation
+of the store. So a store that may have gone backwards stops its lane, which starts again from the stored mark.
 
 So that a failure costs little, a backlog is done in steps, oldest first, and the mark is stored after each. Steps
 shrink after a failure, which brings the mark right up to a write that always fails.
@@ -21,6 +21,7 @@ from siteswitch.protocol.journal import Intent, Lane
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.versions import Version, epoch_of, show
+from siteswitch.replication import watch
 from siteswitch.replication.ensure import BACKLOG, ensure, rest_s
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
 from siteswitch.replication.transactions import apply_transactions
@@ -84,11 +85,11 @@ class Follower:
         site, rows, lane = self._site, self._rows, self.lane
         await asyncio.sleep(self._rest_s)
         try:
-            await site.checked_marks()
-            life, self._mark = await rows.life(), (await rows.marks())[lane][self._slice]
+            record = await watch.admitted(site, site.stores.cells[self._shard])
+            self._mark = record.marks[lane][self._slice]
             if self._mark != self._collected[0] or clock.now() - self._collected[1] > _REREAD_S:
                 try:
-                    return await self._follow(life)
+                    return await self._follow(record.incarnation(lane))
                 except Collected:
                     self._collected = self._mark, clock.now()
             self._stop_going_ahead()
@@ -99,7 +100,7 @@ class Follower:
             self._failure, self._rest_s = str(error) or repr(error), min(2 * self._rest_s + PACE_S, _MOST_REST_S)
             raise
 
-    async def _follow(self, life: str) -> None:
+    async def _follow(self, incarnation: str) -> None:
         site, lane = self._site, self.lane
         began, skipped_to = site.journal.tip.last, 0
         waiting: list[Intent] = []
@@ -125,7 +126,7 @@ class Follower:
                     skipped_to = site.journal.tip.last
                     site.tasks.spawn(self._rows.follow(site.peer.rows[self._shard], from_now=True))
                 done = waiting[0].version - 1 if waiting else batch.through
-                if not await self._advance(min(batch.through, done), life):
+                if not await self._advance(min(batch.through, done), incarnation):
                     return
                 if not due:
                     break
@@ -144,9 +145,9 @@ class Follower:
         # The state may be older than the batch, so it speaks only for its own epoch.
         return [intent for intent in intents if intent.version < began or epoch_of(intent.version) != state.epoch]
 
-    async def _advance(self, to: Version, life: str) -> bool:
+    async def _advance(self, to: Version, incarnation: str) -> bool:
         if to > self._mark:
-            if not await self._rows.advance(self.lane, self._slice, self._mark, to, life):
+            if not await self._rows.advance(self.lane, self._slice, self._mark, to, incarnation):
                 return False
             self._mark, self._moved_at, self._failure, self._rest_s = to, clock.now(), "", self._rest_s / 2
         return True
@@ -205,8 +206,8 @@ class Follower:
                     if len(part) > 1:
                         await copy(batch, part, math.ceil(len(part) / _SHRINKING))
 
-        async for batch in site.journal.follow(Ledger(past), pace_s=10 * PACE_S):
-            await copy(batch, self._concerns(self._feed.split(batch)[self._part], 0), _MOST_STEP)
+        async for batch in site.journal.follow(ledger := Ledger(past), pace_s=10 * PACE_S):
+            await copy(batch, self._concerns(self._feed.split(batch, ledger)[self._part], 0), _MOST_STEP)
 
     def _stop_going_ahead(self) -> None:
         if self._ahead:

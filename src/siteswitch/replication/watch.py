@@ -10,25 +10,30 @@ import logging
 from collections.abc import Iterable, Mapping
 
 from siteswitch.config import BodyStore
-from siteswitch.protocol.journal import Store
+from siteswitch.protocol.journal import Lane, Store
+from siteswitch.protocol.messages.scribes import Announce
 from siteswitch.protocol.trust import (
     Record,
     RolledBack,
     Seen,
     Silent,
     Trust,
+    has_fallen,
+    is_admitted,
     observe,
     recorded_through,
 )
 from siteswitch.protocol.versions import ORIGIN, Version, show
+from siteswitch.replication.commits import CommitSearch
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import Busy, StoreError
 from siteswitch.stores.cell import Cell
 
 log = logging.getLogger(__name__)
-WATCH_S = 0.5
+WATCH_S = 1.0
 _ANSWER_S = 1.0
+_CLEARED_S = 5.0
 
 
 async def look(site: Site, cell: Cell, timeout_s: float = _ANSWER_S) -> dict[Store, Trust]:
@@ -37,19 +42,75 @@ async def look(site: Site, cell: Cell, timeout_s: float = _ANSWER_S) -> dict[Sto
     async def ask(store: BodyStore) -> Seen | Silent:
         with contextlib.suppress(StoreError, TimeoutError):
             async with asyncio.timeout(timeout_s):
-                return Seen(await _stored_mark(cell, store))
+                return Seen(await stored_mark(cell, store))
         return Silent()
 
-    record, start = await cell.rows.record(), site.journal.tip.start
-    seen: dict[Store, Seen | Silent] = {"rows": Seen(record.mark("rows"))}
-    seen.update(zip(cell.bodies, await together(map(ask, cell.bodies)), strict=True))
-    return {store: Trust(record.state(store, start), said) for store, said in seen.items()}
+    state = site.journal.state
+    record, answers = await asyncio.gather(cell.rows.record(), together(map(ask, cell.bodies)))
+    checked = is_admitted(record, state, _site_of(site, cell), cell.index)
+    seen: dict[Store, Seen | Silent] = {"rows": Seen(record.mark("rows")) if checked else Silent()}
+    seen.update(zip(cell.bodies, answers, strict=True))
+    return {store: Trust(record.state(store, site.journal.tip.start), said) for store, said in seen.items()}
+
+
+async def look_at_all(site: Site, timeout_s: float = _ANSWER_S) -> list[dict[Store, Trust]]:
+    return await together(look(site, cell, timeout_s) for cell in site.stores.cells)
 
 
 def lowest(cells: Iterable[Mapping[Store, Trust]], store: Store) -> Version | None:
     """How far that store is trusted in all these cells. None if any is unknown."""
     marks = [cell[store].through for cell in cells]
     return None if None in marks else min(mark for mark in marks if mark is not None)
+
+
+async def trusted_marks(site: Site, looks: list[dict[Store, Trust]] | None = None) -> dict[Lane, Version]:
+    """The lowest of the site's cells. A store that is silent in any has none."""
+    looks, marks = looks or await look_at_all(site), await site.stores.marks()
+    trusted: dict[Lane, Version | None] = {store: lowest(looks, store) for store in site.stores.bodies}
+    if lowest(looks, "rows") is None:
+        trusted |= {"rows": None, "tombstones": None}
+    return {lane: mark for lane, mark in {**marks, **trusted}.items() if mark is not None}
+
+
+async def admitted(site: Site, cell: Cell) -> Record:
+    """For work that relies on the database. It raises until `admit` has seen what evidence there is."""
+    state = site.journal.state
+    if not is_admitted(record := await cell.rows.record(), state, _site_of(site, cell), cell.index):
+        raise StoreError(f"the database of shard {cell.index + 1} has restarted, and has not been checked yet")
+    return record
+
+
+async def admit(site: Site, cell: Cell) -> Record:
+    """Check a database that is in a new life, tell every reader of it, and only then let it serve.
+
+    If it has gone backwards it still serves nothing, until the followers have made it whole.
+    """
+    journal = site.journal
+    while True:
+        state = journal.state
+        if is_admitted(record := await cell.rows.record(), state, site.name, cell.index):
+            return record
+        search = CommitSearch(site, cell, record)
+        # The scribe settles none of the shard's intents until it has heard this first verdict.
+        gone_back = has_fallen(record, state, site.name, cell.index) or await search.lacks_any(journal.tip.safe)
+        version = await journal.amend(Announce(site.name, cell.index, record.life, gone_back))
+        if not gone_back and (gone_back := await search.lacks_any(version, open_too=True)):
+            version = await journal.amend(Announce(site.name, cell.index, record.life, gone_back))
+        if gone_back:
+            log.warning("the database of shard %d has gone backwards", cell.index + 1)
+        await together([journal.await_cleared(version, journal.state.voters, _CLEARED_S), journal.survey()])
+        if (news := journal.state.sites[site.name].incarnations.get(cell.index)) and journal.tip.last >= version:
+            await cell.rows.admit(news.life, news.announced, news.owed)
+
+
+async def verify_commits(site: Site, cell: Cell) -> Record:
+    """Raise the writer's mark for rows with no follower's help. A backup from while it stood still would pass."""
+    record = await admit(site, cell)
+    search, since = CommitSearch(site, cell, record), min(record.marks["rows"])
+    if since < max(record.owed["rows"], site.journal.tip.start) or await search.lacks_any(site.journal.tip.safe):
+        return record
+    await cell.rows.advance("rows", None, since, search.through, record.life)
+    return await admitted(site, cell)
 
 
 async def report_loss(site: Site, cell: Cell, store: BodyStore) -> None:
@@ -74,7 +135,7 @@ async def finish_copy(cell: Cell, store: Store, incarnation: str, through: Versi
 
 async def vouch(cell: Cell, store: BodyStore, incarnation: str, since: Version, through: Version) -> bool:
     """Every write between these versions has its body here, or a finding. False if the store went back meanwhile."""
-    stored = await _stored_mark(cell, store)
+    stored = await stored_mark(cell, store)
     if stored < since or not await cell.rows.advance(store, None, since, through, incarnation):
         return False
     if stored < through:
@@ -82,12 +143,16 @@ async def vouch(cell: Cell, store: BodyStore, incarnation: str, since: Version, 
     return True
 
 
+def _site_of(site: Site, cell: Cell) -> str:
+    return site.name if cell.rows is site.stores.cells[cell.index].rows else site.peer_name
+
+
 def _name(cell: Cell) -> str:
     return f"-shard-{cell.index + 1}"
 
 
-async def _stored_mark(cell: Cell, store: BodyStore) -> Version:
-    """Until the cell has its own, the one that a bulk load leaves for all cells counts."""
+async def stored_mark(cell: Cell, store: BodyStore) -> Version:
+    """The watermark inside the store. Until the cell has its own, that of a bulk load for all cells counts."""
     return await cell.bodies[store].beacon(_name(cell)) or await cell.bodies[store].beacon()
 
 
@@ -117,7 +182,7 @@ class BodyWatch:
     async def _check(self) -> None:
         cell, store = self._cell, self._store
         record, start = await cell.rows.record(), self._site.journal.tip.start
-        found, mark = await _stored_mark(cell, store), record.mark(store)
+        found, mark = await stored_mark(cell, store), record.mark(store)
         if await self._took_back(record, found, start):
             self._expected, self._watched_in = found, record.life
             return

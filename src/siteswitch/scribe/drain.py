@@ -10,10 +10,12 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 from siteswitch.config import BodyStore
-from siteswitch.protocol.journal import Intent, Lane
+from siteswitch.protocol.journal import Intent, Lane, Store
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.auditors import StandAside
+from siteswitch.protocol.trust import Trust
 from siteswitch.protocol.versions import Version
+from siteswitch.replication import watch
 from siteswitch.replication.ensure import ensure
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
 from siteswitch.replication.transactions import apply_transactions
@@ -42,10 +44,10 @@ async def clear_the_way(site: Site, tasks: Tasks, *, keep_copying: bool) -> None
 
 
 class Drain:
-    def __init__(self, site: Site, lives: list[str], marks: dict[Lane, Version], tasks: Tasks) -> None:
+    def __init__(self, site: Site, looks: list[dict[Store, Trust]], marks: dict[Lane, Version], tasks: Tasks) -> None:
         self._site, self._marks, self._tasks = site, marks, tasks
-        self.lives = lives
-        """Of the databases, from before the marks were read. The proof holds only for these."""
+        self.looks = looks
+        """At each cell's stores, before the drain began. The proof holds only for those incarnations."""
         self._changed = Signal()
         self._in_order = asyncio.Lock()
         self._pending: dict[int, Batch] = {}
@@ -74,6 +76,15 @@ class Drain:
         self._wanted = version
         self._changed.notify()
         return await self._changed.until(reached, timeout_s)
+
+    async def doubt(self, timeout_s: float) -> str:
+        """Why what has been checked may not be here any more."""
+        for before, now in zip(self.looks, await watch.look_at_all(self._site, timeout_s), strict=True):
+            for store, trust in now.items():
+                if not trust.continues(before[store]):
+                    name = "database" if store == "rows" else f"store for {store}"
+                    return f"{self._site.name}'s {name} has restarted, and may have lost writes that had been checked"
+        return ""
 
     def take_slowest(self) -> dict[str, float]:
         slowest, self._slowest_s = self._slowest_s, {}

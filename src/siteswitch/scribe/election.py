@@ -7,6 +7,7 @@ from siteswitch.protocol.journal import Entry, whole_through
 from siteswitch.protocol.messages.keepers import Append, Appended, Peek, Promise
 from siteswitch.protocol.tips import newest
 from siteswitch.protocol.versions import Version
+from siteswitch.replication import watch
 from siteswitch.scribe.bridging import bridge, highest_epoch, newest_safe
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
@@ -48,7 +49,10 @@ async def look(site: Site, mandate: Mandate) -> Ballot:
 async def _check_kept(site: Site, ballot: Ballot) -> None:
     """The journal is not kept for a site that was given up on, so it may have moved on since the controller looked."""
     abandoned = ballot.seen.writer != site.name and ballot.seen.sites[site.name].standing == "abandoned"
-    if abandoned and whole_through(await site.stores.proven_marks()) < newest(ballot.tips).start:
+    if (
+        abandoned
+        and whole_through(await site.stores.marks() | await watch.trusted_marks(site)) < newest(ballot.tips).start
+    ):
         raise Refusal(f"{site.name} was given up on, and has no whole copy until it has rejoined")
 
 

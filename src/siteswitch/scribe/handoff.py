@@ -18,12 +18,13 @@ from siteswitch.protocol.election import opening_version
 from siteswitch.protocol.journal import State, whole_through
 from siteswitch.protocol.messages.moves import Handoff, Inquire, Yield
 from siteswitch.protocol.versions import sequence_of
+from siteswitch.replication import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
-from siteswitch.runtime.tasks import Tasks
+from siteswitch.runtime.tasks import Tasks, together
 from siteswitch.scribe.drain import Drain, clear_the_way
 from siteswitch.scribe.move import Move
-from siteswitch.scribe.promotion import settle
+from siteswitch.scribe.settling import settle
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 
@@ -76,7 +77,10 @@ async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[T
     tasks = Tasks()
     try:
         move.step(cases.DRAIN)
-        drain = await _drain_while_writing(site, order, move, tasks)
+        until = clock.now() + order.drain_timeout_s
+        while doubt := await (drain := await _drain_while_writing(site, order, move, tasks, until)).doubt(_HUNG_S):
+            log.warning("draining again: %s", doubt)
+            tasks.cancel()
         state = _unchanged(site, order)
         await site.network.call(state.scribe, Inquire(""), 3.0)  # Connect now, not inside the pause.
         if move.cancelled:
@@ -100,9 +104,9 @@ async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[T
                 raise GaveUp("a failover was ordered")
         if not drain.whole_at(final.version):
             raise GaveUp(f"{_laggards(drain)} did not catch up within the allowed pause")
-        flaw, lives = await asyncio.gather(site.stores.flaw(), site.stores.lives())
-        if lives != drain.lives:
-            raise GaveUp(f"{site.name}'s database has restarted, and may have lost rows that had been checked")
+        flaw, doubt = await asyncio.gather(site.stores.flaw(), drain.doubt(max(deadline - clock.now(), _GRACE_S)))
+        if doubt:
+            raise GaveUp(doubt)
         if flaw:
             raise GaveUp(f"at {site.name}, {flaw}")
     finally:
@@ -112,9 +116,9 @@ async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[T
     assert final.state
     opened = opening_version(state.epoch + 1, final.version)
     changes = {"writer": site.name, "scribe": scribe, "cause": "switch", "operation": move.progress.operation}
-    term = Term(site, final, replace(final.state, opened=opened, pulses={}, **changes))
+    sites = final.state.sites | {state.writer: replace(final.state.sites[state.writer], wrote_until=final.version)}
+    term = Term(site, final, replace(final.state, opened=opened, sites=sites, **changes))
     term.inherit(())
-    term.lives = dict(enumerate(lives))
     term.opening()
     term.start()
     return term, drain.failed_caches
@@ -129,7 +133,7 @@ def _unchanged(site: Site, order: Switch) -> State:
     return state
 
 
-async def _drain_while_writing(site: Site, order: Switch, move: Move, tasks: Tasks) -> Drain:
+async def _drain_while_writing(site: Site, order: Switch, move: Move, tasks: Tasks, until: float) -> Drain:
     """Go round until a round is quick, or has stopped getting quicker and fits the pause."""
     began, drain, last_round_s = clock.now(), None, None
 
@@ -140,15 +144,20 @@ async def _drain_while_writing(site: Site, order: Switch, move: Move, tasks: Tas
         unheard_s = tip.silent_s + (tip.elapsed_ms - state.sites[state.writer].reported_ms) / 1000
         if min(unheard_s, clock.now() - began) > _HUNG_S:
             raise GaveUp(f"{state.writer}'s database has not been heard from for {_HUNG_S:g} s")
-        if clock.now() - began > order.drain_timeout_s:
+        if clock.now() > until:
             raise GaveUp(f"{_laggards(drain)} did not catch up within {order.drain_timeout_s:g} s")
 
     # A large backlog is left to the auditors, who share it among them, for as long as they make headway.
     best, moved_at = 0, clock.now()
     tasks.spawn(clear_the_way(site, tasks, keep_copying=True))
     while drain is None:
+        check()
         with contextlib.suppress(*FAULTS):
-            lives, marks = await site.stores.lives(), await site.stores.proven_marks()
+            looks = await watch.look_at_all(site)
+            if watch.lowest(looks, "rows") is None:  # Its auditors may be down.
+                async with asyncio.timeout(_HEIR_SILENT_S):
+                    await together(watch.admit(site, cell) for cell in site.stores.cells)
+            marks = await watch.trusted_marks(site, looks)
             mark = whole_through(marks)
             if mark > best:
                 best, moved_at = mark, clock.now()
@@ -156,9 +165,8 @@ async def _drain_while_writing(site: Site, order: Switch, move: Move, tasks: Tas
             silent = site.journal.tip.elapsed_ms - site.journal.state.sites[site.name].reported_ms > 2000
             few = move.progress.behind < _AUDITORS_BACKLOG or clock.now() - moved_at > (4 if silent else _HUNG_S)
             if few and mark >= site.journal.tip.start:
-                drain = Drain(site, lives, marks, tasks)
+                drain = Drain(site, looks, marks, tasks)
                 break
-        check()
         await asyncio.sleep(0.05)
     hopeless_rounds = 0
     while True:

@@ -1,7 +1,6 @@
 """What a scribe does while its term lasts: ready the site, admit intents, settle the abandoned, amend the state."""
 
 import math
-from functools import partial
 
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
@@ -9,6 +8,7 @@ from siteswitch.protocol.leases import LEASE_S
 from siteswitch.protocol.messages.scribes import (
     Admitted,
     Amend,
+    Announce,
     Carry,
     Conclude,
     Confirm,
@@ -24,9 +24,10 @@ from siteswitch.protocol.messages.scribes import (
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist, repeat
-from siteswitch.runtime.tasks import Signal, together
-from siteswitch.scribe.promotion import Promotion, settle, take_up
-from siteswitch.scribe.pulse import PULSE_S, lacks_a_commit, take_pulse
+from siteswitch.runtime.tasks import Signal
+from siteswitch.scribe.promotion import Promotion, take_up
+from siteswitch.scribe.settling import settle
+from siteswitch.scribe.shards import Watermarks, announce
 from siteswitch.scribe.term import Deposed, Term
 from siteswitch.scribe.transactions import carry_on
 from siteswitch.site import Site
@@ -34,7 +35,6 @@ from siteswitch.site import Site
 _SAFE_WAIT_S = 2.0
 _MAX_OPEN = 50_000
 _ABANDONED_S = 3.0
-_AUDITORS_S = 1.0
 _SLOWEST_ROWS_PER_S = 5_000
 
 
@@ -43,6 +43,7 @@ class Office:
         self._site, self.term, self._changed = site, term, changed
         self._ready = False
         self.yielded = False
+        self._watermarks = Watermarks(site, term)
         self._storing: dict[Version, float] = {}
         """When the writer of each large body last said that it was still at work."""
         # Readers may still hold leases from the voters before, which a quorum of the new ones need not include.
@@ -61,53 +62,30 @@ class Office:
 
     async def _serve(self, failed_caches: set[str]) -> None:
         site, term = self._site, self.term
-        drained = list(term.lives.values())
         if not term.state.promoted:
             failed_caches = await persist(lambda: Promotion(site, term).run(), math.inf)
         if failed_caches:
             version = max(term.distrust(site.name, name) for name in failed_caches)
             await term.make_safe(version, math.inf)
             await site.journal.await_cleared(version, term.state.voters, math.inf)
-        term.tasks.spawn(repeat("opening the fence", self._open_fence, 0.5))
         for shard in range(len(site.stores.rows)):
-            term.tasks.spawn(repeat("taking a database's pulse", partial(take_pulse, site, term, shard), PULSE_S))
-        term.tasks.spawn(persist(partial(self._raise_floor, drained), math.inf))
+            self._open_fence(shard)
+        term.tasks.spawn(repeat("looking for unwatched shards", self._watermarks.stand_in, 0.1))
         self._ready = True
         self._changed.notify()
         await persist(lambda: take_up(site, term), math.inf)
         await repeat("settling abandoned intents", self._settle_abandoned, 0.25)
 
-    async def _raise_floor(self, drained: list[str]) -> None:
-        """A backup from when this site was fenced is believed with no pulse, so its mark must give it away, even
-        if the auditors are down. `drained` has the lives in which a switch has just found every row."""
-        site, term = self._site, self.term
-        if drained:
-            await term.make_safe(term.state.opened)
-            await site.stores.advance("rows", 0, term.state.opened, drained)
-        await term.changed.until(lambda: len(term.lives) == len(site.stores.rows), math.inf)  # Each search raises it.
-        await self._publish_floor()
-        # The mark may have got that far before the fence opened, so it must rise once more.
-        await self._open_fence()
-        opened = term.last.version
-        await term.changed.until(lambda: term.state.settled > opened, math.inf)
-        if not await term.changed.until(lambda: term.state.sites[site.name].rows_floor > opened, _AUDITORS_S):
-            # A shard that lacks one is in a new life by now, and its pulse deals with that.
-            await together(lacks_a_commit(site, term, shard, life) for shard, life in term.lives.items())
-            await self._publish_floor()
+    def _open_fence(self, shard: int) -> None:
+        async def attempt() -> None:
+            if not self.yielded:
+                await self._site.stores.rows[shard].fence(self.term.state.epoch, writable=True)
 
-    async def _publish_floor(self) -> None:
-        site, term = self._site, self.term
-        mark, published = (await site.stores.marks())["rows"], term.state.sites[site.name].marks
-        if mark > published.get("rows", 0):
-            term.amend_site(site.name, marks=published | {"rows": mark})
-
-    async def _open_fence(self) -> None:
-        """Again and again, since a database that was restored comes back with an older fence."""
-        if not self.yielded:
-            await self._site.stores.fence(self.term.state.epoch, writable=True)
+        self.term.tasks.spawn(persist(attempt, math.inf))
 
     def hear(self, call: Settle) -> None:
         self._storing |= dict.fromkeys(call.storing, clock.now())
+        self.term.unanswered.update(version for version in call.unanswered if version in self.term.open)
         self.term.decide(call.fates)
 
     async def _settle_abandoned(self) -> None:
@@ -123,6 +101,7 @@ class Office:
             intent
             for intent, since in term.open.values()
             if now - since > _ABANDONED_S + work_s(intent)
+            or intent.version in term.unanswered
             or now - self._storing.get(intent.version, now) > _ABANDONED_S
         ]
         await settle(self._site, term, abandoned)
@@ -162,10 +141,12 @@ class Office:
         if self.yielded or term.stalled:
             return None
         match call:
-            case Marks(site, marks, floor):
-                return term.amend_site(
-                    site, marks=marks, reported_ms=term.last.elapsed_ms, floor=max(floor, state.sites[site].floor)
-                )
+            case Marks():
+                return self._watermarks.hear(call)
+            case Announce(site, shard):
+                version = announce(term, call)
+                if site == state.writer and self._ready:
+                    self._open_fence(shard)  # A database that was restored comes back with an older fence.
             case Distrust(site, store):
                 version = term.distrust(site, store)
             case Lose(_, losses):

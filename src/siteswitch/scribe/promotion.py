@@ -4,7 +4,7 @@ It is all safe to repeat, since a scribe that dies part way leaves the next one 
 """
 
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 
 from msgspec.structs import replace
 
@@ -13,44 +13,16 @@ from siteswitch.protocol.journal import Fate, Intent, Loss, whole_through
 from siteswitch.protocol.keys import Key, Result, Revision, Write
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.versions import Version
+from siteswitch.replication import watch
 from siteswitch.replication.rows import missing_rows
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
 from siteswitch.replication.transactions import apply_transactions
 from siteswitch.runtime.tasks import each, each_streamed, together
-from siteswitch.scribe.pulse import take_pulse
+from siteswitch.scribe.settling import settle
 from siteswitch.scribe.term import Term
-from siteswitch.scribe.transactions import list_left_out
 from siteswitch.site import Site
 from siteswitch.stores.base import Floors, StoreError
 from siteswitch.stores.sharded import cache_name
-
-
-async def settle(site: Site, term: Term, intents: Sequence[Intent]) -> None:
-    """Decide intents that their writers have abandoned, in a way that blocks a late commit."""
-    if not intents:
-        return
-    published = term.state.sites[site.name]
-    found = await site.stores.by_shard(intents, lambda i: i.key, lambda rows, p: rows.settle([i.version for i in p]))
-    committed = set().union(*found)
-    # A database that has gone backwards may have forgotten a commit, so it cannot prove a refusal. The auditors will
-    # fetch such a row from the other site, or report it lost.
-    silent = {site.stores.shard_index(intent.key) for intent in intents if intent.version not in committed}
-    await together(take_pulse(site, term, shard) for shard in sorted(silent))
-    marks = [min(shard["rows"]) for shard in await together(rows.marks() for rows in site.stores.rows)]
-    fallen = min(marks) < published.marks.get("rows", 0)
-    # The site's mark is its lowest shard's, so while one is being restored, only this shows that another went back.
-    required = term.state.sites[site.name].required.get("rows", 0)
-
-    def fate(intent: Intent) -> Fate:
-        if intent.version in committed:
-            return Fate.COMMITTED
-        forgetful = fallen or marks[site.stores.shard_index(intent.key)] < required
-        return Fate.PRESUMED if forgetful or intent.version < required else Fate.REFUSED
-
-    transactions, before = [intent for intent, _ in term.open.values() if intent.names], term.order.left_out_through
-    term.decide((intent.version, fate(intent)) for intent in intents)
-    if term.order.left_out_through > before and term.state.promoted:
-        await list_left_out(site, transactions)
 
 
 async def take_up(site: Site, term: Term) -> None:
@@ -90,7 +62,9 @@ class Promotion:
     async def run(self) -> set[str]:
         """Returns the cache nodes that could not be reached."""
         site, term, stores = self._site, self._term, self._site.stores
-        lives, marks = await stores.lives(), await stores.proven_marks()
+        lives = [record.life for record in await together(watch.admit(site, cell) for cell in stores.cells)]
+        # A silent body store does not hold up the writes. The report waits for it, and looks further back if need be.
+        marks = await stores.marks() | await watch.trusted_marks(site)
         self._arrived = marks["rows"]
         if self._arrived < term.state.sites[site.name].rows_floor:
             term.amend_site(site.peer_name, overcollected=True)  # It trusted marks that these rows have gone back on.

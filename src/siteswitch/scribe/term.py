@@ -44,8 +44,8 @@ class Term:
         self.order = Order()
         self.inherited: Version | None = state.settled
         """Until earlier epochs' open intents are in `open`, the settled mark stays here."""
-        self.lives: dict[int, str] = {}
-        """By shard, the life in which it was last searched for the journal's commits."""
+        self.unanswered: set[Version] = set()
+        """The open intents that their writers have given up without acknowledging them."""
         self.safe: Version = 0
         self.held: dict[str, Version] = {}
         self.ended = False
@@ -156,6 +156,7 @@ class Term:
 
     def _record_fate(self, version: Version, fate: Fate) -> None:
         self._records.fates.append((version, fate))
+        self.unanswered.discard(version)
         if self.open.pop(version)[0].deleted:
             # Readers need only know that it is applied.
             self._delete_fates.append((version, Fate.COMMITTED if fate == Fate.PRESUMED else fate))
@@ -182,8 +183,7 @@ class Term:
 
     def distrust(self, site: str, store: str) -> Version:
         before = self.state.sites[site]
-        pulses = {} if store == "rows" else before.pulses
-        return self.amend_site(site, urgent=True, required={**before.required, store: self._next}, pulses=pulses)
+        return self.amend_site(site, urgent=True, required={**before.required, store: self._next})
 
     # Entries.
 

@@ -8,10 +8,7 @@ from siteswitch.config import BodyStore, Config
 from siteswitch.journal.client import Journal
 from siteswitch.network.calls import Network
 from siteswitch.protocol.election import Candidate, Mandate
-from siteswitch.protocol.journal import Lane
-from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.tips import Tips
-from siteswitch.protocol.versions import Version
 from siteswitch.runtime.breaker import Breaker
 from siteswitch.runtime.tasks import Tasks
 from siteswitch.site.pacing import Pacer
@@ -57,12 +54,3 @@ class Site:
 
     def stores_of(self, site: str) -> Stores:
         return self.stores if site == self.name else self.peer
-
-    async def checked_marks(self) -> dict[Lane, Version]:
-        """The marks. If the rows have gone backwards, readers are first told to wait until they are whole again."""
-        published = self.journal.state.sites[self.name]
-        marks = await self.stores.marks()
-        if marks["rows"] < published.marks.get("rows", 0) >= published.required.get("rows", 0):
-            version = await self.journal.amend(Distrust(self.name, "rows"))
-            await self.journal.await_cleared(version, self.journal.state.voters, 5.0)
-        return marks

@@ -64,7 +64,8 @@ async def try_read(stores: Stores, part: Part, site: SiteState | None) -> None:
     key = trial_key(stores, "siteswitch", cell.index)
     if part.store == "rows":
         floors, _ = await cell.rows.heads([key])
-        if site and (floors.tombstones < site.floor or floors.rows < site.rows_floor):
+        least = max(site.marks.get("rows", 0), site.owed(cell.index)) if site else 0
+        if site and (floors.tombstones < site.floor or floors.rows < least):
             raise StoreError("its rows have gone backwards, or are still being copied, and are not yet whole")
     elif part.store != "cache":
         await cell.bodies[part.store].get((key, 0))

@@ -162,16 +162,11 @@ class Rows(Protocol):
     async def marks(self) -> dict[Lane, list[Version]]:
         """Each lane's marks, by slice."""
 
-    async def life(self) -> str:
-        """It changes whenever the shard may have lost something: at a restart, a local failover or a restore."""
+    async def admit(self, life: str, announced: Version, owed: Version) -> None:
+        """If the shard is still in that `Record.life`, admit it, and raise its incarnation and what it owes.
 
-    async def pulse(self, last: Version, beat: Version, life: str = "") -> bool:
-        """Durably raise the shard's pulse to `beat`. False, with no change, if it is below `last`, or if a replica that
-        commits did not wait for has taken over since. A `last` of 0 always succeeds. Raises `NotSent` if the shard is
-        no longer in the `life` that is given.
-
-        While its fence is open, a shard whose `life` has changed since a pulse, or since the fence was last closed, has
-        `Floors` of 0 until a pulse succeeds.
+        `install` admits a new shard. In any later life it has `Floors` of 0 until it is admitted, and so it has while
+        its marks are below what it owes. Otherwise `Floors.rows` is at least its incarnation.
         """
 
     async def record(self) -> Record:

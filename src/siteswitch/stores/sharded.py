@@ -1,7 +1,6 @@
 """A site's stores as one, with each batch split over the shards and the cache nodes."""
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, TypeVar
 
@@ -124,11 +123,12 @@ class Stores:
         return all(await regardless(rows.fence(epoch, writable=writable) for rows in self.rows))
 
     async def lives(self) -> list[str]:
-        return await together(rows.life() for rows in self.rows)
+        return [record.life for record in await together(rows.record() for rows in self.rows)]
 
     async def warm_up(self) -> None:
         """Open the connections that a burst of work will need, while there is something else to wait for."""
-        calls = [self.proven_marks(), self.casebook.operations(0), *(self.marks() for _ in range(_CONNECTIONS))]
+        probes = (bodies.beacon() for bodies in self.bodies.values())
+        calls = [*probes, self.casebook.operations(0), *(self.marks() for _ in range(_CONNECTIONS))]
         await asyncio.gather(*calls, return_exceptions=True)
 
     async def advance(self, lane: Lane, since: Version, to: Version, lives: Sequence[str]) -> None:
@@ -156,12 +156,3 @@ class Stores:
     async def marks(self) -> dict[Lane, Version]:
         shards = await together(rows.marks() for rows in self.rows)
         return {lane: min(min(marks[lane]) for marks in shards) for lane in LANES}
-
-    async def proven_marks(self) -> dict[Lane, Version]:
-        """The marks, less whatever a body store has lost since without its auditors noticing yet."""
-        marks = await self.marks()
-        for name, bodies in self.bodies.items():
-            with contextlib.suppress(StoreError, TimeoutError):
-                async with asyncio.timeout(1):
-                    marks[name] = min(marks[name], await bodies.beacon())
-        return marks

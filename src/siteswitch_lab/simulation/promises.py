@@ -229,6 +229,8 @@ class Promises:
                 yield "true_report", f"{said}, though it arrived"
             elif line.operation == cases.DAMAGE and line.version in reported:
                 yield "true_report", f"{said}, though a failover had reported it"
+            elif (line.operation, line.finding) == (cases.DAMAGE, "maybe_lost"):
+                continue  # It is listed as its database restarts, and the same site writes on in the same epoch.
             elif any(line.version < other and epoch_of(other) == epoch_of(line.version) for other in in_its_epoch):
                 yield "true_report", f"{said}, though its own site had replaced it with a write that arrived"
 
@@ -236,7 +238,7 @@ class Promises:
         """It would stop the site for a while, and turn the writes in flight into findings."""
         state = self._world.state()
         for name, site in self._world.storage.sites.items():
-            if state and "rows" in state.sites[name].required and not any(rows.restores for rows in site.rows):
+            if state and state.sites[name].rolled_back and not any(rows.restores for rows in site.rows):
                 yield "true_report", f"{name}'s rows were distrusted, though they never went back"
 
     def _fresh(self, read: Read) -> Offences:

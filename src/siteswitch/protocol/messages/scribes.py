@@ -37,6 +37,8 @@ class Settle(Call[None]):
     fates: list[tuple[Version, Fate]]
     storing: tuple[Version, ...] = ()
     """Writes whose large bodies are still being stored. One that was named here is given up once it no longer is."""
+    unanswered: tuple[Version, ...] = ()
+    """Writes whose commits got no answer. Their writers have acknowledged none of them, and never will."""
 
 
 class Amend(Call[Version | None]):
@@ -48,10 +50,20 @@ class Amend(Call[Version | None]):
 class Marks(Amend):
     marks: dict[Lane, Version]
     floor: Version
+    shards: dict[int, dict[Lane, Version]] | None = None
+    """Those that the caller watches. Without this, `marks` stands for every shard."""
+
+
+class Announce(Amend):
+    """The shard's database is in this life. Saying so twice changes nothing."""
+
+    shard: int
+    life: str
+    gone_back: bool
 
 
 class Distrust(Amend):
-    """Readers must not use this store until it has caught up with the present."""
+    """Nobody may rely on this cache node or body store until it has caught up with the present."""
 
     store: str
 

@@ -92,8 +92,8 @@ async def _settle(means: Means, case: _Case, losses: dict[Version, Loss], replay
 
     def never_committed() -> bool:
         """If the old site's rows are intact, a write that is not among them never committed. It may be this site."""
-        required = max(either.required.get("rows", 0) for either in site.journal.state.sites.values())
-        presumed = finding.operation == DAMAGE or ((loss := losses.get(finding.version)) and loss.presumed)
+        required = max(either.rolled_back for either in site.journal.state.sites.values())
+        presumed = loss.presumed if (loss := losses.get(finding.version)) else finding.operation == DAMAGE
         return (
             finding.finding == "maybe_lost" and not presumed and means.peer is not None and required < finding.version
         )
@@ -108,6 +108,8 @@ async def _settle(means: Means, case: _Case, losses: dict[Version, Loss], replay
         never_lost = finding.stores != ("rows",) and finding.version not in losses
         if never_lost and head and head.version >= finding.version:
             return Ending("restored", "its row had arrived")
+        if finding.operation == DAMAGE:
+            return Ending("given_up", "no site has it, and nothing shows that its database went backwards")
         return Ending("removed", "it was never committed")
     # Its own site sweeps the row and the body of a write that it deleted afterwards.
     wanted = revision.version if revision and known else finding.version

@@ -94,9 +94,7 @@ class PostgresRows:
         await replication.follow(self._primary, peer._primary, from_now=from_now)
 
     async def fence(self, epoch: int, *, writable: bool) -> bool:
-        # A setting rather than an argument, which a schema that is not upgraded yet would refuse.
-        sql = "SELECT CASE set_config('siteswitch.takes_pulse', 'on', true) WHEN 'on' THEN move_fence($1, $2) END"
-        return bool(await self._primary.value(sql, epoch, writable))
+        return bool(await self._primary.value("SELECT move_fence($1, $2)", epoch, writable))
 
     async def extent(self) -> Extent:
         [row] = await self._primary.fetch(
@@ -267,14 +265,8 @@ class PostgresRows:
         rows = await self._primary.fetch("SELECT lane, array_agg(version ORDER BY slice) FROM marks GROUP BY lane")
         return {row[0]: row[1] for row in rows}
 
-    async def life(self) -> str:
-        return str(await self._primary.value("SELECT life()"))
-
-    async def pulse(self, last: Version, beat: Version, life: str = "") -> bool:
-        sql = "SELECT CASE WHEN $3 IN ('', life()) THEN take_pulse($1, $2) END"
-        if (intact := await self._primary.value(sql, last, beat, life)) is None:
-            raise NotSent("the database has restarted")
-        return bool(intact)
+    async def admit(self, life: str, announced: Version, owed: Version) -> None:
+        await self._primary.fetch("SELECT admit($1, $2, $3)", life, announced, owed)
 
     async def record(self) -> Record:
         [row] = await self._primary.fetch(

@@ -13,7 +13,7 @@ from siteswitch.protocol.keys import Body, Condition, Head, Key, Result, Revisio
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.trust import Record
 from siteswitch.protocol.versions import Version, epoch_of
-from siteswitch.stores.base import Claim, Extent, Floors, Garbage, NotSent, ObjectId, Rows
+from siteswitch.stores.base import Claim, Extent, Floors, Garbage, ObjectId, Rows
 
 _FORGET_SECONDS = 7200
 _FIRST_SWEEP_AGAIN_SECONDS = 2
@@ -36,8 +36,6 @@ class Tables:
     admitted_in: int | None = None
     incarnations: dict[Store, int] = field(default_factory=lambda: dict.fromkeys(DURABLE, 0))
     owed: dict[Store, Version] = field(default_factory=lambda: dict.fromkeys(DURABLE, 0))
-    pulse: Version = 0
-    pulse_life: int | None = None
     marks: dict[Lane, list[Version]] = field(default_factory=dict)
     revisions: dict[Version, Revision] = field(default_factory=dict)
     versions: dict[Key, list[Version]] = field(default_factory=dict)
@@ -116,7 +114,6 @@ class MemoryRows:
     async def fence(self, epoch: int, *, writable: bool) -> bool:
         tables = self.tables
         if (epoch, not writable) > (tables.epoch, not tables.writable):
-            tables.pulse_life = tables.pulse_life if tables.writable else self._life
             tables.epoch, tables.writable = epoch, writable
         return (tables.epoch, tables.writable) == (epoch, writable)
 
@@ -222,19 +219,16 @@ class MemoryRows:
     async def marks(self) -> dict[Lane, list[Version]]:
         return {lane: list(marks) for lane, marks in self.tables.marks.items()}
 
-    async def life(self) -> str:
-        return str(self._life)
-
-    async def pulse(self, last: Version, beat: Version, life: str = "") -> bool:
-        if life not in ("", await self.life()):
-            raise NotSent("the database has restarted")
-        if intact := self.tables.pulse >= last:
-            self.tables.pulse, self.tables.pulse_life = max(self.tables.pulse, beat), self._life
-        return intact
+    async def admit(self, life: str, announced: Version, owed: Version) -> None:
+        if life == str(self._life):
+            tables = self.tables
+            tables.admitted_in = self._life
+            tables.incarnations["rows"] = max(tables.incarnations["rows"], announced)
+            tables.owed["rows"] = max(tables.owed["rows"], owed)
 
     async def record(self) -> Record:
         tables, admitted = self.tables, self.tables.admitted_in == self._life
-        return Record(await self.life(), admitted, await self.marks(), dict(tables.incarnations), dict(tables.owed))
+        return Record(str(self._life), admitted, await self.marks(), dict(tables.incarnations), dict(tables.owed))
 
     async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version, incarnation: str = "") -> bool:
         marks, record = self.tables.marks[lane], await self.record()
@@ -326,9 +320,11 @@ class MemoryRows:
         return [self.tables.revisions[version] for version in reversed(self.tables.versions.get(key, []))]
 
     def _floors(self) -> Floors:
-        if self.tables.writable and self.tables.pulse_life not in (None, self._life):
+        tables = self.tables
+        tombstones, rows = min(tables.marks["tombstones"]), min(tables.marks["rows"])
+        if tables.admitted_in not in (None, self._life) or min(tombstones, rows) < tables.owed["rows"]:
             return Floors(0, 0)
-        return Floors(min(self.tables.marks["tombstones"]), min(self.tables.marks["rows"]))
+        return Floors(tombstones, max(rows, tables.incarnations["rows"]))
 
     def _is_below(self, floors: Floors) -> bool:
         own = self._floors()

@@ -137,13 +137,8 @@ BEGIN
     -- The fence moves only behind a closed gate, so one that already stands there has no commits to wait for.
     IF EXISTS (SELECT FROM fence WHERE (epoch, NOT writable) < (new_epoch, NOT new_writable)) THEN
         PERFORM close_gate();
-        PERFORM setval('pulse_life', life_number()) FROM fence WHERE NOT writable;
         UPDATE fence SET epoch = new_epoch, writable = new_writable
         WHERE (epoch, NOT writable) < (new_epoch, NOT new_writable);
-    END IF;
-    -- A restart must not leave the shard waiting for a pulse from a scribe that takes none.
-    IF current_setting('siteswitch.takes_pulse', true) IS DISTINCT FROM 'on' THEN
-        PERFORM setval('pulse_life', 0) FROM fence WHERE epoch = new_epoch AND writable AND new_writable;
     END IF;
     PERFORM make_durable();
     RETURN (SELECT epoch = new_epoch AND writable = new_writable FROM fence);
@@ -159,22 +154,11 @@ BEGIN
     RETURN present;
 END $$;
 
-CREATE FUNCTION take_pulse(last_beat bigint, new_beat bigint) RETURNS boolean LANGUAGE plpgsql AS $$
-DECLARE
-    timeline bigint := (pg_split_walfile_name(pg_walfile_name(pg_current_wal_lsn()))).timeline_id;
-    unprotected boolean := current_setting('synchronous_standby_names') = ''
-        AND EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walsender' AND datid IS NULL);
-    beat bigint;
-BEGIN
-    PERFORM pg_advisory_xact_lock(21335, -8);
-    beat := last_value FROM pulse;
-    IF last_beat > 0 AND (beat < last_beat OR (SELECT last_value FROM pulse_timeline) NOT IN (0, timeline)) THEN
-        RETURN false;
-    END IF;
-    PERFORM setval('pulse_timeline', CASE WHEN unprotected THEN timeline ELSE 0 END),
-            setval('pulse', greatest(beat, new_beat)), setval('pulse_life', life_number()), make_durable();
-    RETURN true;
-END $$;
+CREATE FUNCTION admit(checked_in text, announced bigint, new_owed bigint) RETURNS void LANGUAGE sql AS $$
+    UPDATE store_states
+    SET life = life_number(), incarnation = greatest(incarnation, announced), owed = greatest(owed, new_owed)
+    WHERE store = 'rows' AND checked_in = life()
+$$;
 
 -- With no slice, all of the lane's marks move or none does.
 CREATE FUNCTION advance(of_lane text, of_slice integer, since bigint, target bigint, began_in text)

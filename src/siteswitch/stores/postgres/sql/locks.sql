@@ -2,7 +2,6 @@
 --   -2       housekeeping: whoever removes revisions or changes the garbage queue; shared if it locks their keys
 --   -1       the gate: shared by commits, exclusive to whoever must see the last of them
 --   0..1023  keys, by hash, in rising order: whoever adds a revision or changes a head
--- `take_pulse` takes -8, and no other.
 -- Each statement of a volatile function has a new snapshot, so what it reads after taking a lock is current.
 
 CREATE FUNCTION stripe(key bytea) RETURNS integer LANGUAGE sql IMMUTABLE RETURN crc32(key) % 1024;

@@ -18,13 +18,6 @@ CREATE TABLE store_states (
 );
 INSERT INTO store_states (store) VALUES ('rows'), ('content'), ('blobs');
 
--- The scribe's last number, and the timeline then if a replica could have taken over with less than was committed.
--- They are sequences, which leave no dead rows however often they are set.
-CREATE SEQUENCE pulse MINVALUE 0;
-CREATE SEQUENCE pulse_timeline MINVALUE 0;
--- The `life_number` at that pulse or when the fence opened, or 0 if the scribe takes no pulse.
-CREATE SEQUENCE pulse_life MINVALUE 0;
-
 -- A restore into a running server makes its tables anew.
 CREATE FUNCTION life() RETURNS text LANGUAGE sql STABLE AS $$
     SELECT extract(epoch FROM pg_postmaster_start_time()) || ' ' || pg_relation_filenode('marks')
@@ -34,11 +27,15 @@ CREATE FUNCTION life_number() RETURNS bigint LANGUAGE sql STABLE AS $$
     SELECT hashtextextended(life(), 0) & 9223372036854775807
 $$;
 
--- A writer's marks can stand still, so in a new life they vouch for nothing until the scribe has taken its pulse.
+-- The marks vouch for nothing in a life that has not been admitted, or until a shard that went backwards is whole.
+-- Readers demand the incarnation too, which an earlier one cannot show.
 CREATE VIEW floors AS
-SELECT CASE WHEN trusted THEN (SELECT min(version) FROM marks WHERE lane = 'tombstones') ELSE 0 END AS tombstones,
-       CASE WHEN trusted THEN (SELECT min(version) FROM marks WHERE lane = 'rows') ELSE 0 END AS rows
-FROM (SELECT last_value IN (0, life_number()) OR NOT (SELECT writable FROM fence) AS trusted FROM pulse_life OFFSET 0) p;
+SELECT CASE WHEN trusted THEN tombstones ELSE 0 END AS tombstones,
+       CASE WHEN trusted THEN greatest(rows, incarnation) ELSE 0 END AS rows
+FROM (SELECT m.*, incarnation, coalesce(life = life_number(), true) AND least(tombstones, rows) >= owed AS trusted
+      FROM store_states, (SELECT min(version) FILTER (WHERE lane = 'tombstones') AS tombstones,
+                                 min(version) FILTER (WHERE lane = 'rows') AS rows FROM marks) m
+      WHERE store = 'rows' OFFSET 0) s;
 
 -- The only table that is replicated. It has no unique index, on which replication could fail or make others wait:
 -- whoever adds a revision checks for a copy under the key's lock.

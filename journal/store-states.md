@@ -1,0 +1,72 @@
+# One state for each store of each shard
+
+## Problem
+
+Five detectors had grown, one for each way in which a store had once been seen to go backwards: a pulse for the writer's databases, a beacon
+for each body store, a floor that a new writer raised, a special mark for a store with holes, and a check of the marks before each use. Outside
+checks of `ed9a5ba` got between them. Each case below is now a script in `tests/simulation/test_store_states.py` or `test_incarnations.py`.
+
+| Do | Got | Cause |
+| --- | --- | --- |
+| Restore the standby's bucket 5 s into a failover, while it is down | "Complete, 0 keys", with 200 files gone | A beacon that did not answer counted as agreeing with the mark. |
+| Restore the bucket while a switch drains | "None was lost" | Only the database's life was compared at the end. |
+| Hold 8 puts, kill the scribe, back up the database, let them be acknowledged, restore it | 8 lost, no finding | With no scribe there was no pulse, so the backup had the last one. |
+| One beacon fails, with 16 shards | Every shard went back to the slowest one's mark | One beacon held the site's minimum. |
+
+The pulse also made the scribe call every database 22 times a second, and put a number for each shard in every heartbeat and lease.
+
+## Decision
+
+`protocol/trust.py` has four states and two pure functions. `replication/watch.py` alone stores them, in the shard's own database, as a mark, an
+incarnation and the mark that the store *owes*. A state is derived from those three, so a store becomes `Verified` again merely by catching up.
+
+**A body store** keeps a copy of each shard's mark inside itself, and is trusted only as far as both say. Silence gives no number at all. After a
+silence the shard verifies again what came after its own last copy, a second's worth. Each such rewind is a new incarnation, and a mark is raised only in the
+incarnation in which the work began. Before, a follower's step could span a restore and still be stored.
+
+**A database** serves only in a life that has been *admitted*. The view that every read and commit already consults gives marks of 0 until then, so
+no caller can forget to ask. Admission searches the journal for commits that the database must have, announces the incarnation, waits for the older intents
+that may have been acknowledged, and waits until every lease holder has heard. It is the same at the standby, where the search ends at the site's last day as the writer.
+
+**Readers ignore earlier incarnations** with no new field in any reply. An admitted database reports the greater of its mark and the announcing entry's version, and
+holders demand that version of that shard. An old primary that still answers cannot show it. Once the site's lowest mark has passed it, the journal drops the entry.
+
+**The journal's state** has each site's lowest marks and those exceptions. Each auditor reports its own shards, and the scribe takes the minimum in memory.
+
+## A missing row after a restart
+
+[The pulse](pulse.md#what-cannot-be-done) was an attempt to tell a crash from an old disk, which cannot be done in general. We now give that up. A missing row proves a refusal only in the
+incarnation that the write was sent to. For an older intent:
+
+| Known | Outcome |
+| --- | --- |
+| The other site has the row | The database has gone backwards. It serves nothing until it has been made whole. |
+| The database has gone backwards, by any sign | Assumed committed, as before: fetched or reported. |
+| A delete or a transaction | Refused. Neither is acknowledged before its outcome is safe. |
+| Its guard said that the commit got no answer | Refused. That guard told its client "unknown". |
+| A later write has replaced it | Set aside with no finding. |
+| Otherwise | A loss, listed as `maybe_lost`. |
+
+The fourth row is what makes this bearable. A database's crash or local failover leaves no finding, since the guards live to say so. Only a fault that also takes the guard or the scribe, such as a
+site's power cut, lists the puts that were in flight. `reconcile` replays any that the other site turns out to have, and gives up the rest unless either site has since shown a rollback.
+
+| Option not taken | Why |
+| --- | --- |
+| Treat every restart as a rollback, and wait for the followers | One code path. But a standby that trails, or a writer with one long upload open, would be down for as long. |
+| Assume such puts committed, and let the followers fetch them | With the other site down the mark would stand, and the next restart would find a "commit" missing and stop the shard. |
+| Refuse a put whose body is absent | It would spare most of those lines. But a snapshot of a whole machine takes back the body too. We use it only to avoid waiting for an upload. |
+| Have the guard commit again | The retry can lose a race that the first try had won, so the hard case remains. |
+
+## What it costs, and what is left
+
+- A restarted database needs a scribe in office before it serves, at the standby too. If the writer is lost as well, the failover admits it.
+- While no auditor reports a shard of the writer for 0.3 s, the scribe watches it instead, one search at a time. Our first try waited 1 s. The test of a restored old site then closed an
+  acknowledged put as never committed, because the mark had stood still since before the backup.
+- A repair still closes a failover's `maybe_lost` write if the old site lacks it and shows no sign of a restore. A backup shows none if it was taken between that write's intent and its commit, and
+  the shard had no later commit that the journal knows of. The pulse covered part of that: a site that outlived the commit by 0.2 to 3 s.
+- A body store has no sign of a restart. One that is restored within a second, to a snapshot less than a second old, is left to the scrubber.
+
+## Wrong guesses
+
+- Copying the marks twice a second failed the test of a slow content store with four shards: 16 calls a second, of the 100 that it could serve. It is once a second.
+- The first script for the restored bucket passed on the old code. All its files were new, so the report's sample of the first keys found them. It needs 128 older files that sort first.

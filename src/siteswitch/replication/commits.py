@@ -1,0 +1,75 @@
+"""Searches a database for the commits that it must have. Its watermark may have stood still since before a backup."""
+
+from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.ledger import Batch, Ledger
+from siteswitch.protocol.transactions import rows_of
+from siteswitch.protocol.trust import Record
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
+from siteswitch.replication.tombstones import objects_of
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.tasks import each
+from siteswitch.site import Site
+from siteswitch.stores.cell import Cell
+
+_PACE_S = 0.05
+
+
+class CommitSearch:
+    """A site has held every commit up to the end of its last time as the writer. After that it may merely trail."""
+
+    def __init__(self, site: Site, cell: Cell, record: Record) -> None:
+        self._site, self._cell = site, cell
+        self.through = min(record.marks["rows"])
+        """Every write up to here is settled, and has been found if it committed."""
+        self._ledger = Ledger(self.through)
+
+    async def lacks_any(self, version: Version, *, open_too: bool = False) -> bool:
+        """Of the commits known at this safe version. With `open_too` it waits for the outcome of each older intent
+        that may have been acknowledged, and is not here."""
+        journal, ledger = self._site.journal, self._ledger
+        if ledger.read < journal.tip.start:
+            return self._is_writer() and bool(journal.state.intents)
+        if ledger.read >= self._owed_through() or (ledger.read >= version and not open_too):
+            return False
+        async for batch in journal.follow(ledger, pace_s=_PACE_S * open_too):
+            if await self._lacks(batch):
+                return True
+            if self._is_writer():
+                self.through = ledger.through_by_shard(len(self._site.stores.cells))[self._cell.index]
+            if ledger.read >= min(version, self._owed_through()) and not (open_too and await self._awaits(version)):
+                break
+        return False
+
+    def _is_writer(self) -> bool:
+        state = self._site.journal.state
+        return state.writer == self._site.name and (state.promoted or bool(state.failover and state.failover.stayed))
+
+    def _owed_through(self) -> Version:
+        return NEWER_THAN_ANY if self._is_writer() else self._site.journal.state.sites[self._site.name].wrote_until
+
+    def _is_here(self, intent: Intent) -> bool:
+        return self._site.stores.shard_index(intent.key) == self._cell.index
+
+    async def _lacks(self, batch: Batch) -> bool:
+        rows, writer, through = self._cell.rows, self._is_writer(), self._owed_through()
+        commits = [*batch.committed, *(row for one in batch.transactions for row in rows_of(one.intent))]
+        # The other site's failover applies deletes that may never have committed here.
+        owed = [i for i in commits if self._is_here(i) and i.version <= through and (writer or not i.deleted)]
+        missing = {intent.version for intent in owed} - await rows.holds(objects_of(owed)) if owed else set()
+        # A row that a follower has passed meanwhile may have been collected.
+        return bool(missing) and max(missing) > min((await rows.marks())["rows"])
+
+    async def _awaits(self, below: Version) -> bool:
+        if not (self._is_writer() and self._site.journal.state.promoted):
+            return False  # A promotion settles them all before it opens the fence.
+        waiting = [intent for intent in self._ledger.open.values() if intent.version < below and self._is_here(intent)]
+        held = await self._cell.rows.holds(objects_of(waiting))
+        return any(await each([i for i in waiting if i.version not in held], self._may_have_committed, at_once=16))
+
+    async def _may_have_committed(self, intent: Intent) -> bool:
+        """A row follows its body, so an upload that is still under way is not waited for."""
+        try:
+            body = intent.body
+            return not body or await self._cell.bodies[body.store].size((intent.key, intent.version)) is not None
+        except FAULTS:
+            return True

@@ -1,0 +1,92 @@
+"""Decides the intents that their writers have abandoned, in a way that blocks a late commit.
+
+A missing row proves a refusal only in the incarnation of the database that the write was sent to. A later one may be a
+backup from just before the commit, and nothing in it would show that.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+
+from siteswitch.protocol.cases import DAMAGE, Finding
+from siteswitch.protocol.journal import Fate, Intent, Loss
+from siteswitch.protocol.messages.scribes import Announce
+from siteswitch.protocol.trust import has_fallen, is_admitted
+from siteswitch.protocol.versions import Version
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.scribe.shards import announce
+from siteswitch.scribe.term import Term
+from siteswitch.scribe.transactions import list_left_out
+from siteswitch.site import Site
+from siteswitch.stores.base import StoreError
+from siteswitch.stores.cell import Cell
+
+_PEER_S = 1.0
+IN_FLIGHT = "it was in flight when its database restarted"
+
+
+async def settle(site: Site, term: Term, intents: Sequence[Intent]) -> None:
+    """One shard's failure is raised only once the others have been settled."""
+    parts: dict[int, list[Intent]] = {}
+    for intent in intents:
+        parts.setdefault(site.stores.shard_index(intent.key), []).append(intent)
+    work = (_settle_in(site, term, site.stores.cells[shard], part) for shard, part in parts.items())
+    for failure in filter(None, await asyncio.gather(*work, return_exceptions=True)):
+        raise failure
+
+
+async def _settle_in(site: Site, term: Term, cell: Cell, intents: list[Intent]) -> None:
+    committed = await cell.rows.settle([intent.version for intent in intents])
+    fates = dict.fromkeys(committed, Fate.COMMITTED)
+    if absent := [intent for intent in intents if intent.version not in committed]:
+        fates |= await _judge_absent(site, term, cell, absent)
+    if maybe_lost := [i for i in absent if fates[i.version] == Fate.UNKNOWN and i.version in term.open]:
+        await _list_maybe_lost(site, term, cell, maybe_lost)
+    transactions, before = [intent for intent, _ in term.open.values() if intent.names], term.order.left_out_through
+    term.decide((intent.version, fates[intent.version]) for intent in intents)
+    if term.order.left_out_through > before and term.state.promoted:
+        await list_left_out(site, transactions)
+
+
+async def _list_maybe_lost(site: Site, term: Term, cell: Cell, puts: list[Intent]) -> None:
+    """One that a later write has replaced needs no finding."""
+    _, heads = await cell.rows.heads([put.key for put in puts])
+    moot = {put.version for put in puts if put.key in heads and heads[put.key].version > put.version}
+    listed = [put for put in puts if put.version not in moot]
+    await site.stores.casebook.record(
+        [Finding(DAMAGE, put.key, put.version, "maybe_lost", ("rows",), note=IN_FLIGHT) for put in listed]
+    )
+    term.lose([Loss(put, certain=False, moot=put.version in moot) for put in puts if put.version in term.open])
+
+
+async def _judge_absent(site: Site, term: Term, cell: Cell, absent: list[Intent]) -> dict[Version, Fate]:
+    state, record = term.state, await cell.rows.record()
+    here = term.state.sites[site.name]
+    news = here.incarnations.get(cell.index)
+    searched = news and news.life == record.life and not has_fallen(record, state, site.name, cell.index)
+    if not searched and not is_admitted(record, state, site.name, cell.index):
+        raise StoreError(f"the database of shard {cell.index + 1} has restarted, and has not been checked yet")
+    announced = max(record.incarnations["rows"], news.announced if news else 0)
+    if copied := await _held_by_peer(site, term, cell, [i.version for i in absent if i.version < announced]):
+        announce(term, Announce(site.name, cell.index, record.life, gone_back=True))
+    owed = max(record.owed["rows"], term.state.sites[site.name].owed(cell.index))
+
+    def fate(intent: Intent) -> Fate:
+        if intent.version in copied:
+            return Fate.COMMITTED
+        if min(intent.version, record.mark("rows")) < owed:
+            return Fate.PRESUMED  # The followers fetch its row from the other site, or report it lost.
+        # Only a put is acknowledged before its outcome is safe.
+        unacknowledged = intent.deleted or intent.part or intent.version in term.unanswered
+        return Fate.REFUSED if unacknowledged or intent.version >= announced else Fate.UNKNOWN
+
+    return {intent.version: fate(intent) for intent in absent}
+
+
+async def _held_by_peer(site: Site, term: Term, cell: Cell, versions: list[Version]) -> set[Version]:
+    """If it is silent, or they are still on their way there, it sets them aside as losses and a repair replays them."""
+    if versions and term.state.sites[site.peer_name].standing == "member":
+        with contextlib.suppress(*FAULTS):
+            async with asyncio.timeout(_PEER_S):
+                return set(await site.peer.cells[cell.index].rows.sizes(versions))
+    return set()

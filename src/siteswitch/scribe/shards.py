@@ -1,0 +1,71 @@
+"""What the journal's state says of the shards: each site's lowest watermarks, and the databases that are exceptions."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from siteswitch.protocol.journal import LANES, Incarnation, Lane
+from siteswitch.protocol.messages.scribes import Announce, Marks
+from siteswitch.protocol.versions import Version
+from siteswitch.replication import watch
+from siteswitch.scribe.term import Term
+from siteswitch.site import Site
+from siteswitch.stores.cell import Cell
+
+_UNWATCHED_MS = 300
+
+
+def announce(term: Term, call: Announce) -> Version:
+    before, version = term.state.sites[call.site], term.amend()
+    news = before.incarnations.get(call.shard, Incarnation(call.life, version))
+    already_known = news.life == call.life and news.owed > before.marks.get("rows", 0)
+    if news.life != call.life:
+        news = replace(news, life=call.life, announced=version)
+    if call.gone_back and not already_known:
+        news = replace(news, owed=version)
+    incarnations, last_rollback = before.incarnations | {call.shard: news}, max(before.last_rollback, news.owed)
+    return term.amend_site(call.site, urgent=True, incarnations=incarnations, last_rollback=last_rollback)
+
+
+class Watermarks:
+    """Adds up what the auditors say of their own shards."""
+
+    def __init__(self, site: Site, term: Term) -> None:
+        self._site, self._term, self._began_ms = site, term, term.last.elapsed_ms
+        shards = range(len(site.stores.cells))
+        self._reports = {
+            name: dict.fromkeys(shards, (known.marks, known.reported_ms)) for name, known in term.state.sites.items()
+        }
+        self._standing_in: dict[int, asyncio.Task[None]] = {}
+        self._searching = asyncio.Lock()
+
+    def hear(self, call: Marks) -> Version:
+        term, reports = self._term, self._reports[call.site]
+        shards = dict.fromkeys(reports, call.marks) if call.shards is None else call.shards
+        reports |= {shard: (marks, term.last.elapsed_ms) for shard, marks in shards.items()}
+        before = term.state.sites[call.site]
+        lowest: dict[Lane, Version] = {lane: min(one.get(lane, 0) for one, _ in reports.values()) for lane in LANES}
+        passed = min(lowest["rows"], lowest["tombstones"])
+        changes = {
+            "marks": lowest,
+            "reported_ms": min(at_ms for _, at_ms in reports.values()),
+            "floor": max(call.floor, before.floor),
+            "incarnations": {s: new for s, new in before.incarnations.items() if passed < max(new.announced, new.owed)},
+        }
+        if replace(before, **changes) == before:
+            return term.last.version
+        return term.amend_site(call.site, urgent=False, **changes)
+
+    async def stand_in(self) -> None:
+        """Watch the writer's databases that no auditor does, or one that restarted would take no writes."""
+        reports = self._reports[self._site.name]
+        for cell in self._site.stores.cells:
+            unwatched = self._term.last.elapsed_ms - max(reports[cell.index][1], self._began_ms) > _UNWATCHED_MS
+            if unwatched and (cell.index not in self._standing_in or self._standing_in[cell.index].done()):
+                self._standing_in[cell.index] = self._term.tasks.spawn(self._watch(cell))
+
+    async def _watch(self, cell: Cell) -> None:
+        await watch.admit(self._site, cell)
+        async with self._searching:  # Each search reads the journal, which must not crowd out the intents.
+            record = await watch.verify_commits(self._site, cell)
+        self.hear(Marks(self._site.name, {}, 0, {cell.index: {lane: min(record.marks[lane]) for lane in LANES}}))

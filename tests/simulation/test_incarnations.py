@@ -1,0 +1,143 @@
+"""A database restarts or is restored, and nothing in it says which."""
+
+import asyncio
+import copy
+from functools import partial
+
+import pytest
+
+from siteswitch.guard.admission import Admission
+from siteswitch.protocol.cases import DAMAGE, Reconcile
+from siteswitch.protocol.journal import Intent
+from siteswitch.stores.base import StoreError
+from siteswitch_lab.simulation.clients import KEYS, PAGES
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
+
+FILES = [("media", f"held-{number}") for number in range(8)]
+
+
+async def unreachable(*_, **__):
+    raise StoreError("it does not answer")
+
+
+def damage(world):
+    return {f.key: (f.finding, f.state) for f in world.storage.sites["east"].findings() if f.operation == DAMAGE}
+
+
+async def restore_past_held_puts(copied, world, clients, faults, operator):
+    faults.loses_data = True
+    east = world.storage.sites["east"]
+    [rows] = east.rows
+    await asyncio.sleep(2)
+    with faults.lagging("rows", 0 if copied else 30):
+        with faults.hung(east.servers["blobs"]):
+            writing = asyncio.gather(*(clients.write(clients.new_put(key), "east") for key in FILES))
+            await asyncio.sleep(0.5)
+            world.kill("east-scribe-0")
+            await asyncio.sleep(0.5)
+            backup = copy.deepcopy(rows.tables)
+        puts = await writing
+        assert {put.outcome for put in puts} == {"acknowledged"}
+        await asyncio.sleep(0.5)
+        rows.restore(backup)
+    world.start("east-scribe-0")
+    for _ in range(100):
+        read = await clients.read(FILES[0], "east")
+        assert read.outcome != "absent" or FILES[0] in damage(world)
+        await asyncio.sleep(0.1)
+    assert damage(world) == ({} if copied else dict.fromkeys(FILES, ("maybe_lost", "open")))
+    assert {put.version in rows.tables.revisions for put in puts} == {copied}
+
+
+@pytest.mark.parametrize("copied", [False, True])
+def test_puts_that_only_the_database_knew_of_are_fetched_or_listed(copied):
+    assert run_script(partial(restore_past_held_puts, copied), Layout()).offences == []
+
+
+async def restart_under_a_commit(writer_dies, world, clients, faults, operator):
+    [rows] = world.storage.sites["east"].rows
+    await asyncio.sleep(2)
+    with pytest.MonkeyPatch.context() as patch:
+        if writer_dies:
+            patch.setattr(Admission, "settle", lambda *_: None)
+        patch.setattr(rows, "commit", unreachable)
+        patch.setattr(rows, "settle", unreachable)
+        assert (await clients.write(clients.new_put(PAGES[0]), "east")).outcome == "unknown"
+        await asyncio.sleep(0.1)
+        rows.restart()
+    await asyncio.sleep(5)
+    assert damage(world) == ({PAGES[0]: ("maybe_lost", "open")} if writer_dies else {})
+    assert (await operator.order(Reconcile())).outcome == "done"
+    assert damage(world) == ({PAGES[0]: ("maybe_lost", "given_up")} if writer_dies else {})
+    assert (await clients.write(clients.new_put(PAGES[0]), "east")).outcome == "acknowledged"
+
+
+@pytest.mark.parametrize("writer_dies", [False, True])
+def test_a_put_in_flight_at_a_restart_is_listed_only_if_it_may_have_been_acknowledged(writer_dies):
+    assert run_script(partial(restart_under_a_commit, writer_dies), Layout()).offences == []
+
+
+async def keep_the_old_primary_running(world, clients, faults, operator):
+    [rows] = world.storage.sites["east"].rows
+    await asyncio.sleep(2)
+    await clients.write(clients.new_put(PAGES[0]), "east")
+    await asyncio.sleep(1)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(rows, "advance", unreachable)  # So that the marks do not tell the two apart.
+        await asyncio.sleep(0.5)
+        earlier = await rows.heads([PAGES[0]])
+        rows.restart()
+        assert (await clients.write(clients.new_put(PAGES[0]), "east")).outcome == "acknowledged"
+        patch.setattr(rows, "heads", lambda _: answer(earlier))
+        assert (await clients.read(PAGES[0], "east")).outcome == "unavailable"
+
+
+async def answer(value):
+    return value
+
+
+def test_readers_ignore_an_earlier_incarnation_once_a_later_one_takes_writes():
+    assert run_script(keep_the_old_primary_running, Layout(caches=0)).offences == []
+
+
+async def restore_one_shard(world, clients, faults, operator):
+    faults.loses_data = True
+    east = world.storage.sites["east"]
+    restored, other = east.rows
+    backup = copy.deepcopy(restored.tables)
+    for key in KEYS:
+        await clients.write(clients.new_put(key), "east")
+    await asyncio.sleep(2)
+    with faults.hung(world.storage.sites["west"].servers["rows"][:1]):  # So it cannot be made whole.
+        restored.restore(backup)
+        await asyncio.sleep(1)
+        lowest = min(other.tables.marks["rows"])
+        for key in KEYS:
+            expected = ("found", "acknowledged") if east.shard(key) is other else ("unavailable", "refused")
+            read, put = await clients.read(key, "east"), await clients.write(clients.new_put(key), "east")
+            assert (read.outcome, put.outcome) == expected
+        assert min(other.tables.marks["rows"]) > lowest
+
+
+def test_a_restored_shard_serves_nothing_and_the_others_go_on():
+    assert run_script(restore_one_shard, Layout(shards=2, caches=0)).offences == []
+
+
+async def leave_an_intent_open(world, clients, faults, operator):
+    east = world.storage.sites["east"]
+    frozen = east.shard(PAGES[0])
+    key = next(key for key in KEYS if east.shard(key) is not frozen)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(frozen, "settle", unreachable)
+        admission = world.services["east-web-0"]._writer.admission
+        stuck = await world.ask("east-web-0", admission.intend(Intent(PAGES[0])), 5)
+        put = await clients.write(clients.new_put(key), "east")
+        await asyncio.sleep(5)
+        for site in world.storage.sites.values():
+            assert min(map(min, site.shard(key).tables.marks.values())) >= put.version
+            assert max(map(max, site.shard(PAGES[0]).tables.marks.values())) < stuck
+
+
+def test_an_open_intent_holds_back_only_its_own_shards_marks():
+    assert run_script(leave_an_intent_open, Layout(shards=2)).offences == []

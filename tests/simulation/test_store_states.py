@@ -1,0 +1,92 @@
+"""A body store goes back in time, or falls silent, while others rely on its watermark."""
+
+import asyncio
+import copy
+from functools import partial
+
+import pytest
+
+from siteswitch.protocol.cases import Failover, Switch
+from siteswitch.stores.base import StoreError
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
+
+FILES = [("media", f"new-{number:03}") for number in range(200)]
+
+
+async def write(clients, keys):
+    attempts = await asyncio.gather(*(clients.write(clients.new_put(key), "east") for key in keys))
+    assert all(attempt.outcome == "acknowledged" for attempt in attempts)
+    return [(attempt.change.key, attempt.version) for attempt in attempts]
+
+
+def snapshot(store):
+    """Returns what restores it."""
+    return partial(vars(store).update, {name: copy.copy(part) for name, part in vars(store).items()})
+
+
+async def restore_into_a_failover(auditor_runs, world, clients, faults, operator):
+    faults.loses_data = True
+    west = world.storage.sites["west"]
+    await write(clients, [("media", f"earlier-{number}") for number in range(150)])
+    await asyncio.sleep(4)
+    restore = snapshot(west.bodies["blobs"])
+    await write(clients, FILES)
+    await asyncio.sleep(4)
+    if not auditor_runs:
+        world.kill("west-auditor-0")
+    with faults.stopped("east"):
+        with faults._down(west.servers["blobs"]):
+            await asyncio.sleep(1)
+            failover = asyncio.create_task(operator.order(Failover("west")))
+            await asyncio.sleep(5)
+            restore()
+        operation = await failover
+        assert (operation.outcome, operation.complete, operation.counts) == ("done", True, {"dangling": len(FILES)})
+    world.start("west-auditor-0")
+
+
+@pytest.mark.parametrize("auditor_runs", [False, True])
+@pytest.mark.parametrize("shards", [1, 2])
+def test_a_report_lists_the_files_of_a_store_that_is_restored_during_the_failover(shards, auditor_runs):
+    assert run_script(partial(restore_into_a_failover, auditor_runs), Layout(shards=shards), 0).offences == []
+
+
+async def restore_under_a_switch(world, clients, faults, operator):
+    faults.loses_data = True
+    blobs = world.storage.sites["west"].bodies["blobs"]
+    await asyncio.sleep(2)
+    restore = snapshot(blobs)
+    objects = await write(clients, FILES[:20])
+    await asyncio.sleep(3)
+    world.events.tripwires["Yield"] = restore
+    assert (await operator.order(Switch("west"))).outcome == "aborted"
+    assert (await operator.order(Switch("west"))).outcome == "done"
+    assert set(objects) <= blobs.objects.keys()
+
+
+def test_a_switch_does_not_open_on_files_that_went_back_after_it_had_checked_them():
+    assert run_script(restore_under_a_switch, Layout(), 0).offences == []
+
+
+async def fail_beacons_beside_a_frozen_shard(world, clients, faults, operator):
+    west = world.storage.sites["west"]
+    frozen, *others = west.rows
+
+    async def fail(*_):
+        raise StoreError("no answer")
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(frozen, "advance", fail)
+        objects = await write(clients, FILES[:64])
+        await asyncio.sleep(3)
+        last = max(version for _, version in objects)
+        with faults._down(west.servers["blobs"]):
+            await asyncio.sleep(2)
+        for _ in range(100):
+            assert min(min(rows.tables.marks["blobs"]) for rows in others) >= last
+            await asyncio.sleep(0.02)
+
+
+def test_a_failed_beacon_takes_no_shard_back_to_the_mark_of_the_slowest():
+    assert run_script(fail_beacons_beside_a_frozen_shard, Layout(shards=16), 0).offences == []
