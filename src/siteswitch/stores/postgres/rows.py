@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from siteswitch.config import BodyStore, RowsConfig
 from siteswitch.protocol.cases import Problem
-from siteswitch.protocol.journal import LANES, Intent, Lane, Loss
+from siteswitch.protocol.journal import DURABLE, LANES, Intent, Lane, Loss
 from siteswitch.protocol.keys import Head, Key, Revision, Verdict, Write
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.trust import Record
@@ -269,13 +269,19 @@ class PostgresRows:
         await self._primary.fetch("SELECT admit($1, $2, $3)", life, announced, owed)
 
     async def record(self) -> Record:
-        [row] = await self._primary.fetch(
-            """SELECT life(), (SELECT life = life_number() FROM store_states WHERE store = 'rows'),
-                      ARRAY(SELECT (lane, array_agg(version ORDER BY slice)) FROM marks GROUP BY lane),
-                      ARRAY(SELECT (store, incarnation, owed) FROM store_states)"""
+        found = await self._primary.fetch(
+            """SELECT lane, marks, incarnation, owed, life() AS life, life = life_number() AS admitted
+               FROM (SELECT lane, array_agg(version ORDER BY slice) AS marks FROM marks GROUP BY lane) m
+               LEFT JOIN store_states ON store = lane"""
         )
-        incarnations, owed = ({state[0]: state[column] for state in row[3]} for column in (1, 2))
-        return Record(row[0], bool(row[1]), dict(row[2]), incarnations, owed)
+        lanes = {row["lane"]: row for row in found}
+        return Record(
+            lanes["rows"]["life"],
+            bool(lanes["rows"]["admitted"]),
+            {lane: row["marks"] for lane, row in lanes.items()},
+            {store: lanes[store]["incarnation"] for store in DURABLE},
+            {store: lanes[store]["owed"] for store in DURABLE},
+        )
 
     async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version, incarnation: str = "") -> bool:
         return bool(
