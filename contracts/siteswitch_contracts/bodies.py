@@ -72,6 +72,9 @@ async def test_a_scan_resumes_behind_any_page(bodies, kind):
     rest = [found async for _, page in bodies.scan(pages[0][0]) for found in page if found[0][0] == kind]
     assert len(pages) > 1
     assert sorted(pages[0][1] + rest) == sorted(((kind, str(number)), 1) for number in range(1100))
+    if hasattr(bodies, "list_quickly"):
+        await bodies.list_quickly((listed := []).extend)
+        assert sorted(found for found in listed if found[0][0] == kind) == sorted(pages[0][1] + rest)
 
 
 async def test_the_parts_of_a_scan_hold_each_object_once(bodies, kind):

@@ -21,13 +21,13 @@ def tally_of(objects):
     tally = Tally(0, 14_000_000)
     for object_ in objects:
         tally.add(0, hash_of(*object_))
-    return tally
+    return tally.of(0)[1]
 
 
-def inventory_of(tally):
+def inventory_of(ranges):
     inventory = Inventory(0, RANGES)
-    for packed in tally.of(0):
-        inventory.add(packed)
+    while ranges:
+        inventory.add(ranges.pop())
     return inventory
 
 

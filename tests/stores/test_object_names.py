@@ -17,7 +17,30 @@ def test_a_name_is_reversible_and_fits_every_store(kind, name, version):
 
 
 @settings(derandomize=True, database=None, deadline=None, max_examples=1000)
-@given(st.lists(st.sampled_from(["v1/", "page", "/", "=/", "=", "=FF", "=41", "QQ", ".", "1-2", "01-2", "é"])))
+@given(
+    st.lists(
+        st.sampled_from(
+            [
+                "v1/",
+                "page",
+                "/",
+                "=/",
+                "=",
+                "=FF",
+                "=41",
+                "QQ",
+                ".",
+                "1-2",
+                "01-2",
+                "é",
+                "v1/page/a",
+                ".1-2",
+                "9999999",
+                "\n",
+            ]
+        )
+    )
+)
 def test_any_other_name_is_not_ours(pieces):
     stored = "".join(pieces)
     assert object_of(stored) is None or name_of(object_of(stored)) == stored

@@ -26,10 +26,6 @@ def hash_of(key: Key, version: Version) -> bytes:
     return blake2b(f"{key[0]}\0{key[1]}\0{version}".encode(), digest_size=HASH_BYTES).digest()
 
 
-def _split(packed: bytes | bytearray) -> Iterable[bytes | bytearray]:
-    return (packed[start : start + HASH_BYTES] for start in range(0, len(packed), HASH_BYTES))
-
-
 class Tally:
     """The hashes of a listing's names, for each cell, in the ranges from `low` up to but not including `high`."""
 
@@ -46,9 +42,9 @@ class Tally:
                 self.high -= 1
                 self._count -= sum(len(ranges.pop(self.high, b"")) for ranges in self._cells.values()) // HASH_BYTES
 
-    def of(self, cell: int) -> list[bytes]:
-        """Packed, a range at a time."""
-        return [bytes(packed) for packed in self._cells.get(cell, {}).values()]
+    def of(self, cell: int) -> tuple[int, list[bytearray]]:
+        """Where the ranges stop, and the cell's hashes, packed a range at a time."""
+        return self.high, list(self._cells.get(cell, {}).values())
 
 
 class Inventory:
@@ -59,8 +55,9 @@ class Inventory:
         self._buckets: dict[int, bytearray] = {}
         """By their first two bytes. A set of as many objects would take ten times the memory."""
 
-    def add(self, packed: bytes) -> None:
-        for hashed in _split(packed):
+    def add(self, packed: bytearray) -> None:
+        for start in range(0, len(packed), HASH_BYTES):
+            hashed = packed[start : start + HASH_BYTES]
             self._buckets.setdefault(hashed[0] << 8 | hashed[1], bytearray()).extend(hashed)
 
     def sort(self, heads: Iterable[Head]) -> tuple[list[Head], list[Head]]:

@@ -26,6 +26,7 @@ _MOST_HASHES = 14_000_000
 _LISTING_S = 24 * 3600.0
 """The network itself notices an auditor that has died."""
 _HELD_S = 120.0
+_PIECES = 4
 
 
 def sharing(site: Site, cell: Cell, store: BodyStore) -> list[int]:
@@ -39,14 +40,17 @@ def _listers(site: Site, cell: Cell, store: BodyStore) -> list[int]:
     return cells if hasattr(cell.bodies[store], "scan_part") else cells[:1]
 
 
-async def own_part(site: Site, cell: Cell, store: BodyStore, after: str) -> AsyncIterator[Page]:
-    """The part of the store's listing that falls to this cell. It has other cells' names too."""
+async def own_part(
+    site: Site, cell: Cell, store: BodyStore, after: str, piece: int = 0, pieces: int = 1
+) -> AsyncIterator[Page]:
+    """The part of the store's listing that falls to this cell, or a piece of that. It has other cells' names too."""
     bodies, listers = cell.bodies[store], _listers(site, cell, store)
 
     async def next_page() -> Page | None:
-        if len(listers) == 1:
-            return await anext(bodies.scan(after), None)
-        return await anext(getattr(bodies, "scan_part")(listers.index(cell.index), len(listers), after), None)  # noqa: B009
+        if hasattr(bodies, "scan_part"):
+            part = listers.index(cell.index) * pieces + piece
+            return await anext(bodies.scan_part(part, len(listers) * pieces, after), None)
+        return await anext(bodies.scan(after), None)
 
     while cell.index in listers and (page := await retried(next_page)):
         yield page
@@ -54,11 +58,24 @@ async def own_part(site: Site, cell: Cell, store: BodyStore, after: str) -> Asyn
 
 
 async def _tally(site: Site, cell: Cell, store: BodyStore, low: int) -> Tally:
-    tally, cell_of = Tally(low, _MOST_HASHES), site.stores.shard_index
-    async for _, page in own_part(site, cell, store, ""):
+    """Several requests are under way at once, so that the store works while this process does."""
+    tally, cell_of, bodies = Tally(low, _MOST_HASHES), site.stores.shard_index, cell.bodies[store]
+
+    def take(page: list[ObjectId | str]) -> None:
         for item in page:
             if not isinstance(item, str):
                 tally.add(cell_of(item[0]), hash_of(*item))
+
+    async def take_piece(piece: int, pieces: int) -> None:
+        async for _, page in own_part(site, cell, store, "", piece, pieces):
+            take(page)
+
+    if hasattr(bodies, "scan_part"):
+        await together(take_piece(piece, _PIECES) for piece in range(_PIECES))
+    elif hasattr(bodies, "list_quickly"):
+        await bodies.list_quickly(take)
+    else:
+        await take_piece(0, 1)
     return tally
 
 
@@ -66,8 +83,7 @@ async def take_inventory(job: Job, store: BodyStore, low: int) -> Inventory:
     """For as many ranges of hashes from `low` on as fit in memory."""
     site, cell = job.site, job.cell
     if len(sharing(site, cell, store)) == 1:
-        tally = await _tally(site, cell, store, low)
-        parts = [(tally.high, tally.of(cell.index))]
+        parts = [(await _tally(site, cell, store, low)).of(cell.index)]
     else:
         calls = [Listing(store, lister, cell.index, low, job.listed_after) for lister in _listers(site, cell, store)]
         parts = await together(ask_auditor(site, site.name, call.lister, call, _LISTING_S) for call in calls)
@@ -87,7 +103,7 @@ class Listings:
         self._turns = defaultdict[tuple[BodyStore, int], asyncio.Lock](asyncio.Lock)
         self._held: dict[tuple[BodyStore, int], tuple[Version, Tally, asyncio.TimerHandle]] = {}
 
-    async def answer(self, call: Listing) -> tuple[int, list[bytes]]:
+    async def answer(self, call: Listing) -> tuple[int, list[bytearray]]:
         site, part = self._site, (call.store, call.lister)
         async with self._turns[part]:
             if part in self._held and (self._held[part][0] < call.after or self._held[part][1].low != call.low):
@@ -96,5 +112,4 @@ class Listings:
                 began = max(site.journal.tip.last, call.after)
                 tally = await _tally(site, site.stores.cells[call.lister], call.store, call.low)
                 self._held[part] = began, tally, asyncio.get_running_loop().call_later(_HELD_S, self._held.pop, part)
-            tally = self._held[part][1]
-            return tally.high, tally.of(call.cell)
+            return self._held[part][1].of(call.cell)

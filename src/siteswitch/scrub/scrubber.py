@@ -83,7 +83,7 @@ class Scrubber:
         self._found: Counter[tuple[int, BodyStore]] = Counter()
         self._rests_until: dict[tuple[int, BodyStore], float] = {}
 
-    async def handle(self, call: Suspect | Listing | Scrub) -> list[Key] | tuple[int, list[bytes]] | Coverage:
+    async def handle(self, call: Suspect | Listing | Scrub) -> list[Key] | tuple[int, list[bytearray]] | Coverage:
         if isinstance(call, Listing):
             return await self._listings.answer(call)
         if isinstance(call, Suspect):

@@ -253,7 +253,8 @@ class Bodies(Protocol):
         A string is the name of something in the store that the harness did not put there.
 
         A store that can divide its objects evenly may also have `scan_part(part, parts, after)`, which is the same for
-        one of so many parts. Cells that share the store then share the work of listing it.
+        one of so many parts. Cells that share the store then share the work of listing it. Or it may have
+        `list_quickly(take)`, which gives `take` the pages of the harness's own objects, and cannot be resumed.
         """
 
     async def beacon(self, name: str = "") -> Version:

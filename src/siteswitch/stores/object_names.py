@@ -16,6 +16,10 @@ _SEGMENT = 200
 _ENCODED = "=/"
 _PLAIN = re.compile(r"[A-Za-z0-9_-]*")
 _UNSAFE = re.compile(rb"[^A-Za-z0-9_-]")
+_UNESCAPED_NAME = re.compile(
+    rf"{PREFIX}([\w-]+)/([\w-]{{1,{_SEGMENT}}})\.(0|[1-9]\d{{0,5}})-(0|[1-9]\d{{0,11}})", re.ASCII
+)
+"""Most names, and their versions for a long time to come. A listing is mostly the work of reading them."""
 _ESCAPED = re.compile(rb"=([0-9A-F]{2})")
 
 
@@ -42,6 +46,9 @@ def name_of(object_: ObjectId) -> str:
 
 def object_of(stored: str) -> ObjectId | None:
     """None for any name that `name_of` did not make."""
+    if plain := _UNESCAPED_NAME.fullmatch(stored):
+        kind, name, epoch, sequence = plain.groups()
+        return (kind, name), versions.pack(int(epoch), int(sequence))
     try:
         path, version = stored.removeprefix(PREFIX).split(".")
         kind, written = path.split("/", 1)

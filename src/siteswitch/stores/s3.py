@@ -18,6 +18,7 @@ from siteswitch.config import BlobsConfig, authority
 from siteswitch.payload import CHUNK_BYTES, Payload
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import each
 from siteswitch.stores import s3_checks, s3_listing
 from siteswitch.stores.base import Busy, ObjectId, StoreError, Unreadable
@@ -33,6 +34,7 @@ _PART_BYTES = 8 << 20
 _PARTS_AT_ONCE = 4
 _READS_AT_ONCE = 256
 _LARGE_READS_AT_ONCE = 8
+_LISTING_RETRY_S = 10.0
 _LOOKS_AT_ONCE = 8
 _REMOVALS_AT_ONCE = 2  # They share one write lock with the uploads, which somebody is waiting for.
 _READS = 3
@@ -193,6 +195,13 @@ class S3Bodies:
             after, names = await self._call(partial(s3_listing.next_page, after=after), s3_listing.PAGE * 400)
             if page := [object_of(name) or name for name in names if not name.startswith(_BEACON)]:
                 yield after, page
+
+    async def list_quickly(self, take: Callable[[list[ObjectId | str]], None]) -> None:
+        def page_after(after: str) -> Awaitable[list[str]]:
+            request = partial(s3_listing.our_page, after=after)
+            return persist(partial(self._call, request, s3_listing.PAGE * 400), _LISTING_RETRY_S)
+
+        await s3_listing.in_ranges(page_after, lambda names: take([object_of(name) or name for name in names]))
 
     async def beacon(self, name: str = "") -> Version:
         found = await self._read(_BEACON + name)

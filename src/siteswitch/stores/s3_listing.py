@@ -5,21 +5,28 @@ harness's own names are listed apart, by their prefix, and a name that the libra
 foreign ones before them, or after them.
 """
 
+import asyncio
+from collections.abc import Awaitable, Callable
+from os.path import commonprefix
+
 import obstore
 from obstore.exceptions import InvalidPathError
 from obstore.store import S3Store
 
+from siteswitch.runtime.tasks import together
 from siteswitch.stores.object_names import PREFIX
 
 PAGE = 1000
 END = "\U0010ffff"
 _PAST_OURS = f"{PREFIX}~"
+_RANGES_AT_ONCE = 4
+_NO_MORE = END, END
 
 
 async def next_page(store: S3Store, after: str) -> tuple[str, list[str]]:
     """The cursor that follows, and the names, of which there may be none."""
     if PREFIX <= after < _PAST_OURS:
-        names = await _list(store, PREFIX, after if after != PREFIX else "")
+        names = await our_page(store, after)
         return names[-1] if names else _PAST_OURS, names
     bound = PREFIX if after < PREFIX else END
     try:
@@ -28,6 +35,42 @@ async def next_page(store: S3Store, after: str) -> tuple[str, list[str]]:
         return bound, [str(error).split('"')[1]]
     names = [name for name in listed if name < bound]
     return names[-1] if names and names[-1] == listed[-1] > after else bound, names
+
+
+async def in_ranges(page_after: Callable[[str], Awaitable[list[str]]], take: Callable[[list[str]], None]) -> None:
+    """Gives each of the harness's names once, in no order, from several listings side by side.
+
+    Nobody knows beforehand where the names lie. So whenever a listing ends, another hands over the far part of its
+    range. It cuts where the names that share most of its last page's prefix end, which is some tens of pages on.
+    """
+    ranges: asyncio.Queue[tuple[str, str]] = asyncio.Queue()
+    ranges.put_nowait((PREFIX, _PAST_OURS))
+    unfinished = 1
+
+    async def walk(after: str, through: str) -> None:
+        nonlocal unfinished
+        while names := await page_after(after):
+            take([name for name in names if name <= through])
+            if (after := names[-1]) >= through:
+                break
+            cut = commonprefix([names[0], after])[:-1] + "~"  # noqa: RUF071
+            if unfinished < _RANGES_AT_ONCE and after < cut < through:
+                ranges.put_nowait((cut, through))
+                unfinished, through = unfinished + 1, cut
+
+    async def work() -> None:
+        nonlocal unfinished
+        while unfinished:
+            if (bounds := await ranges.get()) != _NO_MORE:
+                await walk(*bounds)
+                unfinished -= 1
+        ranges.put_nowait(_NO_MORE)
+
+    await together(work() for _ in range(_RANGES_AT_ONCE))
+
+
+async def our_page(store: S3Store, after: str) -> list[str]:
+    return await _list(store, PREFIX, after if after != PREFIX else "")
 
 
 async def _list(store: S3Store, prefix: str | None, after: str) -> list[str]:

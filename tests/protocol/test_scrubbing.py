@@ -1,0 +1,70 @@
+"""The scrubber's comparisons and listings, with no store."""
+
+import asyncio
+import random
+from bisect import bisect_right
+
+import pytest
+
+from siteswitch.protocol.keys import Body, Head
+from siteswitch.scrub.compare import HASH_BYTES, RANGES, Inventory, Sampler, Tally, hash_of, period_s
+from siteswitch.stores import s3_listing
+from siteswitch.stores.object_names import name_of
+
+
+def heads_of(names, size=1):
+    return [Head(("media", name), n, False, 0, Body("blobs", size, b""), ()) for n, name in enumerate(names, 1)]
+
+
+@pytest.mark.parametrize("most", [100, 3000, 100_000])
+def test_the_rounds_of_a_listing_in_any_order_name_exactly_what_is_missing_within_their_memory(most):
+    heads = heads_of(["Logo", "Logo x", "Logo-2", "Émile", "a\0b", *map(str, range(10_000))])
+    stored = random.Random(1).sample(heads, len(heads) - 7)
+    low, listed, unlisted = 0, [], []
+    while low < RANGES:
+        tally = Tally(low, most)
+        for head in stored:
+            tally.add(head.version % 2, hash_of(head.key, head.version))
+        (high, even), (_, odd) = tally.of(0), tally.of(1)
+        assert sum(map(len, even + odd)) <= most * HASH_BYTES
+        inventory = Inventory(low, high)
+        for packed in even + odd:
+            inventory.add(packed)
+        here, absent = inventory.sort(heads)
+        listed, unlisted, low = listed + here, unlisted + absent, high
+    assert (len(listed), set(unlisted)) == (len(stored), set(heads) - set(stored))
+
+
+def test_a_sample_is_bounded_in_count_and_bytes_and_differs_between_passes():
+    def picked(turn, size):
+        sampler, heads = Sampler(turn), heads_of(map(str, range(50_000)), size)
+        return [head for start in range(0, 50_000, 2_500) for head in sampler.pick(heads[start : start + 2_500])]
+
+    assert len(picked(0, 1000)) == 128 + 100
+    assert set(picked(0, 1000)).isdisjoint(picked(1, 1000))
+    assert len(picked(0, 3 << 20)) == 20
+
+
+@pytest.mark.parametrize("keys", [0, 20_000, 1_000_000])
+def test_a_store_at_rest_lists_few_names_a_second(keys):
+    assert keys / period_s(keys) <= 25
+
+
+@pytest.mark.parametrize(
+    "name", [lambda n: f"File-{n}", lambda n: random.Random(n).randbytes(8).hex(), lambda n: f"{n % 7} É/{n}.png"]
+)
+async def test_listings_side_by_side_give_each_name_once_and_waste_few_pages(name):
+    names = sorted(name_of((("media" if n % 9 else "page", name(n)), n)) for n in range(40_000))
+    taken, pages, running, most_running = [], 0, 0, 0
+
+    async def page_after(after):
+        nonlocal pages, running, most_running
+        pages, running = pages + 1, running + 1
+        most_running = max(most_running, running)
+        await asyncio.sleep(0)
+        running -= 1
+        return names[(start := bisect_right(names, after)) : start + 100]
+
+    await s3_listing.in_ranges(page_after, taken.extend)
+    assert sorted(taken) == names
+    assert most_running > 2 and pages < 1.25 * 400
