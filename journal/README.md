@@ -16,7 +16,8 @@ To see why the system has its shape, read the first four.
 | [checksums](checksums.md) | A keeper checks all that it reads, and mends a damaged file from one peer. |
 | [read-leases](read-leases.md) | Deletes travel with the read leases, so none waits for a lagging store. |
 | [losses](losses.md) | A failover writes its losses into the journal, and `rejoin` does not compare the sites. |
-| [pulse](pulse.md) | The scribe writes to each database ten times a second, to notice one that has gone backwards. |
+| [store-states](store-states.md) | Each store of each shard has one state and an incarnation, and a restarted database's word proves no refusal. |
+| [pulse](pulse.md) | Replaced by store states: the scribe wrote to each database ten times a second, to notice one that had gone backwards. |
 | [trade-offs](trade-offs.md) | The handoff and Cassandra's own replication stay, each measured against its alternative. |
 | [the-drain](the-drain.md) | Who copies the last files in a switch, and when to fence |
 | [going-alone](going-alone.md) | When one site may write with no other place, and what it must then keep |

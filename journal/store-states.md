@@ -26,7 +26,7 @@ incarnation in which the work began. Before, a follower's step could span a rest
 
 **A database** serves only in a life that has been *admitted*. The view that every read and commit already consults gives marks of 0 until then, so
 no caller can forget to ask. Admission searches the journal for commits that the database must have, announces the incarnation, waits for the older intents
-that may have been acknowledged, and waits until every lease holder has heard. It is the same at the standby, where the search ends at the site's last day as the writer.
+that may have been acknowledged, and waits until every lease holder has heard. It is the same at the standby, where the search ends at the site's last epoch as the writer.
 
 **Readers ignore earlier incarnations** with no new field in any reply. An admitted database reports the greater of its mark and the announcing entry's version, and
 holders demand that version of that shard. An old primary that still answers cannot show it. Once the site's lowest mark has passed it, the journal drops the entry.
@@ -48,7 +48,7 @@ incarnation that the write was sent to. For an older intent:
 | Otherwise | A loss, listed as `maybe_lost`. |
 
 The fourth row is what makes this bearable. A database's crash or local failover leaves no finding, since the guards live to say so. Only a fault that also takes the guard or the scribe, such as a
-site's power cut, lists the puts that were in flight. `reconcile` replays any that the other site turns out to have, and gives up the rest unless either site has since shown a rollback.
+site's power cut, lists the puts that were in flight. `reconcile` replays any that the other site turns out to have, and closes the rest as `removed` unless either site has since shown a rollback.
 
 | Option not taken | Why |
 | --- | --- |
@@ -66,7 +66,18 @@ site's power cut, lists the puts that were in flight. `reconcile` replays any th
   the shard had no later commit that the journal knows of. The pulse covered part of that: a site that outlived the commit by 0.2 to 3 s.
 - A body store has no sign of a restart. One that is restored within a second, to a snapshot less than a second old, is left to the scrubber.
 
+## Both sites from backups
+
+With empty keepers, the first writer's scribe opened epoch 1 over data of epoch 26. The fence never moves back, so every write was refused, and reads served whatever the backup had.
+
+We first meant to notice that afterwards, from marks that are ahead of the journal. But a backup of epoch 1 stops being ahead as the new journal grows, and then two writes share a version. So the first
+epoch is now opened only over databases that hold no version of any epoch. The scribe installs the schema first, so that a database that is down is never taken for a new one.
+
+The way out needed no new mechanism. `failover --accept-backup` is an unclean election: its epoch jumps by at least a thousand, the journal starts afresh at what the site's databases hold whole, and the other site is fenced
+until it rejoins. So its report is incomplete, as it should be.
+
 ## Wrong guesses
 
 - Copying the marks twice a second failed the test of a slow content store with four shards: 16 calls a second, of the 100 that it could serve. It is once a second.
+- `record` read its three parts as arrays inside anonymous rows. The contract passed, since the connection had met those types already. After a restart it failed for ever.
 - The first script for the restored bucket passed on the old code. All its files were new, so the report's sample of the first keys found them. It needs 128 older files that sort first.

@@ -56,3 +56,60 @@ async def test_a_backup_serves_no_older_row_while_the_auditors_are_down(lab):
     lab.unstall("rows")
     lab.start(*auditors)
     assert await damage(lab) == {"lost": 1}
+
+
+async def test_puts_that_commit_while_no_scribe_is_in_office_outlive_a_restore(lab):
+    scribes, names = [node.name for node in lab.nodes("east", "scribe")], [f"Held-{number}" for number in range(8)]
+    async with guard.connect(lab.config(), "east") as east:
+        await east.put("media", "Film", body=Payload(b"first"))
+        lab.pause("east-blobs-0")
+        puts = asyncio.gather(*(east.put("media", name, body=Payload(name.encode())) for name in names))
+        await asyncio.sleep(1)
+        lab.kill(*scribes)
+        await asyncio.to_thread(lab.snapshot, "east-rows-0")
+        lab.resume("east-blobs-0")
+        receipts = await puts
+        await asyncio.sleep(2)
+        await asyncio.to_thread(lab.restore, "east-rows-0")
+        lab.start(*scribes)
+        for name, receipt in zip(names, receipts, strict=True):
+            assert (await served(east, name)).version == receipt.version
+
+
+async def served(site, name):
+    async with asyncio.timeout(90):
+        while True:
+            try:
+                return await site.get("media", name)
+            except Unavailable:
+                await asyncio.sleep(0.1)
+
+
+@pytest.mark.long
+async def test_backups_of_both_sites_undo_a_delete_on_the_operators_word(lab):
+    stores = [node.name for role in ("rows", "content", "blobs") for node in lab.nodes(role=role)]
+    async with guard.connect(lab.config(), "east") as east:
+        kept = await east.put("media", "Film", body=Payload(b"first"))
+        await asyncio.sleep(3)
+        await asyncio.to_thread(lab.snapshot, *stores)
+        await east.delete("media", "Film")
+    await asyncio.sleep(5)
+    lab.kill("east", "west", "witness")
+    lab.wipe(*(node.name for role in ("keeper", "cache") for node in lab.nodes(role=role)))
+    lab.restore(*stores)
+    lab.start("east", "west", "witness")
+    async with asyncio.timeout(120):
+        while "the journal has been lost" not in str(lab.run("status")[1]):
+            await asyncio.sleep(1)
+    for command in (("switch", "--to", "east"), ("failover", "--to", "west"), ("rejoin", "--site", "west")):
+        code, answer = lab.run(*command)
+        assert (code, "--accept-backup" in answer["reason"]) == (3, True)
+
+    code, answer = lab.run("failover", "--to", "east", "--accept-backup")
+    assert (code, answer["writer"], answer["complete"]) == (5, "east", False)
+    assert lab.run("rejoin", "--site", "west")[0] == 0
+    assert lab.run("switch", "--to", "west")[0] == 0
+    async with guard.connect(lab.config(), "west") as west:
+        found = await served(west, "Film")
+        assert (found.version, found.body.read()) == (kept.version, b"first")
+        await west.put("media", "Film", body=Payload(b"second"))

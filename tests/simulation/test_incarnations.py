@@ -69,7 +69,7 @@ async def restart_under_a_commit(writer_dies, world, clients, faults, operator):
     await asyncio.sleep(5)
     assert damage(world) == ({PAGES[0]: ("maybe_lost", "open")} if writer_dies else {})
     assert (await operator.order(Reconcile())).outcome == "done"
-    assert damage(world) == ({PAGES[0]: ("maybe_lost", "given_up")} if writer_dies else {})
+    assert damage(world) == ({PAGES[0]: ("maybe_lost", "removed")} if writer_dies else {})
     assert (await clients.write(clients.new_put(PAGES[0]), "east")).outcome == "acknowledged"
 
 

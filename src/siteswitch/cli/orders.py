@@ -100,16 +100,20 @@ def abort(session: Session, **order: Any) -> None:
     is_flag=True,
     help="Go on alone although SITE may serve keys that the other two places have deleted.",
 )
+@click.option(
+    "--accept-backup",
+    is_flag=True,
+    help="The journal is lost: go on from SITE's restored data, and give up every later write and delete.",
+)
 @_expect_epoch
 @_dry_run
 @why_option
 @with_session
-def failover(session: Session, accept_missed_deletes: bool, **order: Any) -> None:
+def failover(session: Session, **order: Any) -> None:
     """Move the writer in an emergency, and report what may be lost."""
     if not set(order["confirm_down"]) <= set(session.config.places):
         raise click.BadParameter(f"The places are {', '.join(session.config.places)}.", param_hint="--confirm-down")
-    if accept_missed_deletes:
-        order["accept_missed_deletes"] = True
+    order = {name: value for name, value in order.items() if value or not name.startswith("accept_")}
     give(session, "failover", order, confirm=order["to"])
 
 

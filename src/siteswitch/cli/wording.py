@@ -89,6 +89,8 @@ def order(operation: Json) -> str:
         words += ["with", " and ".join(given["confirm_down"]), "confirmed down"]
     if given.get("accept_missed_deletes"):
         words.append("accepting missed deletes")
+    if given.get("accept_backup"):
+        words.append("from a backup")
     return " ".join(words) + (" (dry run)" if operation["dry_run"] else "")
 
 

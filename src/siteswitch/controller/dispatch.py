@@ -6,6 +6,7 @@ import logging
 
 from siteswitch.operations import conflicts
 from siteswitch.operations.audit import audit
+from siteswitch.operations.backups import lost_journal
 from siteswitch.operations.failover import failover
 from siteswitch.operations.reconcile import reconcile
 from siteswitch.operations.rejoin import rejoin
@@ -22,6 +23,9 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
     """Repairs take turns, by holding `repairing`."""
     order = run.operation.order
     try:
+        accepted = isinstance(order, cases.Failover) and order.accept_backup
+        if not accepted and (lost := await lost_journal(run.site)):
+            return Ended("refused", lost.problem, lost.fix)
         match order:
             case cases.Switch():
                 return await switch(run, order, observer)

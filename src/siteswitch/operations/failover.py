@@ -4,6 +4,7 @@ import contextlib
 from functools import partial
 
 from siteswitch.operations import trial
+from siteswitch.operations.backups import lost_journal
 from siteswitch.operations.moves import OPEN_S, await_scribe, expect_epoch, follow
 from siteswitch.operations.report import write_report
 from siteswitch.operations.run import Ended, Run, counted
@@ -15,6 +16,7 @@ from siteswitch.protocol.messages.keepers import Peek
 from siteswitch.protocol.messages.moves import Progress, Seize
 from siteswitch.protocol.messages.scribes import Reported
 from siteswitch.protocol.tips import remembering
+from siteswitch.protocol.versions import ORIGIN
 from siteswitch.recovery.report.window import WindowReader
 from siteswitch.replication import watch
 from siteswitch.runtime.faults import FAULTS
@@ -32,15 +34,21 @@ async def failover(run: Run, order: cases.Failover, observer: Observer) -> Ended
     if not run.resumed:
         run.step(cases.CHECK)
         site.tasks.spawn(watch.look_at_all(site))  # The stores connect while the keepers answer.
-        await _check_failover(run, order)
-        if order.dry_run:
-            return await _rehearse(run, order, observer)
-        operation.resume["after"] = site.journal.state.operation
+        if order.accept_backup and await _goes_on_from_backup(run):
+            if order.dry_run:
+                return Ended("done", f"{site.name} would go on from its data. Later writes and deletes would be lost.")
+            operation.resume["after"] = ""
+        else:
+            await _check_failover(run, order)
+            if order.dry_run:
+                return await _rehearse(run, order, observer)
+            operation.resume["after"] = site.journal.state.operation
         await run.save()
     reader = WindowReader(site)
     reading = site.tasks.spawn(repeat("reading ahead for the report", reader.read_ahead, _READ_AHEAD_S))
     try:
-        progress = await follow(run, partial(Seize, operation.id, order.confirm_down, order.expect_epoch), OPEN_S)
+        seize = partial(Seize, operation.id, order.confirm_down, order.expect_epoch)
+        progress = await follow(run, partial(seize, accept_backup=bool(order.accept_backup)), OPEN_S)
     finally:
         reading.cancel()
         del reading  # Its traceback would keep the first window in memory throughout the report.
@@ -50,7 +58,8 @@ async def failover(run: Run, order: cases.Failover, observer: Observer) -> Ended
 async def _failure(run: Run, progress: Progress | None) -> Ended | None:
     """How it ended, unless this site now writes."""
     site, operation = run.site, run.operation
-    if progress and progress.outcome == "refused" and site.journal.state.operation != operation.id:
+    moved = any(tip.state and tip.state.operation == operation.id for tip in site.journal.tips.values())
+    if progress and progress.outcome == "refused" and not moved:
         return Ended("refused", f"The failover was refused: {progress.reason}.", "See `status`.")
     silent = not (progress and progress.outcome)
     if progress and progress.outcome == "done":
@@ -125,6 +134,18 @@ async def _already_the_writer(run: Run, state: State) -> Ended:
 
 def _after_the_report(site: Site) -> str:
     return f"Read `report`, and run `rejoin --site {site.peer_name}` when it is back."
+
+
+async def _goes_on_from_backup(run: Run) -> bool:
+    """False if this site writes already, as when the command is given again."""
+    site = run.site
+    if not await lost_journal(site):
+        if (await run.state()).writer != site.name:
+            raise Ended("refused", "The keepers hold a journal.", "Leave out --accept-backup.")
+        return False
+    if min(record.mark("rows") for record in await together(rows.record() for rows in site.stores.rows)) < ORIGIN:
+        raise Ended("refused", f"One of {site.name}'s databases is empty.", "Restore it, or name the other site.")
+    return True
 
 
 async def _check_failover(run: Run, order: cases.Failover) -> None:

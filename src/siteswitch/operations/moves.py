@@ -41,7 +41,10 @@ async def _choose_scribe(run: Run) -> str | None:
         return None
     if not replies:
         raise Ended("refused", f"No scribe at {site.name} answers.", "Start one, then run the same command again.")
-    return site.journal.state.scribe if site.journal.state.scribe in replies else min(replies, key=scribes.index)
+    with contextlib.suppress(Unreachable):
+        if site.journal.state.scribe in replies:
+            return site.journal.state.scribe
+    return min(replies, key=scribes.index)
 
 
 async def follow(run: Run, call: Callable[[str, bool], Call[Progress]], patience_s: float) -> Progress | None:

@@ -14,6 +14,7 @@ from siteswitch.auditor.probes import LONGEST_S, Prober
 from siteswitch.config import ConfigError
 from siteswitch.config.fingerprint import local_settings
 from siteswitch.network.calls import Unreachable
+from siteswitch.operations.backups import lost_journal
 from siteswitch.protocol import readiness
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import State
@@ -50,12 +51,14 @@ class Survey:
         self.local = local_settings(config, controller=False) if name else {}
         self._nodes = {node: Latest(tasks, partial(self._describe, node)) for node in config.node_names()}
         self._findings = {of: Latest(tasks, partial(self.ask, of, "routine")) for of in config.sites}
+        self._lost_journal = Latest(tasks, partial(lost_journal, site))
         self._parts = {of: list(parts_of(site.stores_of(of)).values()) for of in config.sites}
 
     def start(self) -> None:
         self._site.tasks.spawn(repeat("surveying both sites", self._refresh, _STORES_S / 2))
 
     async def _refresh(self) -> None:
+        await self._lost_journal.get(_STORES_S)
         for latest in self._nodes.values():
             await latest.get(_NODES_S)
         for findings in self._findings.values():
@@ -88,6 +91,7 @@ class Survey:
         """Everything that is wrong anywhere, looked for now, and every node and guard that is running."""
         config = self._site.config
         await asyncio.gather(self._site.journal.survey(), *(n.get(0, ANSWER_S + 1) for n in self._nodes.values()))
+        await self._lost_journal.get(0, LONGEST_S)
         sites, tables = await asyncio.gather(together(self.ask(of, "check") for of in config.sites), self._tables())
         found = [
             problem for of, findings in zip(config.sites, sites, strict=True) for problem in self._all(of, findings)
@@ -124,6 +128,9 @@ class Survey:
     def _all(self, of: str, findings: Findings | None) -> Iterator[Problem]:
         """The witness's problems are shown with each site's."""
         config, journal, silent = self._site.config, self._site.journal, self.silent()
+        if self._lost_journal.value and not self._state():
+            yield self._lost_journal.value
+            return
         yield from readiness.of_journal(of, self._state(), journal.places, journal.tips)
         for place in (of, *(config.places.keys() - config.sites)):
             yield from readiness.of_nodes(place if place == of else "", self._roles(place), silent)

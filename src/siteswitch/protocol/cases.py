@@ -69,6 +69,8 @@ class Failover(Order, frozen=True):
     expect_epoch: int | None = None
     accept_missed_deletes: bool | UnsetType = UNSET
     """Left out unless given, so that a controller that is not upgraded yet can read the order."""
+    accept_backup: bool | UnsetType = UNSET
+    """The journal is gone. Whatever was written or deleted since the site's backup is given up."""
 
 
 class Rejoin(Order, frozen=True):

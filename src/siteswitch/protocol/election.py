@@ -34,6 +34,8 @@ class Mandate:
     widen: bool = False
     """Make every configured place a voter."""
     expect_epoch: int | None = None
+    backup: bool = False
+    """If the keepers are empty, begin a new journal above what this site's stores hold."""
 
 
 def opening_version(epoch: int, previous: Version) -> Version:
@@ -76,6 +78,8 @@ class Candidate:
             if not (self.mandate.down and self.site in self.left and quorum.is_quorum(self.places, self.left, tips)):
                 raise Undecided(f"only {', '.join(quorum.holding(self.places, tips)) or 'no place'} answered")
         seen = self.rightful_state(tips)
+        if self.mandate.backup and not seen.opened:
+            return Ballot(self, tips, seen, forced, "the journal was lost, so nothing lists what came after the backup")
         doubt = self.doubt(seen, tips, known, forced)
         if doubt and not forced and seen.writer == self.site and not self.mandate.failover:
             raise Undecided("the keepers of both sites must answer, since one may know of writes that the others lack")

@@ -5,21 +5,44 @@ keepers lack are void, but not those that the database is known to hold whole. T
 above them, so any store that has not got that far is copied in full.
 """
 
+import asyncio
+import contextlib
+
 from siteswitch.protocol.journal import State
-from siteswitch.protocol.versions import Version, epoch_of
+from siteswitch.protocol.versions import ORIGIN, Version, epoch_of, show
+from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import Extent
+from siteswitch.stores.sharded import Stores
+
+_PEER_S = 2.0
 
 
 async def newest_safe(site: Site) -> Version:
     """The database knows only of versions that were safe, so keepers that lack this one have forgotten it."""
-    return max(*(extent.newest for extent in await _extents(site)), *(await site.stores.marks()).values())
+    return await _newest_in(site.stores)
+
+
+async def _newest_in(stores: Stores) -> Version:
+    extents = await together(rows.extent() for rows in stores.rows)
+    return max(*(extent.newest for extent in extents), *(await stores.marks()).values())
 
 
 async def highest_epoch(site: Site) -> int:
     """That the database has heard of."""
     return max(epoch_of(await newest_safe(site)), *(extent.epoch for extent in await _extents(site)))
+
+
+async def without_journal(site: Site) -> str:
+    """For when the keepers are empty: why this is no first start, if it is not. The other site need not answer."""
+    newest = await newest_safe(site)
+    with contextlib.suppress(*FAULTS):
+        async with asyncio.timeout(_PEER_S):
+            newest = max(newest, await _newest_in(site.peer))
+    if newest <= ORIGIN:
+        return ""
+    return f"The keepers are empty, but the databases hold writes up to {show(newest)}, so the journal has been lost."
 
 
 async def bridge(site: Site, state: State, last: Version) -> Version:

@@ -8,7 +8,8 @@ from siteswitch.protocol.messages.keepers import Append, Appended, Peek, Promise
 from siteswitch.protocol.tips import newest
 from siteswitch.protocol.versions import Version
 from siteswitch.replication import watch
-from siteswitch.scribe.bridging import bridge, highest_epoch, newest_safe
+from siteswitch.runtime.tasks import together
+from siteswitch.scribe.bridging import bridge, highest_epoch, newest_safe, without_journal
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 
@@ -18,6 +19,7 @@ _TIMEOUT_S = 1.5
 async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
     try:
         ballot = await look(site, mandate)
+        await _check_first(site, ballot)
         await _check_kept(site, ballot)
         epoch = ballot.epoch(await highest_epoch(site) if ballot.doubt else 0)
         tip, before = ballot.count(await site.journal.ask(Promise(epoch, ballot.forced), _TIMEOUT_S, ballot.is_won))
@@ -44,6 +46,14 @@ async def look(site: Site, mandate: Mandate) -> Ballot:
         known = await newest_safe(site)
         tips = await site.journal.ask(Peek(), _TIMEOUT_S, lambda tips: candidate.is_certain(tips, known))
     return candidate.stand(tips, known)
+
+
+async def _check_first(site: Site, ballot: Ballot) -> None:
+    """A first epoch over data of later ones would take no writes, and would serve keys that were deleted since."""
+    if not ballot.seen.opened and not ballot.doubt:
+        await together(rows.install(site.config.slices) for rows in site.stores.rows)
+        if why := await without_journal(site):
+            raise Refusal(why.rstrip("."))
 
 
 async def _check_kept(site: Site, ballot: Ballot) -> None:

@@ -250,7 +250,7 @@ class Scribe:
         for other in self._moves.values():
             if other is not move:
                 other.cancelled = other.overtaken = True
-        mandate = Mandate(call.operation, call.confirm_down, expect_epoch=call.expect_epoch)
+        mandate = Mandate(call.operation, call.confirm_down, expect_epoch=call.expect_epoch, backup=call.accept_backup)
         async with self._opening:
             office = self._office
             if not office or office.term.ended or not office.term.safe or call.confirm_down:

@@ -40,6 +40,7 @@ class Seize(Call[Progress]):
     expect_epoch: int | None
     seen_step: str = ""
     begun: bool = False
+    accept_backup: bool = False
 
 
 class Inquire(Call[Progress | None]):

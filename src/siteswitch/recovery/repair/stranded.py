@@ -109,7 +109,7 @@ async def _settle(means: Means, case: _Case, losses: dict[Version, Loss], replay
         if never_lost and head and head.version >= finding.version:
             return Ending("restored", "its row had arrived")
         if finding.operation == DAMAGE:
-            return Ending("given_up", "no site has it, and nothing shows that its database went backwards")
+            return Ending("removed", "no site has it, and nothing shows that its database went backwards")
         return Ending("removed", "it was never committed")
     # Its own site sweeps the row and the body of a write that it deleted afterwards.
     wanted = revision.version if revision and known else finding.version

@@ -1,0 +1,25 @@
+"""Both sites have been restored from backups, and the keepers are empty."""
+
+import contextlib
+
+from siteswitch.protocol.cases import Problem
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.scribe.bridging import without_journal
+from siteswitch.site import Site
+
+_WAY_OUT = (
+    "Bring back the keepers' disks. If they are gone, `failover --to SITE --accept-backup` goes on from that site's "
+    "data, and gives up every later write and delete."
+)
+
+
+async def lost_journal(site: Site) -> Problem | None:
+    """It costs nothing while any keeper has an epoch."""
+    journal = site.journal
+    if not any(tip.state for tip in journal.tips.values()):
+        tips = await journal.survey()
+        with contextlib.suppress(*FAULTS):
+            empty = journal.decisive(tips) and not any(tip.state for tip in tips.values())
+            if empty and (why := await without_journal(site)):
+                return Problem("journal", why, _WAY_OUT, "outage")
+    return None

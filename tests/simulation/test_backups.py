@@ -1,0 +1,72 @@
+"""Both sites are restored from backups, with empty keepers. It is the one way to undo a wrong delete."""
+
+import asyncio
+import copy
+from dataclasses import replace
+from functools import partial
+
+import pytest
+
+from siteswitch.protocol.cases import Failover, Rejoin, Switch
+from siteswitch_lab.simulation.clients import FILES, KEYS
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
+
+
+def back_up(site):
+    tables, bodies = [copy.deepcopy(rows.tables) for rows in site.rows], site.bodies.values()
+    parts = [{name: copy.copy(part) for name, part in vars(store).items()} for store in bodies]
+
+    def restore():
+        for rows, backup in zip(site.rows, tables, strict=True):
+            rows.restore(backup)
+        for store, backup in zip(bodies, parts, strict=True):
+            vars(store).update(backup)
+
+    return restore
+
+
+async def undo_a_delete(to, world, clients, faults, operator):
+    faults.loses_data = True
+    for site in ("west", "east"):
+        assert (await operator.order(Switch(site))).outcome == "done"
+    puts = {key: await clients.write(clients.new_put(key), "east") for key in KEYS}
+    await asyncio.sleep(3)
+    backups = [back_up(site) for site in world.storage.sites.values()]
+    history = copy.deepcopy(clients.record), copy.copy(world.storage.committed), set(world.storage.tombstones)
+    delete = await clients.write(replace(clients.new_put(FILES[0]), deleted=True), "east")
+    assert delete.outcome == "acknowledged"
+    await asyncio.sleep(5)
+    with faults.stopped("east", "west", "witness"):
+        await asyncio.sleep(4)
+        for restore in backups:
+            restore()
+        for name in world.disks:
+            world.disks[name] = world.new_disk()
+    await asyncio.sleep(5)
+
+    assert world.state() is None
+    assert (await clients.read(FILES[0], "east")).outcome == "unavailable"
+    status = await world.ask("east-controller-0", world.services["east-controller-0"].status(), 5)
+    assert all("the journal has been lost" in site.problems[0] for site in status.sites.values())
+    for order in (Switch("east"), Switch("west"), Failover("west"), Rejoin("west")):
+        refusal = await operator.order(order)
+        assert (refusal.outcome, "--accept-backup" in refusal.reason) == ("refused", True)
+
+    # The promises do not cover what the operator gives up.
+    clients.record, world.storage.committed, world.storage.tombstones = history
+    operator.commands.clear()
+    failover = await operator.order(Failover(to, accept_backup=True))
+    assert (failover.outcome, failover.writer, failover.complete) == ("needs_attention", to, False)
+    assert failover.epoch > 1000
+    other = world.config.peer_of(to)
+    assert (await operator.order(Failover(other, accept_backup=True))).outcome == "refused"
+    assert (await operator.order(Rejoin(other))).outcome == "done"
+    for site in (to, other):
+        for key, put in puts.items():
+            assert (await clients.read(key, site)).found.version == put.version
+
+
+@pytest.mark.parametrize("to", ["east", "west"])
+def test_restored_sites_open_only_on_the_operators_word_and_then_serve_the_backup(to):
+    assert run_script(partial(undo_a_delete, to), Layout(shards=2)).offences == []
