@@ -213,11 +213,14 @@ def test_it_is_stopped_amid_an_emergency_and_repaired_by_todays_code(old):
     new.rejoin("west")
     states = {key: line[-1] for key, line in new.reports()[failover].items()}
     assert states == {
-        **dict.fromkeys(["Lost", "Lost2", "6", "7"], "restored"),
-        **dict.fromkeys(["Rivalled", "8", "9"], "conflict"),
+        **dict.fromkeys(["Lost", "Lost2"], "restored"),
+        **dict.fromkeys(["Rivalled", *"6789"], "conflict"),  # As the changelog says, stranded rows are not replayed.
         "Page-1": "removed",
     }
+    for account in "67":
+        assert new.run("conflicts", "resolve", "table:accounts", account, "--keep", "stranded")["outcome"] == "done"
     wait_until_readable(lab, "west")
+    eventually(lambda: balances(lab, "west") == balances(lab, "east"))
     for site in SITES:
         assert {path: ask(lab, site, "GET", path)[2] for path in lost} == lost
         assert ask(lab, site, "GET", "/pages/Page-1")[0] == 404
