@@ -247,12 +247,12 @@ def test_giving_up_ends_each_lost_key_as_an_earlier_revision_or_a_removal(module
     order = "reconcile", "--give-up-on", "east"
     interrupt(lab, west, wait_for, *order)
     with ThreadPoolExecutor() as pool:
-        assert [code for code, _ in pool.map(lambda _: lab.run(*order), "12")] == [0, 0]
+        assert [result["counts"] for _, result in pool.map(lambda _: lab.run(*order), "12")] == [{"given_up": 4}] * 2
     assert {path: west.get(path) for path in earlier} == earlier
     assert (west.get("pages/new"), west.get("media/new")) == (404, 404)
     notes = {finding.key: finding.note for finding in west.behind(lambda s: s.casebook.findings(failover["operation"]))}
     assert notes["page", "edited"].startswith("left at") and notes["media", "edited"].startswith("rolled back to")
-    assert {notes["page", "new"], notes["media", "new"]} <= {"removed", "deleted since"}
+    assert notes["page", "new"] == notes["media", "new"] == "removed"
     assert len(west.behind(lambda stores: stores.rows[0].history(("media", "edited")))) == 3
     settled = heads(west)
     assert lab.run(*order)[1]["outcome"] == "done"
