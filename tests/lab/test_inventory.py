@@ -1,6 +1,7 @@
 """A lab over many machines, with loopback addresses for machines."""
 
 import json
+import shutil
 import subprocess
 import sys
 import urllib.request
@@ -30,13 +31,13 @@ def command(*words):
     return [sys.executable, "-m", "siteswitch_lab", *map(str, words)]
 
 
-def test_each_host_starts_its_part_and_reuses_its_disks(tmp_path):
+def test_each_host_starts_its_part_and_reuses_its_disks_or_is_refilled(tmp_path):
     hosts = ["127.{}.{}.{}".format(*block, n) for block in [lifecycle.free_block()] for n in range(2, 7)]
     (tmp_path / "hosts.toml").write_text(INVENTORY.format(*hosts))
     subprocess.run(command("secrets", tmp_path / "shared"), check=True)
     labs = [Lab(tmp_path / host) for host in hosts]
 
-    def join_all():
+    def join_all(hosts=hosts):
         shared = ["--inventory", tmp_path / "hosts.toml", "--secrets", tmp_path / "shared"]
         joins = [subprocess.Popen(command("join", *shared, "--host", h, "--dir", tmp_path / h)) for h in hosts]
         assert [join.wait() for join in joins] == [0] * len(hosts)
@@ -60,6 +61,13 @@ def test_each_host_starts_its_part_and_reuses_its_disks(tmp_path):
         assert json.loads(ask("east", "Page-0"))["text"] == "before the outage"
         assert labs[4].run("switch", "--to", "west")[1]["outcome"] == "done"
         assert json.loads(ask("west", "Page-0"))["text"] == "before the outage"
+
+        # The standby's stores' machine is destroyed, and a new one takes its address.
+        labs[0].down()
+        shutil.rmtree(labs[0].folder.path)
+        join_all(hosts[:1])
+        wait_for(labs[0].folder, "a switch back", lambda: labs[4].run("switch", "--to", "east")[0] == 0, seconds=120)
+        assert json.loads(ask("east", "Page-0"))["text"] == "before the outage"
         with pytest.raises(UsageError, match="real network"):
             labs[0].heal()
     assert max(node.port() for node in labs[0].nodes()) < 16384

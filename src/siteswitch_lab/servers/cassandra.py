@@ -8,6 +8,7 @@ import json
 import logging
 import math
 import secrets
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -21,6 +22,8 @@ from siteswitch_lab.servers.base import ClusterMember
 from siteswitch_lab.waiting import PATIENCE_SECONDS, wait_for
 
 _COPIES = 3
+_ACCOUNTS = "SELECT * FROM system_auth.roles"
+_OUR_KEYSPACE = f"SELECT keyspace_name FROM system_schema.keyspaces WHERE keyspace_name = '{KEYSPACE}'"
 _EXPORTS = [
     *("java.base/jdk.internal.misc", "java.base/java.lang.ref", "java.sql/java.sql", "jdk.unsupported/sun.misc"),
     *("java.management.rmi/com.sun.jmx.remote.internal.rmi", "java.management/com.sun.jmx.remote.security"),
@@ -99,6 +102,9 @@ class Cassandra(ClusterMember):
             "cassandra-rackdc.properties": self.write_settings("properties", rack).as_uri(),
             "logback.configurationFile": str(self.write_settings("xml", _LOGGING)),
             "cassandra.storagedir": str(self.disk),
+            # A machine that replaces another takes its address and token, which is otherwise refused.
+            # It comes empty, as a wiped node does, and the harness refills it.
+            "cassandra.allow_unsafe_join": str(bool(self.plan.here)).lower(),
             "java.io.tmpdir": str(self.folder.run),
         }
         return [
@@ -202,21 +208,31 @@ class Cassandra(ClusterMember):
         self.wait("to listen", self.listens)
         for member in self._members if self.plan.here else ():  # Some take longer to build their files.
             wait_for(self.folder, member.name, Cassandra(self.folder, member).listens, seconds=math.inf)
-        if self.node == self._members[0]:
+        peers = (Cassandra(self.folder, member) for member in self._members[:3] if member != self.node)
+        if self.plan.here and (peer := next((peer for peer in peers if peer._has_keyspace()), None)):
+            # This node replaces another, and has no accounts yet. Reading them at ALL copies them to it.
+            self.wait("to get the accounts", partial(peer._execute, USER, password, _ACCOUNTS), retry)
+        elif self.node == self._members[0]:
             self.wait("to make the account", self._make_account, retry)
             copies = ", ".join(f"'{site}': {min(_COPIES, len(self.plan.select(site, 'content')))}" for site in SITES)
             statements = (
                 f"ALTER ROLE cassandra WITH LOGIN = false AND PASSWORD = '{secrets.token_hex(32)}'",
                 # A try that timed out may have left the account on some nodes only. Reading at ALL repairs the rest.
-                "SELECT * FROM system_auth.roles",
+                _ACCOUNTS,
                 f"CREATE KEYSPACE IF NOT EXISTS {KEYSPACE} WITH replication = "
                 f"{{'class': 'NetworkTopologyStrategy', {copies}}}",
             )
             self.wait("to make the keyspace", lambda: self._execute(USER, password, *statements) == 0, retry)
-        query = f"SELECT keyspace_name FROM system_schema.keyspaces WHERE keyspace_name = '{KEYSPACE}'"
         # It outwaits the first node, whose error says more.
-        name, attempt = self.node.name, partial(self._execute, USER, password, query)
+        name, attempt = self.node.name, partial(self._execute, USER, password, _OUR_KEYSPACE)
         wait_for(self.folder, f"{name}'s keyspace", attempt, needs=[name], retry=retry, seconds=2 * PATIENCE_SECONDS)
+
+    def _has_keyspace(self) -> bool:
+        from acsylla.errors import CassException
+
+        with suppress(CassException, OSError):
+            return bool(self._execute(USER, self.folder.secret("content"), _OUR_KEYSPACE))
+        return False
 
     def _make_account(self) -> bool:
         from acsylla.errors import CassException
