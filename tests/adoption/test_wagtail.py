@@ -28,6 +28,7 @@ from .base import *
 DEBUG, SECRET_KEY, ALLOWED_HOSTS = False, os.environ["SECRET_KEY"], ["*"]
 WAGTAILADMIN_UNSAFE_PAGE_DELETION_LIMIT = 1000
 LOGGING = {"version": 1, "handlers": {"log": {"class": "logging.StreamHandler"}}, "root": {"handlers": ["log"]}}
+LOGGING["disable_existing_loggers"] = False
 
 MIDDLEWARE.insert(0, "siteswitch.django.middleware.GuardMiddleware")
 DATABASES = {"default": {"ENGINE": "siteswitch.django.postgresql", "NAME": os.environ["PGDATABASE"]}}
@@ -174,6 +175,9 @@ async def test_wagtail_loses_nothing_in_a_switch_a_failover_and_a_rejoin(app, dj
     def answers():
         return sum((editor.answers for editor in editors), collections.Counter())
 
+    def failures():
+        return sum(n for (_, status), n in answers().items() if status in (500, 504))
+
     async def saves(count):
         """Waits until so many more have been acknowledged."""
 
@@ -219,9 +223,11 @@ async def test_wagtail_loses_nothing_in_a_switch_a_failover_and_a_rejoin(app, dj
     for store in ("rows", "blobs"):
         app.lab.stall(store)
     await asyncio.sleep(20)
-    lost = app.writer
+    lost, failed = app.writer, failures()
     await asyncio.to_thread(app.lab.kill, lost)
     await asyncio.to_thread(django_site.kill, lost)
+    assert failed == 0
+    failed = failures()  # For a moment, Django outlived its database.
     assert (await asyncio.to_thread(app.fail_over))["complete"]
     assert await check(app.writer)
 
@@ -232,7 +238,7 @@ async def test_wagtail_loses_nothing_in_a_switch_a_failover_and_a_rejoin(app, dj
     await asyncio.to_thread(app.rejoin)
     assert await check("east", "west") == []
     working.cancel()
-    print(answers())
-    assert 500 not in {status for _, status in answers()}
+    await asyncio.gather(working, return_exceptions=True)
+    assert failures() == failed
     assert len({action for action, status in answers() if status == 302}) == 7
     app.must("adopt")
