@@ -333,18 +333,16 @@ async def test_money_is_conserved_through_a_switch_and_a_killed_site_under_load(
 async def test_what_a_site_wrote_alone_is_kept_as_conflicts(app):
     await caught_up(app)
     lone, other = app.writer, app.standby
-    for place in (other, "witness"):
-        app.lab.cut(lone, place)
+    app.lab.kill(other, "witness")
     confirm = "--confirm-down", other, "--confirm-down", "witness"
-    await asyncio.sleep(3)
-    app.must("failover", "--to", lone, "--via", lone, *confirm, "--accept-missed-deletes", outcome="needs_attention")
+    app.must("failover", "--to", lone, "--via", lone, *confirm, outcome="needs_attention")
     await app.write(
         transfer(80, 81), "INSERT INTO accounts VALUES (9100, 'taken'); INSERT INTO cards VALUES (9100, 9100)"
     )
     app.lab.kill(lone)
-    app.writer = app.lab.run("failover", "--to", other, "--via", other, "--confirm-down", lone)[1]["writer"]
+    app.lab.start(other, "witness")
+    app.must("failover", "--to", other, "--via", other, "--confirm-down", lone, outcome="needs_attention")
     await app.write("INSERT INTO accounts VALUES (9101, 'taken')")
-    app.lab.heal()
     app.lab.start(lone)
     app.rejoin()
     await app.agree(*TABLES)

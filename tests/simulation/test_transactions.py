@@ -10,6 +10,8 @@ from siteswitch.journal import chain
 from siteswitch.protocol.cases import Failover, Rejoin, Switch
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Revision, Write
+from siteswitch.replication import follower
+from siteswitch.replication.transactions import apply_transactions
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.application import KIND, transact, watch_tables
 from siteswitch_lab.simulation.layout import SITES, Layout
@@ -46,14 +48,20 @@ async def _run_it(*arguments):
 @pytest.mark.parametrize("move", [Failover, Switch])
 def test_a_move_brings_every_acknowledged_transaction_without_the_auditors(move, monkeypatch):
     async def script(world, clients, faults, operator):
-        world.kill("west-auditor-0")
         chained = [await transact(world, WEB, [f"row-{n}", f"row-{n + 1}"], deletes=n % 2) for n in range(6)]
         assert {one.outcome for one in chained} == {"acknowledged"} and not any(shows(world, "west", chained[0]))
         assert (await operator.order(move("west"))).outcome == "done"
         assert everywhere(world, *chained)
         assert [finding for finding in world.storage.sites["west"].findings() if finding.key[0] == KIND] == []
-        world.start("west-auditor-0")
+        moved.append(True)
 
+    async def only_after_the_move(site, transactions):
+        while site.name == "west" and not moved:
+            await asyncio.sleep(0.1)
+        return await apply_transactions(site, transactions)
+
+    moved = []
+    monkeypatch.setattr(follower, "apply_transactions", only_after_the_move)
     monkeypatch.setattr(chain, "_PAGE_ENTRIES", 1)
     run(script)
 
@@ -162,13 +170,15 @@ def test_a_restored_database_gets_back_an_acknowledged_transaction_before_a_late
     run(script)
 
 
-def test_a_database_that_forgets_an_undecided_transaction_keeps_none_that_may_have_built_on_it():
+@pytest.mark.parametrize("marks_fall", [True, False])
+def test_a_database_that_forgets_an_undecided_transaction_keeps_none_that_may_have_built_on_it(marks_fall):
     async def script(world, clients, faults, operator):
         faults.loses_data = True
         east = world.storage.sites["east"]
         backup = copy.deepcopy(east.rows[0].tables)
         await asyncio.sleep(1)
         parent, child = await two_undecided(world)
+        backup.marks = backup.marks if marks_fall else east.rows[0].tables.marks
         east.rows[0].restore(backup)
         assert (await child).outcome == "unknown"
         await asyncio.sleep(5)

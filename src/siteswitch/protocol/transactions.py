@@ -68,6 +68,9 @@ class Order:
     def __contains__(self, version: Version) -> bool:
         return version in self._placed
 
+    def has_committed(self, version: Version) -> bool:
+        return self._placed.get(version, False)
+
     def place(self, version: Version) -> None:
         """From here on it may commit, so any that is placed later may build on it."""
         self._placed.setdefault(version, False)

@@ -36,6 +36,9 @@ async def settle(site: Site, term: Term, intents: Sequence[Intent]) -> None:
 
 
 async def _settle_in(site: Site, term: Term, cell: Cell, intents: list[Intent]) -> None:
+    if any(intent.names for intent in intents):  # The database may have lost a later one too, which built on it.
+        placed = {version: intent for version, (intent, _) in term.open.items() if version in term.order}
+        intents = list(({intent.version: intent for intent in intents} | placed).values())
     committed = await cell.rows.settle([intent.version for intent in intents])
     fates = dict.fromkeys(committed, Fate.COMMITTED)
     if absent := [intent for intent in intents if intent.version not in committed]:
@@ -67,7 +70,8 @@ async def _judge_absent(site: Site, term: Term, cell: Cell, absent: list[Intent]
     if not searched and not is_admitted(record, state, site.name, cell.index):
         raise StoreError(f"the database of shard {cell.index + 1} has restarted, and has not been checked yet")
     announced = max(record.incarnations["rows"], news.announced if news else 0)
-    if copied := await _held_by_peer(site, term, cell, [i.version for i in absent if i.version < announced]):
+    copied = await _held_by_peer(site, term, cell, [i.version for i in absent if i.version < announced])
+    if copied or any(term.order.has_committed(intent.version) for intent in absent):
         announce(term, Announce(site.name, cell.index, record.life, gone_back=True))
     owed = max(record.owed["rows"], term.state.sites[site.name].owed(cell.index))
 

@@ -16,6 +16,7 @@ from siteswitch.protocol.messages.keepers import Append
 from siteswitch.protocol.transactions import Order
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock, metrics
+from siteswitch.runtime.batcher import runs_of
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import Signal, Tasks
 from siteswitch.site import Site
@@ -25,7 +26,12 @@ _HEARTBEAT_S = 0.1
 _RESEND_S = 0.5
 _STALLED_S = 2.0
 _LOSSES_PER_ENTRY = 2_000
+_CALL_BYTES = 4 << 20
 _encode = msgspec.msgpack.Encoder().encode
+
+
+def _bytes_of(pieces: Iterable[Piece]) -> int:
+    return sum(len(piece.sealed) for piece in pieces)
 
 
 class Deposed(Unreachable):
@@ -123,6 +129,8 @@ class Term:
         self.open[transaction] = self.open[transaction][0], clock.now()
         if sealed:
             self._pieces.append(Piece(transaction, index, sealed))
+            if _bytes_of(self._pieces) >= _CALL_BYTES:
+                self._flush()
         if last:
             self.order.place(transaction)
 
@@ -266,7 +274,8 @@ class Term:
         self._resending.add(keeper)
         try:
             if entries := [entry for entry, _ in self._unsafe if entry.version > self.held.get(keeper, 0)]:
-                await self._append(keeper, Append(self.state.epoch, entries, self.safe))
+                for run in runs_of(entries, lambda entry: len(entry.packed) + _bytes_of(entry.pieces), _CALL_BYTES):
+                    await self._append(keeper, Append(self.state.epoch, run, self.safe))
                 await asyncio.sleep(_RESEND_S)
         finally:
             self._resending.discard(keeper)
