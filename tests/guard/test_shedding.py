@@ -12,8 +12,8 @@ from aiohttp.test_utils import make_mocked_request
 from siteswitch.guard import Unavailable
 from siteswitch.guard.http import Front
 from siteswitch.guard.http.overload import Overload
-from siteswitch.guard.shedding import StoreQueue
 from siteswitch.runtime import clock
+from siteswitch.runtime.limiter import Limiter
 
 
 @pytest.fixture
@@ -100,21 +100,20 @@ async def test_waiting_connections_are_accepted_and_a_calm_turn_ends_the_refusal
 
 
 def test_a_store_stays_jammed_after_its_requests_time_out_until_one_is_answered_in_time(skip):
-    queue = StoreQueue("rows")
+    limiter = Limiter(1)
 
     def wait(held):
         for _ in range(20):
-            held.enter_context(queue.waiting())
+            held.enter_context(limiter.live())
 
     with ExitStack() as held:
         wait(held)
-        queue.refuse_if_jammed()
+        assert not limiter.is_jammed
         skip(5)
-    queue.refuse_if_jammed()  # A few must get through, to find out whether it is back.
+    assert not limiter.is_jammed  # A few must get through, to find out whether it is back.
     with ExitStack() as held:
         wait(held)
-        with pytest.raises(Unavailable):
-            queue.refuse_if_jammed()
-        with queue.waiting():
+        assert limiter.is_jammed
+        with limiter.live():
             pass
-        queue.refuse_if_jammed()
+        assert not limiter.is_jammed

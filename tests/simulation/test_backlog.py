@@ -4,14 +4,16 @@ import asyncio
 from dataclasses import replace
 
 from siteswitch.protocol.cases import Switch
-from siteswitch.replication import ensure, follower
-from siteswitch_lab.simulation.clients import PAGES
+from siteswitch.replication import follower, stream
+from siteswitch.replication.progress import what_is_left
+from siteswitch.runtime import metrics
+from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 
 
 async def fall_behind(world, clients, faults, operator):
-    follower.BACKLOG, follower._OVERDUE_S = 2, 0.3  # The script has a process of its own.
+    follower._DROP_KEYS, stream.OVERDUE_S["rows"] = 2, 0.3  # The script has a process of its own.
     [rows] = world.storage.sites["west"].rows
     follow, skips = rows.follow, []
 
@@ -37,7 +39,6 @@ def test_no_row_is_lost_with_the_backlog():
 
 
 async def fall_behind_on_content(world, clients, faults, operator):
-    ensure._CONTENT_PART = 4  # The script has a process of its own.
     east, west = (world.storage.sites[site].content for site in ("east", "west"))
     east.on_write, digests, looked_for = lambda *_: None, west.digests, set()
 
@@ -49,7 +50,7 @@ async def fall_behind_on_content(world, clients, faults, operator):
     attempts = [await clients.write(clients.new_put(page), "east") for page in PAGES]
     deleted, *kept = [(attempt.change.key, attempt.version) for attempt in attempts]
     await clients.write(replace(clients.new_put(PAGES[0]), deleted=True), "east")
-    await asyncio.sleep(follower._OVERDUE_S + 1)
+    await asyncio.sleep(stream.OVERDUE_S["content"] + 1)
     west.digests = noting
     world.start("west-auditor-0")
     await asyncio.sleep(3)
@@ -58,5 +59,62 @@ async def fall_behind_on_content(world, clients, faults, operator):
     assert deleted not in looked_for
 
 
-def test_late_content_is_copied_in_parts_and_what_is_deleted_is_not_looked_for():
+def test_late_content_is_copied_and_what_is_deleted_is_not_looked_for():
     assert run_script(fall_behind_on_content, Layout()).offences == []
+
+
+def copied(store):
+    return metrics.COPIED.labels(store)._value.get()
+
+
+async def write_steadily(clients, seconds):
+    writes = []
+    for turn in range(seconds * 50):
+        writes.append(asyncio.create_task(clients.write(clients.new_put(PAGES[turn % len(PAGES)]), "east")))
+        await asyncio.sleep(0.02)
+    return await asyncio.gather(*writes)
+
+
+async def trail_by_two_seconds(world, clients, faults, operator):
+    with faults.lagging("rows", 2):
+        await write_steadily(clients, 8)
+        await asyncio.sleep(5)
+    assert copied("rows") <= 2
+
+
+def test_what_a_lagging_stream_will_bring_is_not_copied_too():
+    assert run_script(trail_by_two_seconds, Layout(revisions=100), 0).offences == []
+
+
+async def break_the_stream_for_a_while(world, clients, faults, operator):
+    east, west = world.storage.sites["east"].content, world.storage.sites["west"]
+    pass_on, east.on_write = east.on_write, lambda *_: None
+    attempts = await write_steadily(clients, 3)
+    await asyncio.sleep(0.7)
+    assert min(west.rows[0].tables.marks["content"]) >= attempts[-1].version
+    east.on_write = pass_on
+    await write_steadily(clients, 3)
+    assert copied("content") == len(attempts)
+
+
+def test_a_broken_stream_is_stood_in_for_at_once_and_no_longer_than_need_be():
+    assert run_script(break_the_stream_for_a_while, Layout(revisions=100), 0).offences == []
+
+
+async def ask_what_is_left(world, clients, faults, operator):
+    async def left():
+        site = world.services["west-scribe-0"]._site
+        return (await world.ask("west-scribe-0", what_is_left(site, "west"), 2))["blobs"]
+
+    with faults.lagging("blobs", 3):
+        attempts = await asyncio.gather(*(clients.write(clients.new_put(file), "east") for file in FILES))
+        await asyncio.sleep(1)
+        held = await left()
+        sizes = [world.storage.committed[attempt.version].revision.body.size for attempt in attempts]
+        assert (held.keys, held.bytes, held.seconds) == (len(FILES), sum(sizes), None)
+        await asyncio.sleep(3)
+        assert (await left()).seconds == 0
+
+
+def test_auditors_tell_the_keys_and_bytes_that_are_left():
+    assert run_script(ask_what_is_left, Layout(auditors=2, shards=2), 0).offences == []

@@ -7,8 +7,9 @@ from contextlib import contextmanager
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import LANES
+from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.messages.keepers import Read
-from siteswitch.replication import follower
+from siteswitch.replication import backlog, follower
 from siteswitch.stores.base import Busy, StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import SITES, Layout
@@ -143,15 +144,15 @@ def test_a_file_that_cannot_be_read_holds_the_mark_but_not_the_other_files_and_i
 
 
 async def let_a_cancellation_out(world, clients, faults, operator):
-    ensure, cancelled = follower.ensure, []
+    flaws, cancelled = backlog.flaws, []
 
-    async def cancelled_once(site, store, *rest, **options):
-        if (site.name, store) == ("west", "content") and not cancelled:
-            cancelled.append(store)
+    async def cancelled_once(bodies, writes):
+        if world.loop.current.name == "west-auditor-0" and not cancelled:
+            cancelled.append(writes)
             raise asyncio.CancelledError
-        return await ensure(site, store, *rest, **options)
+        return await flaws(bodies, writes)
 
-    follower.ensure = cancelled_once  # The script has a process of its own.
+    backlog.flaws = cancelled_once  # The script has a process of its own.
     last = (await write(clients, PAGES))[-1]
     await asyncio.sleep(3)
     assert cancelled
@@ -216,3 +217,23 @@ async def count_reads_at_the_head(world, clients, faults, operator):
 
 def test_lanes_at_the_head_share_one_reader():
     assert run_script(count_reads_at_the_head, Layout(shards=4, slices=2), 0).offences == []
+
+
+async def count_what_is_decoded_to_catch_up(world, clients, faults, operator):
+    feed, decoded = Ledger.feed, Counter()
+
+    def counted(ledger, entries):
+        batch = feed(ledger, entries)
+        decoded[world.loop.current.name] += len(batch.committed)
+        return batch
+
+    Ledger.feed = counted  # The script has a process of its own.
+    last = await build_backlog(world, clients, "west", 10)
+    await asyncio.sleep(5)
+    assert all(mark(world, "west", lane) >= last for lane in LANES)
+    # Once for the cache node, once for most of the 40 lanes, and once for those that start later.
+    assert decoded["west-auditor-0"] <= 3 * 10 * 5 * len(PAGES)
+
+
+def test_lanes_that_are_behind_share_a_reader_too():
+    assert run_script(count_what_is_decoded_to_catch_up, Layout(shards=4, slices=2), 0).offences == []

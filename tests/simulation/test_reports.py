@@ -9,7 +9,7 @@ import pytest
 from siteswitch.operations import report as reporting
 from siteswitch.protocol.cases import Audit, Failover, Reconcile, Rejoin
 from siteswitch.protocol.versions import show
-from siteswitch.replication import ensure
+from siteswitch.replication.rows import settle_absent_rows
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -99,24 +99,21 @@ def test_a_rollback_whose_first_record_was_lost_is_not_called_restored():
 
 
 async def hold_a_copy_up_until_the_rejoin(world, clients, faults, operator):
-    fetch_rows, fetched = ensure.fetch_rows, []
-
-    async def held_up(site, peer, intents):
-        while not world.storage.sites["east"].rows[0].tables.losses:
-            await asyncio.sleep(0.01)
-        await fetch_rows(site, peer, intents)
-        fetched.extend(intent.key for intent in intents)
-
-    with patch.object(ensure, "fetch_rows", held_up):
-        with faults.lagging("rows", 30):
-            for _ in range(2):
-                assert (await clients.write(clients.new_put(PAGE), "east")).outcome == "acknowledged"
-                await asyncio.sleep(2)
-            with faults.isolated("east"):
-                failover = await operator.order(Failover("west"))
-        await operator.order(Rejoin("east"))
-        await operator.order(Reconcile())
-    assert PAGE in fetched
+    with faults.lagging("rows", 30):
+        for _ in range(2):
+            assert (await clients.write(clients.new_put(PAGE), "east")).outcome == "acknowledged"
+            await asyncio.sleep(2)
+        with faults.isolated("east"):
+            failover = await operator.order(Failover("west"))
+    rejoin = asyncio.create_task(operator.order(Rejoin("east")))
+    while not (losses := world.storage.sites["east"].rows[0].tables.losses):
+        await asyncio.sleep(0.01)
+    # As an auditor would that had been frozen since before the failover, and now hears that the rows are gone.
+    site, intents = world.services["west-auditor-0"]._site, [loss.intent for loss in losses.values()]
+    await world.ask("west-auditor-0", settle_absent_rows(site, site.stores.cells[0], intents, abandoned=False), 30)
+    await rejoin
+    await operator.order(Reconcile())
+    assert PAGE in [intent.key for intent in intents]
     found = [(f.operation, f.state) for f in world.storage.sites["west"].findings() if f.finding == "lost"]
     assert found == [(failover.id, "restored")]
 

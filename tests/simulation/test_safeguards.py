@@ -88,7 +88,7 @@ def no_fsync(patch):
 
 
 def no_drain(patch):
-    patch(drain, "ensure", nothing)
+    patch(drain.Backlogs, "ensure", nothing)
 
 
 def no_losses_in_the_report(patch):

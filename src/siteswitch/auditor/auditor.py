@@ -14,13 +14,12 @@ from typing import Any, Literal
 
 from siteswitch.auditor import upkeep
 from siteswitch.auditor.sweep import Sweeper
-from siteswitch.auditor.throttle import throttled
 from siteswitch.journal.feed import Feed
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping, StandAside, Trouble, Troubles
 from siteswitch.protocol.messages.scrubbing import Listing, Scrub, Suspect
-from siteswitch.protocol.messages.transfers import Fetch
+from siteswitch.protocol.messages.transfers import Fetch, Left, WhatIsLeft
 from siteswitch.replication import watch
 from siteswitch.replication.follower import Follower, run_cache_node
 from siteswitch.replication.source import Sender
@@ -44,7 +43,7 @@ class _Duty:
     while_fenced: bool = False
     """A fenced site keeps its data as it is until the operator lets it rejoin."""
     stands_aside: Literal["", "copying", "sweeping"] = ""
-    """A switch copies the last blobs itself. Copying them twice, or sweeping meanwhile, would only slow it."""
+    """A switch copies the last writes itself. Copying them twice, or sweeping meanwhile, would only slow it."""
 
 
 def _duties(site: Site, lanes: list[Follower], scrubber: Scrubber) -> list[_Duty]:
@@ -92,8 +91,6 @@ class Auditor:
     def __init__(self, site: Site, name: str) -> None:
         self._site, self._name = site, name
         self._heard_at = dict.fromkeys(site.config.places[site.name].auditors, clock.now())
-        for stores in (site.stores, site.peer):
-            stores.bodies.update(throttled(stores.bodies))
         self._feed = Feed(site.journal, len(site.stores.rows), site.config.slices)
         self._sender = Sender(site)
         parts = product(LANES, range(len(site.stores.rows)), range(site.config.slices))
@@ -106,7 +103,6 @@ class Auditor:
     async def run(self) -> None:
         try:
             self._site.journal.watch()
-            self._site.tasks.spawn(repeat("reading the journal", self._feed.run, 0.1))
             self._site.tasks.spawn(repeat("watching the lanes", self._complain, _COMPLAIN_S))
             for name in self._heard_at:
                 self._site.tasks.spawn(repeat(f"calling {name}", partial(self._ping, name), 0.3))
@@ -120,13 +116,24 @@ class Auditor:
             return await self._sender.fetch(call)
         if isinstance(call, Suspect | Listing | Scrub):
             return await self._scrubber.handle(call)
+        if isinstance(call, WhatIsLeft):
+            return self._left()
         if isinstance(call, StandAside):
             self._scrubber.hurry()
             for work in ("sweeping",) if call.keep_copying else self._aside_until:
                 self._aside_until[work] = clock.now() + call.seconds
+            for lane in self._lanes:
+                lane.copies_from = self._aside_until["copying"]
             await self._share()
             return None
         return self._troubles() if isinstance(call, Troubles) else [duty.name for duty in self._running]
+
+    def _left(self) -> dict[str, Left]:
+        total: dict[str, Left] = {}
+        for lane in self._lanes:
+            if left := lane.left():
+                total[lane.lane] = total.get(lane.lane, Left()) + left
+        return total
 
     def _troubles(self) -> list[Trouble]:
         return [Trouble(lane.lane, why) for lane in self._lanes if (why := lane.trouble())]

@@ -10,6 +10,7 @@ import math
 
 from siteswitch.config import BodyStore
 from siteswitch.runtime import clock
+from siteswitch.runtime.limiter import Priority
 from siteswitch.site import Site
 from siteswitch.stores.base import Busy, StoreError
 
@@ -24,12 +25,13 @@ _UNHEARD_S = 30.0
 class Sweeper:
     def __init__(self, site: Site, shard: int, store: BodyStore) -> None:
         self._site, self._rows, self._store = site, site.stores.rows[shard], store
+        self._cell = site.stores.cells[shard].at(Priority.SCRUB)
         self._unheard_until = -math.inf
 
     async def sweep(self) -> None:
         size = _FIRST if self._is_paced() else _MOST
         while garbage := await self._rows.garbage(self._store, size):
-            await self._site.stores.bodies[self._store].remove([item.object for item in garbage])
+            await self._cell.bodies[self._store].remove([item.object for item in garbage])
             await self._rows.swept(garbage)
             if len(garbage) < size:
                 return

@@ -12,7 +12,6 @@ from prometheus_client import Histogram
 from siteswitch.guard.admission import Admission
 from siteswitch.guard.errors import ConditionFailed, NotFound, OutcomeUnknown, Overtaken, Refused, Unavailable
 from siteswitch.guard.lease import Lease
-from siteswitch.guard.shedding import StoreQueue
 from siteswitch.network.calls import Unreachable
 from siteswitch.payload import Payload
 from siteswitch.protocol.journal import STORES, UNCONFIRMED, Fate, Intent
@@ -21,6 +20,7 @@ from siteswitch.protocol.messages.scribes import Confirm, Distrust
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
+from siteswitch.runtime.breaker import Breaker
 from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
@@ -33,7 +33,7 @@ _CLEARED_S = 8.0
 _CONFIRMED_S = 10.0
 """Long enough for a site's only scribe to be restarted."""
 _SAFE_REFUSAL_S = 4.0
-_SHUN_S = 1.0
+_CACHE_REST_S = 1.0
 _REFUSALS: dict[Result, tuple[type[Refused], str]] = {
     Result.CONDITION_FAILED: (ConditionFailed, "The condition does not hold."),
     Result.NOT_FOUND: (NotFound, "There is nothing to delete."),
@@ -60,6 +60,10 @@ class Receipt(Struct, frozen=True):
     created: bool = False
 
 
+def _row_bytes(write: Write) -> int:
+    return len(write.revision.data)
+
+
 def _refusal(result: Result) -> Refused:
     kind, message = _REFUSALS[result]
     return kind(message)
@@ -70,13 +74,13 @@ class Writer:
         self._site, self._stores, self.lease, self._holder = site, site.stores, lease, lease.holder
         self.admission = Admission(site, lease)
         self._in_flight = 0
-        self._queues = {store: StoreQueue(store) for store in STORES}
         self._commits = [
-            Batcher(site.tasks, partial(self._commit, r), at_once=3, size=100, linger_s=0.002) for r in site.stores.rows
+            Batcher(site.tasks, partial(self._commit, rows), at_once=3, size=100, linger_s=0.002, weigh=_row_bytes)
+            for rows in site.stores.rows
         ]
         caches = range(len(site.stores.caches))
         self._evictions = [Batcher(site.tasks, partial(self._evict, index), at_once=64) for index in caches]
-        self._shunned_until = [0.0 for _ in caches]
+        self._cache_breakers = [Breaker(_CACHE_REST_S, _CACHE_REST_S) for _ in caches]
 
     async def write(self, write: Write, body: Payload | None = None, links: Sequence[Key] = ()) -> Receipt:
         """The revision's version is filled in here, and so are its links if their keys are given."""
@@ -98,8 +102,10 @@ class Writer:
         """None if the database was fenced or a node froze: the write is refused so far, and may be tried again."""
         key, deleted = write.revision.key, write.revision.deleted
         intent = Intent(key, 0, deleted, write.revision.body, write.request, origin=write.origin)
-        for queue in (self._queues[intent.body.store if intent.body else "rows"], self._queues["rows"]):
-            queue.refuse_if_jammed()
+        limiters = self._stores.cell(key).limiters
+        for store in (intent.body.store, "rows") if intent.body else ("rows",):
+            if limiters[store].is_jammed:
+                raise Unavailable(f"This site's {store} store is overloaded or does not answer.")
         if deleted:
             # A failover applies a delete that is not known to be refused, so a hopeless one stays out of the journal.
             verdict = await self._preview(write)
@@ -120,7 +126,7 @@ class Writer:
             raise
         began = _time(intent.body.store, began) if intent.body else began
         try:
-            with self._queues["rows"].waiting():
+            with limiters["rows"].live():
                 verdict = await self._commits[self._stores.shard_index(key)].submit(write)
         except NotSent as error:
             await self._refuse(version, deleted)
@@ -160,8 +166,9 @@ class Writer:
     async def _store_parts(self, write: Write, version: Version, body: Payload | None, links: Sequence[Key]) -> Write:
         revision = replace(write.revision, version=version, conditional=write.condition is not None)
         if body is not None and revision.body:
-            with self._queues[revision.body.store].waiting(body.size), self.admission.storing(version, body.size):
-                await self._stores.bodies[revision.body.store].put((revision.key, version), body)
+            cell = self._stores.cell(revision.key)
+            with cell.limiters[revision.body.store].live(body.size), self.admission.storing(version, body.size):
+                await cell.bodies[revision.body.store].put((revision.key, version), body)
         if links:
             live = {key: head.version for key, head in (await self._stores.heads(links)).items() if not head.deleted}
             revision = replace(revision, links=tuple(Link(key, live.get(key, 0)) for key in links))
@@ -211,11 +218,12 @@ class Writer:
 
     async def _evict(self, index: int, objects: list[ObjectId]) -> Sequence[None]:
         """If the node does not answer, every reader is told to pass it over until it has been emptied."""
-        if clock.now() >= self._shunned_until[index]:
+        if (breaker := self._cache_breakers[index]).allows():
             with contextlib.suppress(StoreError):
                 await self._stores.caches[index].evict(objects)
+                breaker.succeeded()
                 return [None] * len(objects)
-            self._shunned_until[index] = clock.now() + _SHUN_S
+            breaker.failed()
         call = Distrust(self._site.name, cache_name(index))
         await self.lease.await_readers(await self._site.journal.amend(call, lambda: self._holder.state), _CLEARED_S)
         return [None] * len(objects)

@@ -200,6 +200,10 @@ class Journal:
                 return ledger.feed(page.entries)
         raise Unreachable("a new epoch has replaced the end of the journal")
 
+    def age_s(self, batch: Batch) -> float:
+        """Since its first entry was made."""
+        return max(0, self.tip.elapsed_ms - batch.elapsed_ms) / 1000
+
     async def follow(self, ledger: Ledger, *, pace_s: float = 0, unsafe: bool = False) -> AsyncIterator[Batch]:
         """Feed the ledger for ever. A batch comes at least every half second, and may be empty."""
         while True:

@@ -9,15 +9,14 @@ from siteswitch.operations.reconcile import as_writer, reconcile
 from siteswitch.operations.repair import open_count, repair_all
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import cases
-from siteswitch.protocol.journal import Intent, Loss, State
+from siteswitch.protocol.journal import Loss, State
 from siteswitch.protocol.versions import Version
-from siteswitch.recovery.repair.means import SMALL_BYTES
 from siteswitch.recovery.report.examine import finding_of
-from siteswitch.replication.bodies import body_size, copy_body, intents_of, missing_bodies
-from siteswitch.replication.rows import copy_rows
+from siteswitch.replication.bodies import intents_of, missing_bodies
+from siteswitch.replication.source import CellSource
 from siteswitch.replication.tombstones import lose
+from siteswitch.replication.transfer import Wanted, copy
 from siteswitch.runtime.faults import FAULTS
-from siteswitch.runtime.tasks import each_by_size
 from siteswitch.stores.losses import pages_of_losses
 
 _PAGE = 1_000
@@ -98,16 +97,12 @@ async def _accept_disputed(run: Run, state: State) -> None:
 async def _return_collected(run: Run) -> None:
     """Undoing a lost write uncovers the revision beneath it, which the old site must have before it serves."""
     site = run.site
-
-    async def copy(intent: Intent) -> None:
-        assert intent.body
-        await copy_body(site.stores, site.peer, (intent.key, intent.version), intent.body, replace=True)
-
-    for rows in site.peer.rows:
-        async for losses in pages_of_losses(rows, _PAGE):
+    for own, theirs in zip(site.stores.cells, site.peer.cells, strict=True):
+        async for losses in pages_of_losses(theirs.rows, _PAGE):
             lost = {loss.intent.key: loss.intent.version for loss in losses}
             beneath = [h for h in (await site.stores.heads(lost)).values() if h.version < lost[h.key] and not h.deleted]
-            await copy_rows(site.stores, site.peer, beneath)
-            for store in site.peer.bodies:
+            wanted = [Wanted.row(head) for head in beneath]
+            for store in theirs.bodies:
                 missing = await missing_bodies(site.peer, store, intents_of(beneath, store))
-                await each_by_size(missing, body_size, copy, 64, SMALL_BYTES)
+                wanted += [Wanted.body(intent, replace=True) for intent in missing]
+            await copy(CellSource(own), theirs, wanted)

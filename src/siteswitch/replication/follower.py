@@ -4,43 +4,43 @@ A lane keeps nothing that matters in memory, so two auditors may run the same on
 is stored beside the data that it speaks for, and moves only from where the lane found it, and in the same incarnation
 of the store. So a store that may have gone backwards stops its lane, which starts again from the stored mark.
 
-So that a failure costs little, a backlog is done in steps, oldest first, and the mark is stored after each. Steps
-shrink after a failure, which brings the mark right up to a write that always fails.
+A lane of rows or bodies reads the journal well ahead into a backlog, and keeps its mark just below the oldest write
+that is left there.
 """
 
 import asyncio
 import contextlib
 import math
-from bisect import bisect_right
-from collections.abc import Awaitable, Callable, Sequence
-from functools import partial
+from collections.abc import Awaitable, Callable
+from contextlib import aclosing
+
+from msgspec.structs import replace
 
 from siteswitch.journal.client import Collected
 from siteswitch.journal.feed import PACE_S, Feed
 from siteswitch.protocol.journal import Intent, Lane
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.scribes import Distrust
-from siteswitch.protocol.versions import Version, epoch_of, show
+from siteswitch.protocol.messages.transfers import Left
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version, epoch_of, sequence_of, show
 from siteswitch.replication import watch
-from siteswitch.replication.ensure import BACKLOG, ensure, rest_s
+from siteswitch.replication.backlog import Backlog, Backlogs
+from siteswitch.replication.stream import OVERDUE_S
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
 from siteswitch.replication.transactions import apply_transactions
 from siteswitch.runtime import clock
-from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import repeat
-from siteswitch.runtime.tasks import together
+from siteswitch.runtime.tasks import Tasks, first_to_end, together
 from siteswitch.site import Site
 from siteswitch.stores.base import ObjectId, StoreError
 from siteswitch.stores.sharded import cache_name
 
 _STUCK_S = 5.0
-_OVERDUE_S = 5.0
-_FIRST_STEP, _SLOW_STEP, _MOST_STEP = 250, 50, 2_000
-_STEP_S = 3.0
-"""Steps grow for as long as they take less than this. Only a failure shrinks them below `_SLOW_STEP`."""
-_SHRINKING = 4
-_MOST_PUT_OFF = 10_000
+_MOST_WAITING = 200_000
+"""In all of a store's lanes together. They read no further until there is room."""
+_DROP_KEYS, _DROP_BYTES = 500, 4 << 20
+"""With an overdue backlog of this much, the rows' own stream is dropped."""
 _MOST_REST_S = 1.0
 _REREAD_S = 10.0
 
@@ -56,21 +56,40 @@ class Follower:
         self._site, self._feed, self.lane, self._shard, self._slice = site, feed, lane, shard, slice_
         self._rows, self._part = site.stores.rows[shard], slice_ * len(site.stores.rows) + shard
         self._mark: Version = 0
-        self._step, self._rest_s = _FIRST_STEP, 0.0
-        self._failed_through: Version = 0
-        """The end of the last step that failed, until the lane is past it."""
+        self._through: Version = 0
+        """Every write up to here is done, or in the backlog."""
+        self._backlog: Backlog | None = None
+        self._rest_s = 0.0
+        self.copies_from = 0.0
+        """Until this moment a switch does the copying."""
         self._moved_at = math.inf
         self._doing = self._failure = ""
         self._collected: tuple[Version, float] = (0, -math.inf)
         """A mark that the journal did not reach back to, and when."""
-        self._ahead: asyncio.Task[None] | None = None
 
     def trouble(self) -> str:
         """Why its mark stands still, if it does."""
         if (still_s := clock.now() - self._moved_at) < _STUCK_S:
             return ""
-        failure = self._failure and f", and last failed with: {self._failure}"
-        return f"{self.name} has stood at {show(self._mark)} for {still_s:.0f} s. It is {self._doing}{failure}"
+        doing, failure = self._doing, self._failure
+        if backlog := self._backlog:
+            doing, failure = f"checking or copying {backlog.describe()}", backlog.failure or failure
+        failure = failure and f", and last failed with: {failure}"
+        return f"{self.name} has stood at {show(self._mark)} for {still_s:.0f} s. It is {doing}{failure}"
+
+    def left(self) -> Left | None:
+        """What it has yet to read is taken to be like what it has."""
+        if (backlog := self._backlog) is None:
+            return None
+        left, last = backlog.left(), sequence_of(self._site.journal.tip.safe)
+        if left.keys < self._most_waiting:
+            return left
+        times = (last - sequence_of(self._mark)) / max(1, sequence_of(self._through) - sequence_of(self._mark))
+        return replace(left, keys=int(left.keys * times), bytes=int(left.bytes * times))
+
+    @property
+    def _most_waiting(self) -> int:
+        return max(_MOST_WAITING // (len(self._site.stores.cells) * self._site.config.slices), 10_000)
 
     async def run(self) -> None:
         self._moved_at, self._doing, self._failure = clock.now(), "reading its mark", ""
@@ -78,7 +97,6 @@ class Follower:
             await repeat(self.name, self._attempt, 0.1)
         finally:
             self._moved_at = math.inf
-            self._stop_going_ahead()
 
     async def _attempt(self) -> None:
         """Returns when the lane must start again from its stored mark."""
@@ -92,7 +110,6 @@ class Follower:
                     return await self._follow(record.incarnation(lane))
                 except Collected:
                     self._collected = self._mark, clock.now()
-            self._stop_going_ahead()
             self._doing = "making or waiting for a full copy"
             if self._slice == 0 or (await rows.marks())[lane][0] >= site.journal.tip.start:
                 await self._full_copy(site, lane, self._shard, self._slice)
@@ -101,41 +118,76 @@ class Follower:
             raise
 
     async def _follow(self, incarnation: str) -> None:
-        site, lane = self._site, self.lane
-        began, skipped_to = site.journal.tip.last, 0
-        waiting: list[Intent] = []
-        async for batch in self._feed.follow(self._mark, self._part):
-            required = batch.state.sites[site.name].required.get(lane, 0) if batch.state else 0
-            if self._mark < required and lane in site.stores.bodies:
-                await self._rows.rewind(lane, 0)  # Findings that stood for what it lacks were ended without it.
-                return
-            waiting = sorted({i.version: i for i in waiting + self._concerns(batch, began)}.values(), key=_version)
-            # What lies above an open intent cannot be stored as done. In a backlog, the fate is on the next pages.
-            overdue = batch.elapsed_ms and _age_s(site, batch) > _OVERDUE_S and len(waiting) < _MOST_PUT_OFF
-            due = bisect_right(waiting, batch.through, key=_version) if overdue else len(waiting)
-            while True:
+        site, lane, tasks = self._site, self.lane, Tasks()
+        self._through = self._mark
+        try:
+            work = [self._read(incarnation, Backlogs(site, tasks, PACE_S))]
+            if lane != "tombstones" and lane != "cache":
+                cell, may_copy = site.stores.cells[self._shard], lambda: clock.now() >= self.copies_from
+                self._backlog = Backlog(site, cell, lane, PACE_S, may_copy=may_copy)
+                work += [self._backlog.run(), self._keep_mark(self._backlog, incarnation)]
+            await first_to_end(work)
+        finally:
+            self._backlog = None
+            tasks.cancel()
+        if _yields_to_failover(site, lane):
+            self._doing = "leaving its work to the failover"
+            await site.journal.changed.until(lambda: not _yields_to_failover(site, lane), 3600)
+
+    async def _read(self, incarnation: str, adopted: Backlogs) -> None:
+        site, lane, backlog, began = self._site, self.lane, self._backlog, self._site.journal.tip.last
+        async with aclosing(self._feed.follow(self._mark, self._part)) as batches:
+            async for batch in batches:
+                required = batch.state.sites[site.name].required.get(lane, 0) if batch.state else 0
+                if self._mark < required and lane in site.stores.bodies:
+                    await self._rows.rewind(lane, 0)  # Findings that stood for what it lacks were ended without it.
+                    return
                 if _yields_to_failover(site, lane):
-                    self._doing = "leaving its work to the failover"
-                    await site.journal.changed.until(lambda: not _yields_to_failover(site, lane), 3600)
                     return
-                size = min(due, self._step)
-                step, waiting, due = waiting[:size], waiting[size:], due - size
-                late = await self._take_step(batch, step) > BACKLOG and _age_s(site, batch) > _OVERDUE_S
-                if late and lane == "rows" and self._slice == 0 and batch.since >= skipped_to:
-                    # Copying is several times quicker. The stream would stay behind, bringing rows that are here.
-                    skipped_to = site.journal.tip.last
-                    site.tasks.spawn(self._rows.follow(site.peer.rows[self._shard], from_now=True))
-                done = waiting[0].version - 1 if waiting else batch.through
-                if not await self._advance(min(batch.through, done), incarnation):
+                await self._apply(batch, adopted)
+                if backlog is not None:
+                    backlog.add(self._concerns(batch, began), site.journal.age_s(batch))
+                    self._through = max(self._through, batch.through)
+                    backlog.changed.notify()
+                    await backlog.changed.until(lambda: len(backlog) < self._most_waiting, math.inf)
+                elif not await self._advance(batch.through, incarnation):
                     return
-                if not due:
-                    break
-            self._doing = "waiting for the journal to say how the next write ended"
+                self._doing = "waiting for the journal to say how the next write ended"
+
+    async def _apply(self, batch: Batch, adopted: Backlogs) -> None:
+        """The work that needs only the journal."""
+        site = self._site
+        if batch.transactions and self.lane in ("tombstones", "rows"):  # Either mark vouches for them.
+            self._doing = "applying transactions of adopted tables"
+            await adopted.ensure("rows", await apply_transactions(site, batch.transactions), math.inf)
+        if self.lane == "tombstones":
+            self._doing = "applying deletes and losses"
+            await apply_tombstones(site.stores, batch)
+        elif self.lane == "cache":
+            self._doing = "evicting keys as their rows arrive"
+            await _evict_on_arrival(site, batch.committed if site.stores.caches else [])
+
+    async def _keep_mark(self, backlog: Backlog, incarnation: str) -> None:
+        def done() -> Version:
+            return min(self._through, (backlog.oldest or NEWER_THAN_ANY) - 1)
+
+        dropped = False
+        while not _yields_to_failover(self._site, self.lane) and await self._advance(done(), incarnation):
+            if backlog.age_s < OVERDUE_S["rows"] / 2:
+                dropped = False
+            elif not dropped and self._is_stream_too_late(backlog):
+                # What it has yet to bring is being copied, compressed and several times quicker, and would come twice.
+                self._site.tasks.spawn(self._rows.follow(self._site.peer.rows[self._shard], from_now=True))
+                dropped = True
+            await backlog.changed.until(lambda: done() > self._mark, 2 * PACE_S)
+
+    def _is_stream_too_late(self, backlog: Backlog) -> bool:
+        state, peer = self._site.journal.state, self._site.peer_name
+        if self.lane != "rows" or self._slice or state.writer != peer or backlog.missing_s < OVERDUE_S["rows"]:
+            return False
+        return len(backlog) > _DROP_KEYS or backlog.left().bytes > _DROP_BYTES
 
     def _concerns(self, batch: Batch, began: Version) -> list[Intent]:
-        """The writes that this lane does in steps."""
-        if self.lane in ("tombstones", "cache"):
-            return []
         if self.lane == "rows":
             return batch.committed
         intents = [intent for intent in batch.committed if intent.body and intent.body.store == self.lane]
@@ -152,72 +204,6 @@ class Follower:
             self._mark, self._moved_at, self._failure, self._rest_s = to, clock.now(), "", self._rest_s / 2
         return True
 
-    async def _take_step(self, batch: Batch, step: list[Intent]) -> int:
-        """Returns how many writes it had to copy."""
-        site = self._site
-        if batch.transactions and self.lane in ("tombstones", "rows"):  # Either mark vouches for them.
-            self._doing = "applying transactions of adopted tables"
-            await ensure(site, "rows", await apply_transactions(site, batch.transactions), PACE_S)
-            batch.transactions = []
-        if self.lane == "tombstones":
-            self._doing = "applying deletes and losses"
-            await apply_tombstones(site.stores, batch)
-        elif self.lane == "cache":
-            self._doing = "evicting keys as their rows arrive"
-            await _evict_on_arrival(site, batch.committed if site.stores.caches else [])
-        if not step:
-            return 0
-        first = f"{step[0].key[0]} {step[0].key[1]!r} at {show(step[0].version)}"
-        self._doing = f"checking or copying {first}" + (f" and {len(step) - 1:,} more" if step[1:] else "")
-        began = clock.now()
-        try:
-            copied = await self._ensure(batch, step)
-        except FAULTS:
-            self._step, self._failed_through = max(1, len(step) // _SHRINKING), step[-1].version
-            if len(step) == 1 and not self._ahead and clock.now() - self._moved_at > _STUCK_S:
-                work = partial(self._go_ahead, step[0].version)
-                self._ahead = site.tasks.spawn(repeat(f"copying ahead of {self.name}", work, _MOST_REST_S))
-            raise
-        if 0 < self._failed_through <= step[-1].version:
-            self._step, self._failed_through = max(self._step, _FIRST_STEP), 0
-        elif len(step) == self._step:
-            timely = int(len(step) * _STEP_S / max(clock.now() - began, PACE_S))
-            self._step = min(max(timely, _SLOW_STEP), 2 * self._step, _MOST_STEP)
-        self._stop_going_ahead()
-        return copied
-
-    async def _ensure(self, batch: Batch, intents: Sequence[Intent]) -> int:
-        assert self.lane in ("rows", "content", "blobs")
-        overdue_at = clock.now() + _OVERDUE_S - _age_s(self._site, batch)
-        return await ensure(self._site, self.lane, intents, PACE_S, overdue_at=overdue_at)
-
-    async def _go_ahead(self, past: Version) -> None:
-        """Copy what comes after a write that keeps failing. The mark cannot follow, so the lane checks it all later."""
-        site = self._site
-
-        async def copy(batch: Batch, intents: Sequence[Intent], size: int) -> None:
-            for part in batches(intents, size):
-                if site.journal.state.writer == site.name:
-                    return
-                try:
-                    await self._ensure(batch, part)
-                except FAULTS:
-                    await asyncio.sleep(_MOST_REST_S)
-                    if len(part) > 1:
-                        await copy(batch, part, math.ceil(len(part) / _SHRINKING))
-
-        async for batch in site.journal.follow(ledger := Ledger(past), pace_s=10 * PACE_S):
-            await copy(batch, self._concerns(self._feed.split(batch, ledger)[self._part], 0), _MOST_STEP)
-
-    def _stop_going_ahead(self) -> None:
-        if self._ahead:
-            self._ahead.cancel()
-            self._ahead = None
-
-
-def _version(intent: Intent) -> Version:
-    return intent.version
-
 
 def _yields_to_failover(site: Site, lane: Lane) -> bool:
     """The promotion and the report do this work and move the marks. Doing it beside them would only slow them."""
@@ -227,10 +213,6 @@ def _yields_to_failover(site: Site, lane: Lane) -> bool:
     )
 
 
-def _age_s(site: Site, batch: Batch) -> float:
-    return (site.journal.tip.elapsed_ms - batch.elapsed_ms) / 1000
-
-
 async def _evict_on_arrival(site: Site, waiting: list[Intent]) -> None:
     """An entry evicted before its new row is here would only be filled again from the old one."""
     while waiting:
@@ -238,7 +220,7 @@ async def _evict_on_arrival(site: Site, waiting: list[Intent]) -> None:
         held = await site.stores.holds(objects_of(waiting)) | {i.version for i in waiting if i.version <= handled}
         await _evict(site, objects_of([intent for intent in waiting if intent.version in held]))
         if waiting := [intent for intent in waiting if intent.version not in held]:
-            await asyncio.sleep(rest_s(len(waiting), began, 4 * PACE_S))
+            await asyncio.sleep(max(4 * PACE_S, min(3 * (clock.now() - began), 0.4)))
 
 
 async def _evict(site: Site, objects: list[ObjectId]) -> None:

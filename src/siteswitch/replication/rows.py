@@ -1,23 +1,17 @@
-"""Finds the rows that a site lacks, and fetches them or records them lost."""
+"""Finds the rows that a site lacks, and settles those that the other site lacks too."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 from siteswitch.protocol.cases import DAMAGE, Finding
 from siteswitch.protocol.journal import Intent, Loss
-from siteswitch.protocol.keys import Head, Revision
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.keys import Revision
+from siteswitch.replication.source import peer_source
 from siteswitch.replication.tombstones import discard_bodies, lose, objects_of, undeleted
-from siteswitch.runtime.batcher import runs_of
+from siteswitch.replication.transfer import Wanted, copy
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
-from siteswitch.stores.base import ObjectId
+from siteswitch.stores.cell import Cell
 from siteswitch.stores.sharded import Stores
-
-_PART_BYTES = 2 << 20
-_ROW_BYTES = 1024
-"""What a row costs in memory besides its data."""
-_FEW = 4
-"""So few are not worth a round trip for their sizes."""
 
 
 async def missing_rows(stores: Stores, intents: Sequence[Intent]) -> list[Intent]:
@@ -26,30 +20,13 @@ async def missing_rows(stores: Stores, intents: Sequence[Intent]) -> list[Intent
     return [intent for intent in intents if intent.version not in held]
 
 
-async def copy_rows(source: Stores, target: Stores, wanted: Iterable[Intent | Head]) -> set[Version]:
-    """Those that the source had. They go in parts of a few megabytes, a few at a time."""
-    objects = [(item.key, item.version) for item in wanted]
-    sizes = await source.sizes(objects) if len(objects) > _FEW else {}
-    copied: set[Version] = set()
-
-    async def copy(part: list[ObjectId]) -> None:
-        async with target.copying:
-            await target.copy_in(revisions := await source.revisions(part))
-            copied.update(revision.version for revision in revisions)
-
-    await together(map(copy, runs_of(objects, lambda o: _ROW_BYTES + sizes.get(o[1], 0), _PART_BYTES)))
-    return copied
-
-
-async def fetch_rows(site: Site, peer: Stores | None, intents: Sequence[Intent]) -> None:
-    puts = [intent for intent in intents if not intent.deleted]
-    versions = await copy_rows(peer, site.stores, puts) if peer else set()
-    lacking = [intent for intent in puts if intent.version not in versions]
-    # Asking about the deletes too means that a tombstone's row counts as arrived only while the peer can be reached.
-    heads = await peer.heads(i.key for i in intents if i.version not in versions) if peer else {}
-    newer = {i.key: heads[i.key] for i in lacking if i.key in heads and heads[i.key].version >= i.version}
+async def settle_absent_rows(site: Site, cell: Cell, intents: Sequence[Intent], *, abandoned: bool) -> None:
+    """The other site lacks these rows, or has been given up on. Make up for each, or record it lost."""
+    peer, lacking = None if abandoned else site.peer, [intent for intent in intents if not intent.deleted]
     if peer:
-        await copy_rows(peer, site.stores, newer.values())
+        heads = await peer.heads(intent.key for intent in lacking)
+        newer = {i.key: heads[i.key] for i in lacking if i.key in heads and heads[i.key].version >= i.version}
+        await copy(peer_source(site, cell), cell, [Wanted.row(head) for head in newer.values()])
     await site.stores.copy_in(
         Revision(i.key, i.version, True, conditional=bool(i.expected)) for i in intents if i.deleted
     )

@@ -15,16 +15,18 @@ from msgspec import msgpack
 from siteswitch.network.calls import StoreFailed, Unreachable
 from siteswitch.payload import Payload
 from siteswitch.protocol.messages.transfers import Absent, Fetch, Part, Wanted
+from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import fitting
+from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import ObjectId
 from siteswitch.stores.cell import Cell
 
-_READS_AT_ONCE = {"content": 256, "blobs": 64}
 _READS_ACROSS_THE_LINK = {"content": 128, "blobs": 16}
 """Each file in flight takes a connection, and so as large a share of the link as the journal has."""
 _HELD_S = 20.0
+_POLL_S = 0.01
 _AUDITORS_TRIED = 2
 _PATIENCE_S = 300.0
 """Replies queue for the link. The network itself notices an auditor that has died."""
@@ -42,9 +44,8 @@ class Source(Protocol):
 
 class CellSource:
     def __init__(self, cell: Cell, *, far: bool = False) -> None:
-        self._cell = cell
-        limits = _READS_ACROSS_THE_LINK if far else _READS_AT_ONCE
-        self._reading = {store: asyncio.Semaphore(limit) for store, limit in limits.items()}
+        self._cell = cell.at(Priority.RECOVERY)
+        self._reading = {store: asyncio.Semaphore(limit) for store, limit in _READS_ACROSS_THE_LINK.items() if far}
         self._held: dict[ObjectId, tuple[asyncio.Task[Payload | Absent], asyncio.TimerHandle]] = {}
 
     async def read(self, wanted: Sequence[Wanted], max_bytes: int) -> list[Part | Absent]:
@@ -69,7 +70,7 @@ class CellSource:
 
     async def _load(self, item: Wanted) -> Payload | Absent:
         assert item.store != "rows"
-        async with self._reading[item.store]:
+        async with self._reading.get(item.store, contextlib.nullcontext()):
             payload = await self._cell.bodies[item.store].get((item.key, item.version))
         if payload is None:
             return Absent.MISSING
@@ -106,20 +107,22 @@ class Sender:
         self._compressor = zstandard.ZstdCompressor(level=1)
 
     async def fetch(self, call: Fetch) -> bytes:
-        parts = await self._sources[call.cell].read(call.wanted, call.max_bytes)
+        source, deadline = self._sources[call.cell], clock.now() + call.wait_s
+        while Absent.MISSING in (parts := await source.read(call.wanted, call.max_bytes)) and clock.now() < deadline:
+            await asyncio.sleep(_POLL_S)
         return self._compressor.compress(msgpack.encode(parts))
 
 
 class _PeerSource:
-    def __init__(self, site: Site, cell: int) -> None:
-        self._site, self._cell = site, cell
+    def __init__(self, site: Site, cell: int, wait_s: float) -> None:
+        self._site, self._cell, self._wait_s = site, cell, wait_s
         self._stores = CellSource(site.peer.cells[cell], far=True)
         auditors = list(site.config.places[site.peer_name].auditors)
         turn = cell % max(len(auditors), 1)
         self._auditors = (auditors[turn:] + auditors[:turn])[:_AUDITORS_TRIED]
 
     async def read(self, wanted: Sequence[Wanted], max_bytes: int) -> list[Part | Absent]:
-        site, call = self._site, Fetch(self._cell, list(wanted), max_bytes)
+        site, call = self._site, Fetch(self._cell, list(wanted), max_bytes, self._wait_s)
         # The stores share the work between the auditors, and all the pieces of a body come from the same one.
         for auditor in self._auditors[:: -1 if call.channel == "content" else 1]:
             if (breaker := site.breakers[auditor]).allows():
@@ -136,6 +139,6 @@ class _PeerSource:
         return await self._stores.read(wanted, max_bytes)
 
 
-def peer_source(site: Site, cell: Cell) -> Source:
-    """The other site's copy of this cell."""
-    return _PeerSource(site, cell.index)
+def peer_source(site: Site, cell: Cell, wait_s: float = 0) -> Source:
+    """The other site's copy of this cell. Its auditor waits so long for a body that is missing."""
+    return _PeerSource(site, cell.index, wait_s)

@@ -24,6 +24,7 @@ from siteswitch.replication.source import Source
 from siteswitch.runtime import clock, metrics
 from siteswitch.runtime.batcher import runs_of
 from siteswitch.runtime.faults import FAULTS, Fault
+from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import Tasks, together
 from siteswitch.runtime.window import Window
 from siteswitch.stores.cell import Cell
@@ -38,7 +39,8 @@ _FIRST_WINDOW_BYTES = 2 << 20
 _MOST_WINDOW_BYTES = 64 << 20
 _QUEUED_S = 1.0
 _LARGE_AT_ONCE = 32
-_WRITES_AT_ONCE = {"rows": 2, "content": 128, "blobs": 48}
+_ROW_BATCHES_AT_ONCE = 2
+"""More would wait for each other's locks, and take all of the process's connections."""
 
 OnFailure = Callable[[Sequence[Wanted], Exception], None]
 
@@ -61,7 +63,8 @@ async def transfer(
 ) -> AsyncGenerator[Progress]:
     """Copy these pages of rows and bodies. The next page is asked for once all of the last one is on its way.
 
-    Each item is reported once. A fault ends the transfer, unless `on_failure` is there to be told what it struck.
+    It has the priority of recovery, unless the target is at another. Each item is reported once.
+    A fault ends the transfer, unless `on_failure` is there to be told what it struck.
     A caller that may leave early must close the generator, as with `contextlib.aclosing`.
     """
     run = _Transfer(source, target, on_failure)
@@ -98,7 +101,11 @@ def _weight(item: Wanted) -> int:
 
 class _Transfer:
     def __init__(self, source: Source, target: Cell, on_failure: OnFailure | None) -> None:
-        self._source, self._target, self._on_failure = source, target, on_failure
+        self._source, self._target, self._on_failure = (
+            source,
+            target if target.unlimited else target.at(Priority.RECOVERY),
+            on_failure,
+        )
         self.tasks = Tasks()
         self.running = 0
         self.news: asyncio.Queue[Progress | BaseException | None] = asyncio.Queue()
@@ -106,7 +113,7 @@ class _Transfer:
         self._lately: deque[tuple[float, int]] = deque()
         self._lately_bytes = 0
         self._large = asyncio.Semaphore(_LARGE_AT_ONCE)
-        self._writing = {store: asyncio.Semaphore(limit) for store, limit in _WRITES_AT_ONCE.items()}
+        self._writing = asyncio.Semaphore(_ROW_BATCHES_AT_ONCE)
 
     def start(self, work: Coroutine[Any, Any, None]) -> None:
         def ended(task: asyncio.Task[None]) -> None:
@@ -148,7 +155,7 @@ class _Transfer:
     async def _store(self, answers: list[tuple[Wanted, Part | Absent]]) -> None:
         progress = Progress(absent=[item for item, part in answers if isinstance(part, Absent)])
         if rows := [(item, part) for item, part in answers if isinstance(part, Revision)]:
-            async with self._writing["rows"]:
+            async with self._writing:
                 await self._target.rows.copy_in([revision for _, revision in rows])
             progress.copied, progress.bytes = [item for item, _ in rows], sum(len(row.data) for _, row in rows)
         await together(self._put(item, Payload(part), progress) for item, part in answers if isinstance(part, bytes))
@@ -159,8 +166,7 @@ class _Transfer:
         try:
             if payload.digest != item.digest:
                 raise Fault(f"the body of {item.key[0]} {item.key[1]!r} was changed on its way")
-            async with self._writing[item.store]:
-                await self._target.bodies[item.store].put((item.key, item.version), payload, replace=item.replace)
+            await self._target.bodies[item.store].put((item.key, item.version), payload, replace=item.replace)
         except FAULTS as error:
             self._fail([item], error)
         else:
@@ -185,11 +191,15 @@ class _Transfer:
     async def _pieces(self, item: Wanted) -> AsyncGenerator[bytes]:
         asked: deque[asyncio.Task[list[Part | Absent]]] = deque()
 
+        def arrived(read: asyncio.Task[list[Part | Absent]]) -> None:
+            if not read.cancelled() and not read.exception():
+                self._widen(_PIECE_BYTES)
+            self._window.release(_PIECE_BYTES)
+
         async def oldest() -> bytes:
             [piece] = await asked.popleft()
             if not isinstance(piece, bytes):
                 raise _Gone
-            self._widen(len(piece))
             return piece
 
         try:
@@ -200,7 +210,7 @@ class _Transfer:
                 await self._window.acquire(_PIECE_BYTES)
                 piece = replace(item, span=(offset, _PIECE_BYTES))
                 asked.append(self.tasks.spawn(self._source.read([piece], _PIECE_BYTES)))
-                asked[-1].add_done_callback(lambda _: self._window.release(_PIECE_BYTES))
+                asked[-1].add_done_callback(arrived)
             while asked:
                 yield await oldest()
         finally:

@@ -83,6 +83,17 @@ async def regardless(work: Iterable[Awaitable[T]]) -> list[T]:
     return [task.result() for task in tasks]
 
 
+async def first_to_end(work: Iterable[Awaitable[object]]) -> None:
+    """Run them side by side until one returns or raises."""
+    tasks = [asyncio.ensure_future(item) for item in work]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        await asyncio.gather(*(task for task in tasks if task.done()))
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
 async def each(items: Iterable[T], work: Callable[[T], Awaitable[R]], at_once: int) -> list[R]:
     """Do `work` for every item, a bounded number at a time. The answers keep their order."""
     pending = list(items)

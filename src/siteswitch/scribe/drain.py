@@ -16,13 +16,12 @@ from siteswitch.protocol.messages.auditors import StandAside
 from siteswitch.protocol.trust import Trust
 from siteswitch.protocol.versions import Version
 from siteswitch.replication import watch
-from siteswitch.replication.ensure import ensure
+from siteswitch.replication.backlog import Backlogs
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
 from siteswitch.replication.transactions import apply_transactions
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist, repeat
 from siteswitch.runtime.tasks import Signal, Tasks, together
-from siteswitch.scribe.prefetch import Prefetch
 from siteswitch.site import Site
 from siteswitch.stores.sharded import cache_name
 
@@ -53,7 +52,7 @@ class Drain:
         self._pending: dict[int, Batch] = {}
         self._ledger = Ledger(0)
         self._wanted: Version = 0
-        self._prefetch = Prefetch(site, tasks)
+        self._backlogs = Backlogs(site, tasks, _POLL_S)
         self._slowest_s: dict[str, float] = {}
         self.failed_caches: set[str] = set()
         self.waiting_for: dict[str, int] = {}
@@ -99,9 +98,9 @@ class Drain:
             if batch.committed or batch.losses or batch.transactions:
                 self._pending[id(batch)] = batch
                 self._tasks.spawn(self._verify(batch))
-            self._prefetch.forget(batch.refused)
+            self._backlogs.forget(batch.refused)
             if self._ledger.read >= self._site.journal.tip.last and self.behind < _PREFETCH_BEHIND:
-                self._prefetch.expect(self._ledger.open.values())
+                self._backlogs.expect(self._ledger.open.values())
             self._changed.notify()
             await self._changed.until(lambda: self.behind < _MAX_BEHIND and len(self._pending) < _MAX_BATCHES, 3600)
             await self._changed.until(lambda: self._ledger.read < self._wanted, _GATHER_S)
@@ -130,16 +129,14 @@ class Drain:
         return [intent for intent in batch.committed if intent.version > self._marks[lane]]
 
     async def _bodies(self, store: BodyStore, batch: Batch) -> None:
-        if store == "blobs":
-            await self._prefetch.store(batch.committed)
-        await ensure(self._site, store, self._above(store, batch), _POLL_S)
+        await self._backlogs.ensure(store, self._above(store, batch), self._site.journal.age_s(batch))
 
     async def _transactions(self, batch: Batch) -> None:
         lacking = await apply_transactions(self._site, batch.transactions, self._marks["rows"])
-        await ensure(self._site, "rows", lacking, _POLL_S)
+        await self._backlogs.ensure("rows", lacking, math.inf)
 
     async def _rows(self, batch: Batch) -> None:
         stores = self._site.stores
         await apply_tombstones(stores, Batch(self._above("tombstones", batch), losses=batch.losses))
-        await ensure(self._site, "rows", self._above("rows", batch), _POLL_S)
+        await self._backlogs.ensure("rows", self._above("rows", batch), self._site.journal.age_s(batch))
         await stores.evict(objects_of(self._above("cache", batch)) + evictions_of(batch), self.failed_caches)

@@ -4,14 +4,13 @@ from collections import defaultdict
 from dataclasses import dataclass
 from functools import cached_property
 
-from siteswitch.config import BodyStore, Config
+from siteswitch.config import Config
 from siteswitch.journal.client import Journal
 from siteswitch.network.calls import Network
 from siteswitch.protocol.election import Candidate, Mandate
 from siteswitch.protocol.tips import Tips
 from siteswitch.runtime.breaker import Breaker
 from siteswitch.runtime.tasks import Tasks
-from siteswitch.site.pacing import Pacer
 from siteswitch.stores.connect import SiteStores
 from siteswitch.stores.sharded import Stores
 
@@ -31,10 +30,6 @@ class Site:
     def assemble(cls, config: Config, name: str, network: Network, own: SiteStores, peer: SiteStores) -> "Site":
         tasks = Tasks()
         return cls(config, name, Stores(own), Stores(peer), Journal(config, name, network, tasks), network, tasks)
-
-    @cached_property
-    def pacers(self) -> dict[BodyStore, Pacer]:
-        return {store: Pacer(self.journal, self.name, self.peer_name, self.tasks) for store in self.stores.bodies}
 
     @cached_property
     def breakers(self) -> defaultdict[str, Breaker]:

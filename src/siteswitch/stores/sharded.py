@@ -4,23 +4,23 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, TypeVar
 
-from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import Finding, FindingState
 from siteswitch.protocol.journal import LANES, Lane, Loss
 from siteswitch.protocol.keys import Head, Key, Revision, key_hash
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.limiter import Limiter
 from siteswitch.runtime.tasks import regardless, together
 from siteswitch.stores.base import Bodies, Garbage, ObjectId, Rows, StoreError
 from siteswitch.stores.buckets import Buckets
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.connect import SiteStores
+from siteswitch.stores.limited import NARROWEST
 
 if TYPE_CHECKING:
     from siteswitch.stores.postgres.tables import Tables
 
 T = TypeVar("T")
 R = TypeVar("R")
-_COPIES_AT_ONCE = 6
 _CONNECTIONS = 5
 
 
@@ -39,14 +39,16 @@ class Stores:
     def __init__(self, stores: SiteStores) -> None:
         self.rows, self.caches, self.casebook = stores.rows, stores.caches, stores.casebook
         self.bodies = dict(stores.bodies)
-        self.cells = [Cell(index, rows, self._bodies_of(index)) for index, rows in enumerate(self.rows)]
+        self._limiters: dict[int, Limiter] = {}
+        self.cells = [self._cell(index) for index in range(len(self.rows))]
         self.hashing: dict[ObjectId, asyncio.Task[list[bytes | None]]] = {}
         """The large bodies that are being read for their digests."""
-        self.copying = asyncio.Semaphore(_COPIES_AT_ONCE)
-        """Held for each part of rows on its way here, so that many lanes take no more memory than one."""
 
-    def _bodies_of(self, shard: int) -> dict[BodyStore, Bodies]:
-        return {name: b.by_shard[shard] if isinstance(b, Buckets) else b for name, b in self.bodies.items()}
+    def _cell(self, shard: int) -> Cell:
+        bodies = {name: b.by_shard[shard] if isinstance(b, Buckets) else b for name, b in self.bodies.items()}
+        stores: list[tuple[str, Rows | Bodies]] = [("rows", self.rows[shard]), *bodies.items()]
+        limiters = {name: self._limiters.setdefault(id(store), Limiter(NARROWEST[name])) for name, store in stores}
+        return Cell(shard, self.rows[shard], bodies, limiters)
 
     def shard_index(self, key: Key) -> int:
         return key_hash(key) % len(self.rows) if len(self.rows) > 1 else 0

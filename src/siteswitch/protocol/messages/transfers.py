@@ -1,9 +1,11 @@
-"""The call by which one site reads the other's data."""
+"""The calls by which one site reads the other's data, and tells how far it has got."""
 
+import operator
 from enum import IntEnum
 from typing import Literal, Self
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Head, Key, Revision
@@ -48,6 +50,30 @@ class Absent(IntEnum):
 Part = Revision | bytes
 
 
+class Left(Struct, frozen=True):
+    """What one store has yet to receive, and how fast that has shrunk in the last seconds, new writes aside."""
+
+    keys: int = 0
+    bytes: int = 0
+    """Before compression. A row counts for as much as its content does."""
+    keys_per_s: float = 0
+    bytes_per_s: float = 0
+
+    def __add__(self, other: "Left") -> "Left":
+        return Left(*map(operator.add, astuple(self), astuple(other)))
+
+    @property
+    def seconds(self) -> float | None:
+        """How long this much takes at that rate. None if nothing moves."""
+        if not self.keys_per_s:
+            return None if self.keys else 0
+        return max(self.keys / self.keys_per_s, self.bytes / self.bytes_per_s if self.bytes_per_s else 0)
+
+
+class WhatIsLeft(Call[dict[Copied, Left]]):
+    """Asks an auditor for the sum of the backlogs that it is working on."""
+
+
 class Fetch(Call[bytes]):
     """Asks an auditor to read from its own site. The reply is a list of `Part | Absent`, packed and compressed."""
 
@@ -55,6 +81,8 @@ class Fetch(Call[bytes]):
     wanted: list[Wanted]
     """All from one store."""
     max_bytes: int
+    wait_s: float = 0
+    """For a body that is missing, since its write is still under way."""
 
     @property
     def channel(self) -> str:

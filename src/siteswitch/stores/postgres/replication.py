@@ -8,6 +8,9 @@ from siteswitch.stores.postgres.database import TIMEOUT_S, Database
 async def follow(here: Database, peer: Database, *, from_now: bool) -> None:
     """Any number of callers may race: they choose the same slot, and the database lets one of them subscribe."""
     [subscription] = await here.fetch("TABLE subscription")
+    if from_now and subscription["attached"]:
+        # At once, even if the peer cannot be reached. The next caller then makes a new one.
+        await here.fetch("ALTER SUBSCRIPTION siteswitch DISABLE")
     slots = {slot["name"]: slot for slot in await peer.fetch("TABLE slots")}
     slot = slots.pop(subscription["slot"], None)
     next_slot = subscription["next_slot"]

@@ -1,0 +1,352 @@
+"""The committed writes that one store of one cell has yet to be seen to hold, and the work of making it hold them.
+
+The oldest are looked for just before they would be copied, so that nothing is copied that has arrived meanwhile. A
+write that keeps failing is tried again apart from the others, which pass it. A write leaves the backlog when the store
+holds its part, when nothing needs that any more, or when it is on record that neither site has it.
+"""
+
+import asyncio
+import heapq
+import math
+from collections import deque
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from contextlib import aclosing
+from dataclasses import dataclass
+
+from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.messages.transfers import Copied, Left, Wanted
+from siteswitch.protocol.versions import Version, show
+from siteswitch.replication.bodies import record_dangling, uncollected
+from siteswitch.replication.prefetch import Prefetch
+from siteswitch.replication.rows import settle_absent_rows
+from siteswitch.replication.source import Source, peer_source
+from siteswitch.replication.stream import Stream
+from siteswitch.replication.tombstones import objects_of, undeleted
+from siteswitch.replication.transfer import transfer
+from siteswitch.runtime import clock
+from siteswitch.runtime.breaker import Breaker
+from siteswitch.runtime.faults import FAULTS, Fault
+from siteswitch.runtime.limiter import Priority
+from siteswitch.runtime.retry import repeat
+from siteswitch.runtime.tasks import Signal, Tasks, together
+from siteswitch.site import Site
+from siteswitch.stores.cell import Cell
+from siteswitch.stores.wholeness import flaws
+
+_PAGE = {"rows": 1_000, "content": 400, "blobs": 96}
+_PAGE_BYTES = 8 << 20
+_LEAST_PAGE = 16
+_PAUSE_S = 0.02
+_NEWEST = 8
+"""So many of the newest writes are looked for, to see whether the stream has gone past the oldest."""
+_SHRINKING = 4
+"""After each failure a write is tried in a group so many times smaller, until it fails alone."""
+_MOST_REST_S = 1.0
+_OLD_S = 2.0
+_RATE_S = 2.0
+
+
+@dataclass(slots=True)
+class _Write:
+    intent: Intent
+    size: int
+    made_at: float
+    missed: bool = False
+    failures: int = 0
+    retry_at: float = 0
+
+
+class Backlog:
+    def __init__(
+        self,
+        site: Site,
+        cell: Cell,
+        store: Copied,
+        poll_s: float,
+        *,
+        may_copy: Callable[[], bool] = lambda: True,
+        source: Source | None = None,
+    ) -> None:
+        self._site, self._cell, self._store = site, cell.at(Priority.RECOVERY), store
+        self._poll_s, self._may_copy = poll_s, may_copy
+        self._source = source or peer_source(site, cell)
+        self._stream = Stream(store)
+        self._writes: dict[Version, _Write] = {}
+        self._versions: list[Version] = []
+        """A heap. Like the queue, it may still have writes that are done."""
+        self._queue: deque[_Write] = deque()
+        self._failed: list[_Write] = []
+        self._copying: set[Version] = set()
+        self._bytes = 0
+        self._page = _PAGE[store] // _SHRINKING
+        """How many are looked for at once. It doubles after a success."""
+        self._done: deque[tuple[float, int, int]] = deque()
+        self._breaker = Breaker(poll_s or 0.05, _MOST_REST_S)
+        self._added = Signal()
+        self.changed = Signal()
+        self.failure = ""
+        """The latest, until the oldest write is done."""
+
+    def __len__(self) -> int:
+        return len(self._writes)
+
+    def add(self, intents: Iterable[Intent], age_s: float = 0) -> None:
+        made_at = clock.now() - age_s
+        for intent in intents:
+            ours = self._store == "rows" or (intent.body and intent.body.store == self._store)
+            if ours and intent.version not in self._writes:
+                self._writes[intent.version] = write = _Write(intent, self._wanted(intent).size, made_at)
+                self._bytes += write.size
+                self._queue.append(write)
+                heapq.heappush(self._versions, intent.version)
+        self._added.notify()
+
+    async def ensure(self, intents: Sequence[Intent], age_s: float = 0) -> None:
+        """Add these, and return when they are done."""
+        self.add(intents, age_s)
+        waiting = [intent.version for intent in intents]
+
+        def done() -> bool:
+            while waiting and waiting[-1] not in self._writes:
+                waiting.pop()
+            return not waiting
+
+        while not await self.changed.until(done, math.inf):
+            pass
+
+    @property
+    def oldest(self) -> Version | None:
+        while self._versions and self._versions[0] not in self._writes:
+            heapq.heappop(self._versions)
+        return self._versions[0] if self._versions else None
+
+    @property
+    def age_s(self) -> float:
+        return 0 if (oldest := self.oldest) is None else clock.now() - self._writes[oldest].made_at
+
+    @property
+    def missing_s(self) -> float:
+        """The age of the oldest write, if it has been looked for in vain."""
+        return self.age_s if self.oldest is not None and self._writes[self.oldest].missed else 0
+
+    def describe(self) -> str:
+        if (oldest := self.oldest) is None:
+            return "nothing"
+        (kind, name), more = self._writes[oldest].intent.key, len(self._writes) - 1
+        return f"{kind} {name!r} at {show(oldest)}" + (f" and {more:,} more" if more else "")
+
+    def left(self) -> Left:
+        lately = [done for done in self._done if done[0] > clock.now() - _RATE_S]
+        keys_per_s, bytes_per_s = (sum(done[part] for done in lately) / _RATE_S for part in (1, 2))
+        return Left(len(self._writes), self._bytes, keys_per_s, bytes_per_s)
+
+    async def run(self) -> None:
+        """Until it is cancelled. If it ends otherwise, running it again takes up all that is not done."""
+        tasks = Tasks()
+        self._queue, self._failed, self._copying = deque(self._writes.values()), [], set()
+        try:
+            async with aclosing(transfer(self._source, self._cell, self._pages(tasks), self._copy_failed)) as steps:
+                async for step in steps:
+                    self._breaker.succeeded()
+                    self._stream.note_reply()
+                    copied = self._finish(item.version for item in step.copied)
+                    if copied and self._store != "rows":  # A delete may have overtaken a copy.
+                        tasks.spawn(undeleted(self._site.stores, copied))
+                    if step.absent:
+                        tasks.spawn(self._settle(self._undone(step.absent)))
+        finally:
+            tasks.cancel()
+
+    async def _pages(self, tasks: Tasks) -> AsyncIterator[list[Wanted]]:
+        while True:
+            await self._added.until(lambda: self._queue or self._failed, math.inf)
+            retry_in_s = min((write.retry_at for write in self._failed), default=0) - clock.now()
+            if not (self._queue or retry_in_s <= 0) or not self._breaker.allows():
+                await asyncio.sleep(_PAUSE_S)
+                continue
+            for group in self._retries():
+                yield self._to_copy(group, await self._look(group), tasks)
+            began, page = clock.now(), self._next_page()
+            if not page:
+                continue
+            missing = await self._look(page)
+            due = self._due([write for write in page if write.intent.version in missing])
+            waiting = [write for write in page if write.intent.version in missing and write.intent.version not in due]
+            more = bool(self._queue)
+            self._queue.extendleft(reversed(waiting))
+            if due:
+                yield self._to_copy(page, {version: missing[version] for version in due}, tasks)
+            if waiting and (not more or 2 * len(waiting) > len(page)):
+                if more and self._may_copy():
+                    await self._look_at_newest()
+                # Looking must not take the time of the store that is being written to.
+                await asyncio.sleep(max(self._poll_s, min(3 * (clock.now() - began), 0.4) if more else 0))
+
+    def _next_page(self) -> list[_Write]:
+        page, size = list[_Write](), 0
+        count = _LEAST_PAGE if self._breaker.is_open else self._page
+        while self._queue and len(page) < count and size < _PAGE_BYTES:
+            if (write := self._queue.popleft()).intent.version in self._writes:
+                page.append(write)
+                size += write.size
+        return page
+
+    def _retries(self) -> list[list[_Write]]:
+        now, groups = clock.now(), list[list[_Write]]()
+        for write in sorted((w for w in self._failed if w.retry_at <= now), key=lambda w: (w.failures, w.made_at)):
+            if not groups or len(groups[-1]) >= _PAGE[self._store] / _SHRINKING ** min(write.failures, 8):
+                if groups and self._breaker.is_open:
+                    break
+                groups.append([])
+            groups[-1].append(write)
+            write.retry_at = math.inf
+        self._failed = [write for write in self._failed if write.retry_at < math.inf]
+        return groups
+
+    def _due(self, missing: list[_Write]) -> set[Version]:
+        if not missing or not self._may_copy():
+            return set()
+        due = {write.intent.version for write in missing if self._stream.will_not_bring(write.made_at)}
+        if not due and not self._copying and self._stream.is_in_doubt(missing[0].made_at):
+            return {missing[0].intent.version}
+        return due
+
+    async def _look_at_newest(self) -> None:
+        newest = [self._queue[-back] for back in range(1, min(_NEWEST, len(self._queue)) + 1)]
+        if newest := [write for write in newest if write.intent.version in self._writes and write.size < _PAGE_BYTES]:
+            await self._look(newest, queued=True)
+
+    async def _look(self, writes: list[_Write], *, queued: bool = False) -> dict[Version, bool]:
+        """Finishes those that need nothing. For each of the others, whether a bad copy is in its place."""
+        intents = [write.intent for write in writes]
+        try:
+            old = clock.now() - writes[0].made_at > _OLD_S
+            arrived, missing = await (
+                self._look_for_rows(intents) if self._store == "rows" else self._look_for_bodies(intents, old)
+            )
+        except FAULTS as error:
+            self._page = max(self._page // _SHRINKING, _LEAST_PAGE)
+            if not queued:
+                self._fail(writes, error)
+            return {}
+        if len(writes) >= self._page:
+            self._page = min(2 * self._page, _PAGE[self._store])
+        for write in writes:
+            write.missed = True
+        if arrived:
+            self._stream.note_arrival(max(write.made_at for write in writes if write.intent.version in arrived))
+        if self._finish(intent.version for intent in intents if intent.version not in missing):
+            self._breaker.succeeded()
+        return missing
+
+    async def _look_for_rows(self, intents: list[Intent]) -> tuple[set[Version], dict[Version, bool]]:
+        held = await self._cell.rows.holds(objects_of(intents))
+        # A row below a tombstone counts as held, but says nothing of the stream.
+        arrived = await undeleted(self._site.stores, [intent for intent in intents if intent.version in held])
+        return {i.version for i in arrived}, {i.version: False for i in intents if i.version not in held}
+
+    async def _look_for_bodies(self, intents: list[Intent], old: bool) -> tuple[set[Version], dict[Version, bool]]:
+        assert self._store != "rows"
+        site = self._site
+        if old:  # By now a busy key has often been deleted.
+            intents = await undeleted(site.stores, intents)
+        found = await flaws(self._cell.bodies[self._store], intents)
+        flawed = [intent for intent in intents if intent.version in found]
+        needed = await uncollected(site, flawed if old else await undeleted(site.stores, flawed))
+        return {i.version for i in intents} - found.keys(), {i.version: found[i.version] != "absent" for i in needed}
+
+    def _to_copy(self, writes: list[_Write], missing: dict[Version, bool], tasks: Tasks) -> list[Wanted]:
+        site, writes = self._site, [write for write in writes if write.intent.version in missing]
+        standing = site.journal.state.sites[site.peer_name].standing
+        if writes and standing == "fenced":
+            self._fail(writes, Fault(f"{len(writes)} writes lack their {self._store}, and {site.peer_name} is fenced"))
+        elif writes and standing == "abandoned":
+            tasks.spawn(self._settle(writes))
+        else:
+            self._copying.update(missing)
+            return [self._wanted(write.intent, missing[write.intent.version]) for write in writes]
+        return []
+
+    async def _settle(self, writes: list[_Write]) -> None:
+        """The other site has no copy of these, or has been given up on."""
+        site, intents = self._site, [write.intent for write in writes]
+        abandoned = site.journal.state.sites[site.peer_name].standing == "abandoned"
+        try:
+            if self._store == "rows":
+                await settle_absent_rows(site, self._cell, intents, abandoned=abandoned)
+            else:
+                await record_dangling(site, self._cell, self._store, intents, abandoned=abandoned)
+        except BaseException as error:  # Even a driver's cancellation must not leave them out of every queue.
+            self._fail(writes, error)
+            raise
+        self._finish(intent.version for intent in intents)
+
+    def _wanted(self, intent: Intent, replace: bool = False) -> Wanted:
+        return Wanted.row(intent) if self._store == "rows" else Wanted.body(intent, replace=replace)
+
+    def _undone(self, items: Sequence[Wanted]) -> list[_Write]:
+        return [self._writes[item.version] for item in items if item.version in self._writes]
+
+    def _copy_failed(self, items: Sequence[Wanted], error: Exception) -> None:
+        self._fail(self._undone(items), error)
+
+    def _fail(self, writes: list[_Write], error: BaseException) -> None:
+        self.failure = str(error) or repr(error)
+        if any(not write.failures for write in writes) or len(writes) > 1 or self._breaker.is_open:
+            self._breaker.failed()
+        for write in writes:
+            self._copying.discard(write.intent.version)
+            write.failures += 1
+            write.retry_at = clock.now() + min(0.025 * 2 ** min(write.failures, 8), _MOST_REST_S)
+        self._failed += writes
+        self._added.notify()
+
+    def _finish(self, versions: Iterable[Version]) -> list[Intent]:
+        oldest = self.oldest
+        done = [write for version in versions if (write := self._writes.pop(version, None))]
+        if done:
+            now, size = clock.now(), sum(write.size for write in done)
+            self._copying.difference_update(write.intent.version for write in done)
+            self._bytes -= size
+            self._done.append((now, len(done), size))
+            while self._done[0][0] < now - _RATE_S:
+                self._done.popleft()
+            self.failure = self.failure if oldest in self._writes else ""
+            self.changed.notify()
+        return [write.intent for write in done]
+
+
+class Backlogs:
+    """For a caller that waits for writes of any cell. Each backlog runs until `tasks` is cancelled."""
+
+    def __init__(self, site: Site, tasks: Tasks, poll_s: float) -> None:
+        self._site, self._tasks, self._poll_s = site, tasks, poll_s
+        self._backlogs: dict[tuple[int, Copied], Backlog] = {}
+        self._prefetches = [Prefetch(site, cell, tasks) for cell in site.stores.cells]
+
+    def expect(self, undecided: Iterable[Intent]) -> None:
+        for intent in undecided:
+            if intent.body and intent.body.store == "blobs":
+                self._prefetches[self._site.stores.shard_index(intent.key)].expect(intent)
+
+    def forget(self, intents: Iterable[Intent]) -> None:
+        """What was fetched for these is no longer needed."""
+        for intent in intents:
+            self._prefetches[self._site.stores.shard_index(intent.key)].forget(intent)
+
+    async def ensure(self, store: Copied, intents: Iterable[Intent], age_s: float = 0) -> None:
+        parts: dict[int, list[Intent]] = {}
+        for intent in intents:
+            if store == "rows" or (intent.body and intent.body.store == store):
+                parts.setdefault(self._site.stores.shard_index(intent.key), []).append(intent)
+        await together(self._of(cell, store).ensure(part, age_s) for cell, part in parts.items())
+        if store == "blobs":
+            self.forget(intent for part in parts.values() for intent in part)
+
+    def _of(self, cell: int, store: Copied) -> Backlog:
+        if (cell, store) not in self._backlogs:
+            source = self._prefetches[cell] if store == "blobs" else None
+            backlog = Backlog(self._site, self._site.stores.cells[cell], store, self._poll_s, source=source)
+            self._backlogs[cell, store] = backlog
+            self._tasks.spawn(repeat(f"copying {store}", backlog.run, 0.05))
+        return self._backlogs[cell, store]

@@ -1,0 +1,50 @@
+"""A body store as background work sees it: each call waits for its turn at the store's limiter."""
+
+from collections.abc import Sequence
+from functools import partial
+from typing import Any
+
+from siteswitch.config import BodyStore
+from siteswitch.payload import Payload
+from siteswitch.runtime.batcher import batches
+from siteswitch.runtime.limiter import Limiter, Priority
+from siteswitch.runtime.tasks import each
+from siteswitch.stores.base import Bodies, ObjectId
+
+NARROWEST = {"rows": 1, "content": 50, "blobs": 16}
+"""The fewest bodies that a window holds, which is also how many are checked or removed in one call."""
+_CHECKS_AT_ONCE = 16
+_REMOVALS_AT_ONCE: dict[BodyStore, int] = {"content": 2, "blobs": 1}
+_REMOVAL_WEIGHT: dict[BodyStore, int] = {"content": 8, "blobs": 1}
+"""How many checks one removal counts as. In Cassandra it is a read and a synced write."""
+
+
+class Limited:
+    """Calls that touch no body, such as those for beacons, go straight through."""
+
+    def __init__(self, name: BodyStore, bodies: Bodies, limiter: Limiter, priority: Priority) -> None:
+        self._name, self._bodies = name, bodies
+        self._in_turn = partial(limiter.in_turn, priority)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._bodies, name)
+
+    async def digests(self, objects: Sequence[ObjectId]) -> list[bytes | None]:
+        async def check(part: Sequence[ObjectId]) -> list[bytes | None]:
+            return await self._in_turn(partial(self._bodies.digests, part), len(part), lambda _: 0)
+
+        found = await each(batches(objects, NARROWEST[self._name]), check, _CHECKS_AT_ONCE)
+        return [digest for part in found for digest in part]
+
+    async def get(self, object_: ObjectId) -> Payload | None:
+        return await self._in_turn(partial(self._bodies.get, object_), 1, lambda found: found.size if found else 0)
+
+    async def put(self, object_: ObjectId, payload: Payload, *, replace: bool = False) -> None:
+        await self._in_turn(partial(self._bodies.put, object_, payload, replace=replace), 1, lambda _: payload.size)
+
+    async def remove(self, objects: Sequence[ObjectId]) -> None:
+        async def remove(part: Sequence[ObjectId]) -> None:
+            weight = _REMOVAL_WEIGHT[self._name] * len(part)
+            await self._in_turn(partial(self._bodies.remove, part), weight, lambda _: 0)
+
+        await each(batches(objects, NARROWEST[self._name]), remove, _REMOVALS_AT_ONCE[self._name])
