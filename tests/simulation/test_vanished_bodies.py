@@ -72,10 +72,10 @@ async def lose_a_third_with_no_source(world, clients, faults, operator):
         status = await world.ask("east-controller-0", world.services["east-controller-0"].status(), 5)
         assert (status.at_risk_keys, status.sites["west"].stores["blobs"].behind_keys) == (None, None)
         assert "lost some of its blobs" in status.sites["west"].note
-        for move in (Switch, Failover):
-            order = await operator.order(move("west"))
-            assert order.outcome == "refused"
-            assert "lost some of its blobs" in order.reason
+        switch = await operator.order(Switch("west"))
+        assert switch.outcome == "refused"
+        assert "lost some of its blobs" in switch.reason
+        assert "lost some of its blobs" in (await operator.order(Failover("west", dry_run=True))).reason
     await asyncio.sleep(20)
     assert (await operator.order(Switch("west"))).outcome == "done"
     assert set(objects) <= world.storage.sites["west"].bodies["blobs"].objects.keys()

@@ -14,7 +14,7 @@ from siteswitch.protocol.keys import Head
 from siteswitch.runtime.tasks import together
 from siteswitch.scrub.compare import RANGES, Sampler
 from siteswitch.scrub.listing import take_inventory
-from siteswitch.scrub.walk import Job, Unsettled, Walk, cursor_of, key_of, pages, retried
+from siteswitch.scrub.walk import Job, Walk, cursor_of, key_of, pages, retried
 from siteswitch.stores.base import Bodies, Busy, StoreError
 from siteswitch.stores.wholeness import flaws
 
@@ -76,10 +76,8 @@ async def still_named(job: Job, damage: Damage) -> Damage:
     site, state = job.site, job.site.journal.state
     # A removal can reach the standby's content store ahead of its delete.
     shards = [job.cell.rows] + ([] if state.writer == site.name else [site.peer.cells[job.cell.index].rows])
-    (floors, here), *others = await together(rows.heads(keys) for rows in shards)
-    # Rows that have gone backwards name bodies that were rightly removed.
-    if state.failover or floors.rows < state.sites[site.name].marks.get("rows", 0):
-        raise Unsettled("a failover is under way, or the database has gone backwards")
+    (_, here), *others = await together(rows.heads(keys) for rows in shards)
+    await job.confirm(job.cell)
 
     def is_named(head: Head) -> bool:
         newest = max((there.get(head.key, head).version for _, there in others), default=0)

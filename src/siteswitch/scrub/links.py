@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import STORES
 from siteswitch.protocol.keys import Head
-from siteswitch.scrub.walk import Job, Unsettled, Walk, cursor_of, key_of, pages
+from siteswitch.scrub.walk import Job, Walk, cursor_of, key_of, pages
 from siteswitch.stores.damage import record_damage
 from siteswitch.stores.wholeness import with_broken_links
 
@@ -19,7 +19,7 @@ async def check_links(job: Job, cursor: str) -> Walk:
 
 
 async def _check(job: Job, heads: list[Head]) -> None:
-    site, stores = job.site, job.site.stores
+    stores = job.site.stores
     links = dict.fromkeys(link for head in heads for link in head.links if link.version)
     keys = list(dict.fromkeys(link.key for link in links))
     listed = await stores.heads(keys)
@@ -33,9 +33,8 @@ async def _check(job: Job, heads: list[Head]) -> None:
     )
     if not faults:
         return
-    now, state = await stores.heads(faults), site.journal.state
-    if state.failover or (await stores.marks())["rows"] < max(state.sites[site.name].marks.get("rows", 0), 1):
-        raise Unsettled("a failover is under way, or a database has gone backwards")
+    now = await stores.heads(faults)
+    await job.confirm(*(stores.cells[index] for index in sorted({stores.shard_index(k.key) for k in doubtful})))
     findings = [
         Finding(job.operation, head.key, head.version, "dangling", tuple(s for s in STORES if s in faults[head.key]))
         for head in suspects

@@ -53,7 +53,7 @@ async def _mend(job: Job, shards: dict[str, Rows], key: Key, spoiled: set[str]) 
     if not spoiled and not differ(list(heads.values()), horizon):
         return []
     good = {r.version: r for history in await together(rows.history(key) for rows in shards.values()) for r in history}
-    await job.confirm(*shards.values())
+    await job.confirm(*(site.stores_of(name).cells[job.cell.index] for name in shards), through=horizon)
     if last_delete := agreed((head.last_delete if head else 0 for head in heads.values()), horizon):
         good.setdefault(last_delete, Revision(key, last_delete, deleted=True))
     current = agreed((head.version if head else 0 for head in heads.values()), horizon)

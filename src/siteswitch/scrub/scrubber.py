@@ -92,10 +92,17 @@ class Scrubber:
         cell = site.stores.cells[0 if call.walk == "cache" else call.part]
         terms = call.listed_after, call.keys_per_s or math.inf, call.audit, call.acting
         job = Job(site, cell, call.operation, call.horizon, *terms)
-        await job.confirm()
-        if call.store and site.journal.state.writer != site.name and await self._trusted(job, call.store) < job.horizon:
+        await job.confirm(cell)
+        if not call.store:
+            return await job.step(_walk(job, call))
+        if site.journal.state.writer != site.name and await self._trusted(job, call.store) < job.horizon:
             raise Unsettled(f"{site.name}'s {call.store} store is behind, or has gone backwards")
-        return await job.step(_walk(job, call))
+        owed = (await cell.rows.record()).owed
+        coverage = await job.step(_walk(job, call))
+        await job.confirm(cell)
+        if (await cell.rows.record()).owed != owed:
+            raise Unsettled(f"a store of shard {cell.index + 1} went backwards while it was being compared")
+        return coverage
 
     def hurry(self) -> None:
         """A move is near, and should not find damage waiting."""

@@ -60,7 +60,7 @@ async def _clear_replaced(job: Job, store: BodyStore, objects: list[ObjectId]) -
     elif state.sites[job.site.peer_name].standing != "abandoned":
         return  # It may yet turn out to be a stranded write's.
     if strays := [o for o in objects if is_replaced(o[1], heads[o[0]], superseded_through)]:
-        await job.confirm()
+        await job.confirm(*(stores.cells[index] for index in sorted({stores.shard_index(key) for key, _ in strays})))
         log.info("removing %d stray bodies from %s", len(strays), store)
         await stores.discard(Garbage(store, object_) for object_ in strays)
 
@@ -81,7 +81,7 @@ async def _audit(job: Job, store: BodyStore, foreign: list[str], objects: list[O
     if not (strays := sorted(o for o, size in zip(strays, sizes, strict=True) if size is not None)):
         return
     for stores in (site.stores, site.peer):
-        await job.confirm(*stores.rows)
+        await job.confirm(*stores.cells, through=job.horizon)
         if not any(await together(rows.scan(None, 1) for rows in stores.rows)):
             raise Unsettled("a site has no rows at all, so the audit removes no bodies")
     heads = await site.stores.heads(key for key, _ in strays)

@@ -19,10 +19,13 @@ from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import DAMAGE, Finding, newest_by_key
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.messages.scrubbing import Coverage, WalkName
+from siteswitch.protocol.trust import Verified
 from siteswitch.protocol.versions import Version
+from siteswitch.replication import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import Fault
 from siteswitch.runtime.retry import persist
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import Rows
 from siteswitch.stores.cell import Cell
@@ -78,14 +81,17 @@ class Job:
                     break
         return Coverage(cursor, keys, dict(self.found), self.unread)
 
-    async def confirm(self, *shards: Rows) -> None:
-        """Call this after reading these shards, and before acting on what they said."""
+    async def confirm(self, *cells: Cell, through: Version = 0) -> None:
+        """Call this after reading these cells' rows, at either site, and before acting on what they said.
+
+        Rows that have gone backwards name bodies that were rightly removed, and fail to name others.
+        """
         if self.site.journal.state.failover:
             raise Unsettled("a failover is under way")
-        for rows in shards:
-            marks = await rows.marks()
-            if min(*marks["rows"], *marks["tombstones"]) < self.horizon:
-                raise Unsettled("a database is behind, or has gone backwards")
+        for cell, record in zip(cells, await together(watch.admitted(self.site, cell) for cell in cells), strict=True):
+            state = record.state("rows", self.site.journal.tip.start)
+            if not isinstance(state, Verified) or state.through < through:
+                raise Unsettled(f"a database of shard {cell.index + 1} is behind, or has gone backwards")
 
     async def unreported(self, heads: Sequence[Head]) -> list[Head]:
         """Less those that an operation's open finding stands for. Its repair sees to the writer's stores."""
