@@ -24,6 +24,7 @@ To see why the system has its shape, read the first four.
 | [long-outage](long-outage.md) | What is kept while a site is away, and what happens when the disk fills |
 | [rolling-restart](rolling-restart.md) | How a scribe stops without failing a write |
 | [status](status.md) | `status` asks two places, so that its zero is true. |
+| [readiness](readiness.md) | One verdict on a site, who looks for it, and how a move tries its new site |
 | [wire](wire.md) | The nodes speak a small protocol of their own, not gRPC. |
 
 ## The stores

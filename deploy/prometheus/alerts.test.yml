@@ -48,3 +48,18 @@ tests:
           - { labels: '{alertname="SiteswitchJournalFilling"}', value: 1 }
           - { labels: '{alertname="SiteswitchNodeDown"}', value: 1 }
           - { labels: '{alertname="SiteswitchNoController"}', value: 1 }
+
+  - name: a standby that is not ready pages, unless it is known to be away, and a store's dead node opens a ticket
+    interval: 1m
+    input_series:
+      - { series: 'siteswitch_site_ready{site="east"}', values: 0x15 }
+      - { series: 'siteswitch_site_state{site="east", state="rejoining"}', values: 1x15 }
+      - { series: 'siteswitch_site_ready{site="west"}', values: 0x15 }
+      - { series: 'siteswitch_site_warnings{site="west"}', values: 1x15 }
+      - { series: siteswitch_places_answering, values: 3x15 }
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{alertname="SiteswitchSiteNotReady", site="west"}', value: 1 }
+          - { labels: '{alertname="SiteswitchWarnings", site="west"}', value: 1 }

@@ -8,7 +8,23 @@ groups:
         labels: { severity: page }
         annotations:
           summary: No controller sees a site that accepts writes.
-          action: Run `siteswitch status`. If the writer lacks a scribe or a database, start it. If the writer is gone, follow "Emergency" in the runbook.
+          action: Run `siteswitch status`. It names the scribe or the store that the writer lacks. If the writer is gone, follow "Emergency" in the runbook.
+
+      - alert: SiteswitchSiteNotReady
+        expr: max by (site) (siteswitch_site_ready) == 0 unless on (site) siteswitch_site_state{state=~"fenced|rejoining"} == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.site }} could not take every kind of write and read."
+          action: Run `siteswitch check`, which names the cause and its fix.
+
+      - alert: SiteswitchWarnings
+        expr: min by (site) (siteswitch_site_warnings) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.site }} has a dead node or an unsafe setting."
+          action: Run `siteswitch check`, which names it and its fix.
 
       - alert: SiteswitchNoController
         expr: absent(siteswitch_places_answering)

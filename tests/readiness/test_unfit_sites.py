@@ -11,6 +11,7 @@ import pytest
 import tomli_w
 
 from siteswitch_lab import configs
+from siteswitch_lab.servers.cassandra import Cassandra
 from siteswitch_lab.servers.garage import Garage
 
 
@@ -85,6 +86,20 @@ def test_a_full_bucket(lab, operator):
 def test_a_dead_blob_store_or_scribe(lab, operator, node, cause):
     with dead(lab, *(each.name for each in lab.nodes("west", node.split("-")[1]))):
         operator.sees_west_unfit(cause)
+
+
+def test_accounts_that_have_the_default_single_copy(lab, operator):
+    def replicate(how):
+        node = Cassandra(lab.folder, lab.nodes("east", "content")[0])
+        node._execute(
+            configs.USER, lab.folder.secret("content"), f"ALTER KEYSPACE system_auth WITH replication = {how}"
+        )
+
+    replicate({"class": "SimpleStrategy", "replication_factor": 1})
+    try:
+        operator.sees_west_unfit("`system_auth` may have no copy in west")
+    finally:
+        replicate({"class": "SimpleStrategy", "replication_factor": 2})
 
 
 def test_the_writers_dead_blob_store_fails_its_health(lab, operator):

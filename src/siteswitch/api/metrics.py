@@ -61,6 +61,10 @@ class _StatusGauges(Collector):
         )
         taking: dict[tuple[str, ...], float | None] = {(name,): site.takes_writes for name, site in sites}
         yield _gauge("site_takes_writes", "1 if the site is the writer and is able to commit.", ["site"], taking)
+        ready: dict[tuple[str, ...], float | None] = {(name,): site.ready for name, site in sites}
+        yield _gauge("site_ready", "1 if the site could take every kind of write and read now.", ["site"], ready)
+        warned: dict[tuple[str, ...], float | None] = {(name,): len(site.warnings) for name, site in sites}
+        yield _gauge("site_warnings", "Dead nodes and unsafe settings that do not stop the site.", ["site"], warned)
         lags = {(name, store): lag for name, site in sites for store, lag in site.stores.items()}
         for figure, help_ in (("behind_keys", "Keys that the store lacks."), ("behind_seconds", "How far it trails.")):
             yield _gauge(f"store_{figure}", help_, ["site", "store"], {at: getattr(lags[at], figure) for at in lags})

@@ -64,11 +64,12 @@ class Controllers:
     def prefer(self, site: str) -> None:
         self._order.sort(key=lambda controller: controller.site != site)
 
-    def status(self) -> Json:
+    def status(self, *, brief: bool = False) -> Json:
         """Ask all at once and trust the best informed. Later requests go first to the writer's site."""
 
         def ask(controller: Controller, _: Event) -> Json:
-            return self._connect(controller).ask("/api/status", _STATUS_S)
+            headers = {"Prefer": "return=minimal"} if brief else None
+            return self._connect(controller).ask("/api/status", _STATUS_S, headers=headers)
 
         def rank(status: Json) -> tuple[int, int, bool]:
             return status["epoch"] or 0, len(status["places_answering"]), status["seen_from"] == status["writer"]

@@ -46,7 +46,7 @@ class Session:
 
     def at_writer(self) -> Controllers:
         """The controllers, with those of the writer's site first, since its records are the newest."""
-        self.controllers.status()
+        self.controllers.status(brief=True)
         return self.controllers
 
     def site(self, option: str, name: str) -> str:

@@ -28,7 +28,8 @@ class GuardMiddleware:
         try:
             if request.path_info in ("/writable", "/readable"):
                 guard().expect_read()
-                return HttpResponse(status=200 if request.path_info == "/readable" or guard().writable() else 503)
+                problems = guard().problems("read" if request.path_info == "/readable" else "write")
+                return HttpResponse(" ".join(problems), "text/plain; charset=utf-8", 503 if problems else 200)
             if request.method not in _SAFE_METHODS:
                 guard().expect_write()
             with reading() as scope:

@@ -8,7 +8,8 @@ import asyncio
 import contextlib
 from array import array
 from collections import deque
-from functools import partial
+from collections.abc import Callable
+from functools import cache, partial
 
 from siteswitch.operations.colleagues import Colleagues
 from siteswitch.operations.peer import why_stuck
@@ -73,8 +74,8 @@ class _Backlog:
     def keys(self, latest: list[Intent]) -> set[int]:
         return {hash(i.key) for i in latest if i.version > self.mark and _concerns(i, self._store)}.union(self._hashes)
 
-    def lag(self, latest: list[Intent], now_ms: float) -> StoreLag:
-        behind = len(self.keys(latest)) + self.spilled
+    def lag(self, keys: set[int], now_ms: float) -> StoreLag:
+        behind = len(keys) + self.spilled
         oldest_ms = self._batches[0][1] if self._batches else now_ms
         return StoreLag(behind, round(max(0.001, (now_ms - oldest_ms) / 1000), 3) if behind else 0)
 
@@ -161,6 +162,17 @@ class Observer:
                 for backlogs in self._backlogs.values():
                     backlogs[store].add(intents, batch.elapsed_ms)
 
+    async def brief(self) -> Status:
+        """Only who writes and who answers, for a caller that seeks the writer."""
+        journal = self._journal
+        await journal.refresh_nearest()
+        status = Status(None, None, None, None, None, {}, quorum.holding(journal.places, journal.tips))
+        status.sites = {name: SiteStatus("unreachable", {}) for name in self._site.config.sites}
+        if any(tip.state for tip in journal.tips.values()):
+            status.epoch, status.writer = journal.state.epoch, journal.state.writer
+            status.sites = {name: self._site_status(name, journal.state, None) for name in status.sites}
+        return status
+
     async def status(self) -> Status:
         site, journal = self._site, self._journal
         await journal.refresh_nearest()
@@ -184,16 +196,16 @@ class Observer:
         if not (self._prune() and self._ledger is ledger):
             latest = None
         status.epoch, status.writer = state.epoch, state.writer
-        status.sites = {name: _judged(self._site_status(name, state, latest), verdicts[name]) for name in verdicts}
+        keys = None if latest is None else cache(lambda name, store: self._backlogs[name][store].keys(latest))
+        status.sites = {name: _judged(self._site_status(name, state, keys), verdicts[name]) for name in verdicts}
         standby = site.config.peer_of(state.writer)
         if (
-            latest is not None
+            keys
             and not self._flaws.get(standby)
             and all(self._marks(standby).get(store, 0) >= journal.tip.start for store in DURABLE)
         ):
-            backlogs = [self._backlogs[standby][store] for store in DURABLE]
-            keys = set().union(*(backlog.keys(latest) for backlog in backlogs))
-            status.at_risk_keys = len(keys) + max(backlog.spilled for backlog in backlogs)
+            at_risk = set().union(*(keys(standby, store) for store in DURABLE))
+            status.at_risk_keys = len(at_risk) + max(self._backlogs[standby][store].spilled for store in DURABLE)
         return status
 
     def _is_running(self, operation: Operation) -> bool:
@@ -215,7 +227,7 @@ class Observer:
                     return [*committed, *ledger.open.values()]
         return None
 
-    def _site_status(self, name: str, state: State, latest: list[Intent] | None) -> SiteStatus:
+    def _site_status(self, name: str, state: State, keys: Callable[[str, Store], set[int]] | None) -> SiteStatus:
         journal, published = self._journal, state.sites[name]
         result = SiteStatus("standby", {store: StoreLag() for store in STORES})
         silent_s = min(tip.silent_s for tip in journal.tips.values())
@@ -230,11 +242,11 @@ class Observer:
         fresh = journal.tip.elapsed_ms - published.reported_ms < 1000 * _SILENT_S and silent_s < _SILENT_S
         if name == self._site.name:
             fresh = clock.now() - self._own_marks[0] < _SILENT_S
-        if fresh and latest is not None and result.state not in ("unreachable", "fenced"):
+        if fresh and keys and result.state not in ("unreachable", "fenced"):
             marks, now_ms = self._marks(name), journal.tip.elapsed_ms + 1000 * silent_s
             for store in STORES:
                 if marks.get(store, 0) >= journal.tip.start:
-                    result.stores[store] = self._backlogs[name][store].lag(latest, now_ms)
+                    result.stores[store] = self._backlogs[name][store].lag(keys(name, store), now_ms)
                 elif store in self._lost_track.get(name, ()):
                     result.note = f"it has lost some of its {store}, and is copying them back"
                 else:

@@ -29,9 +29,9 @@ _RESTART = "Give every machine the same file, and restart the processes one at a
 _WITHOUT = {
     "keeper": "it cannot open an epoch",
     "scribe": "it cannot record writes",
-    "auditor": "nothing copies or checks its data",
     "controller": "it cannot run a move",
 }
+"""A site can take over without its auditors, since a scribe copies the last writes itself."""
 
 
 @dataclass(frozen=True)
@@ -124,6 +124,18 @@ def of_journal(site: str, state: State | None, places: quorum.Places, tips: Tips
         yield Problem(site, "It writes alone, so it takes no deletes.", "Bring a second place back.", "degraded")
     if state.sites[site].standing != "member":
         yield outage(f"{site} has not rejoined since the last failover.", f"Run `rejoin --site {site}` first.")
+
+
+def of_fence(site: str, state: State, epoch: int, writable: bool) -> str:
+    """Why a database whose fence stands there takes no commit in the journal's epoch, if it takes none."""
+    if epoch > state.epoch:
+        return (
+            f"it holds data of epoch {epoch}, but the journal is at epoch {state.epoch}, "
+            "as when the keepers have lost their disks. See the runbook on restoring both sites"
+        )
+    if site == state.writer and state.promoted and not (writable and epoch == state.epoch):
+        return f"its fence has not been opened for epoch {state.epoch}"
+    return ""
 
 
 def of_trust(where: str, store: Store, trust: Trust, journal_start: Version) -> Iterator[Problem]:
