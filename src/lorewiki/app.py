@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-from collections.abc import Awaitable
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote
 
@@ -11,13 +10,14 @@ from aiohttp import web
 
 from lorewiki import parsing, views
 from lorewiki.render import render
-from siteswitch.guard import Guard, Payload, WrongSite, epoch_of, http
+from siteswitch.guard import Guard, Payload, Share, WrongSite, epoch_of, http
 from siteswitch.guard.http import READS, WRITES, Problem
 
 RENDER_IN_PLACE_BYTES = 8 << 10
 
 _KINDS = {"pages": "page", "media": "media"}
-_EMPTY = Payload()
+_FILES_SHARE = 0.1
+"""Of the memory for held responses. There are ten files to a page, and few are read twice."""
 _REQUEST_SECONDS = prometheus_client.Histogram(
     "lorewiki_request_seconds",
     "Time to answer a request.",
@@ -31,11 +31,20 @@ def _request_seconds(method: str, status: int) -> prometheus_client.Histogram:
     return _REQUEST_SECONDS.labels(method if method in READS + WRITES else "other", status)
 
 
+def _rendered(edit: Payload) -> tuple[bytes, Payload, list[str]]:
+    text, media = parsing.parse_edit(edit.read())
+    return text, Payload(render(text)), media
+
+
 class Lorewiki(http.Front):
     site_header = "Lorewiki-Site"
 
-    def __init__(self, guard: Guard, site: str) -> None:
+    def __init__(self, guard: Guard, site: str, share: Share | None = None) -> None:
         super().__init__(guard, site)
+        self._html, self._json = self.finished(views.page_as_html), self.finished(views.page_as_json)
+        self._file = self.finished(views.file, share=_FILES_SHARE)
+        if share:
+            guard.keep_filled("page", self._html, share)
         # One thread, because a hostile 2 MiB text takes up to 600 MiB to render.
         self._renderer = ThreadPoolExecutor(1, "render")
 
@@ -46,34 +55,20 @@ class Lorewiki(http.Front):
         path = quote(request.rel_url.raw_path_qs, safe="%/?:@!$&'()*+,;=", errors="surrogateescape")
         return Problem(307, str(error), {"Location": error.url.rstrip("/") + path})
 
-    def route(self, request: web.BaseRequest) -> Awaitable[web.StreamResponse]:
-        """Not a coroutine: each one that a read waits in costs it a few percent."""
+    def wanted(self, path: str, accept: str) -> http.Wanted | None:
+        if path.startswith("/pages/"):
+            return "page", http.parse_name(path[7:]), self._json if views.wants_json(accept) else self._html
+        return ("media", http.parse_name(path[7:]), self._file) if path.startswith("/media/") else None
+
+    async def route(self, request: web.BaseRequest) -> web.StreamResponse:
         section, slash, rest = request.rel_url.raw_path[1:].partition("/")
         if not slash or section not in _KINDS:
-            raise Problem(404, "Lorewiki serves /pages/TITLE, /media/NAME, /readable, /writable and /metrics.")
+            raise Problem(
+                404, "Lorewiki serves /pages/TITLE, /media/NAME, /readable, /writable, /serving and /metrics."
+            )
         kind, name = _KINDS[section], http.parse_name(rest)
-        if request.method in READS:
-            return self._read(request, kind, name)
         http.allow(request, READS + WRITES)
-        return self._write(request, kind, name)
-
-    async def _read(self, request: web.BaseRequest, kind: str, name: str) -> web.StreamResponse:
-        found = await self.guard.get(kind, name)
-        body, etag = found.body or _EMPTY, http.etag(found.version)
-        if kind == "media":
-            headers = views.file_headers(name)
-            if encoding := found.headers and found.headers.get("Content-Encoding"):
-                headers = {**headers, "Content-Encoding": encoding}
-        else:
-            headers = views.JSON_HEADERS if views.wants_json(request.headers.get("Accept", "")) else views.HTML_HEADERS
-        # A cache in between must ask each time, or it could show a page after its delete.
-        all_headers = {**headers, "ETag": etag, "Cache-Control": "no-cache", self.site_header: self.site}
-        if etag in request.headers.get("If-None-Match", ""):
-            return web.Response(status=304, headers=all_headers)
-        if kind == "page":
-            show = views.page_as_json if headers is views.JSON_HEADERS else views.page_as_html
-            return web.Response(body=show(name, found, body.read()), headers=all_headers)
-        return await http.send(request, all_headers, body)
+        return await self._write(request, kind, name)
 
     async def _write(self, request: web.BaseRequest, kind: str, name: str) -> web.Response:
         terms = http.write_terms(request)
@@ -88,13 +83,10 @@ class Lorewiki(http.Front):
         return web.Response(status=status, headers=headers)
 
     async def _receive_page(self, request: web.BaseRequest) -> tuple[bytes, Payload, list[str]]:
-        edit = bytearray()
-        async for chunk in http.receive(request, parsing.MAX_EDIT_BYTES, self.guard):
-            edit += chunk
-        text, media = parsing.parse_edit(bytes(edit))
-        if len(text) <= RENDER_IN_PLACE_BYTES:
-            return text, Payload(render(text)), media
-        return text, Payload(await asyncio.wrap_future(self._renderer.submit(render, text))), media
+        edit = await http.gather(http.receive(request, parsing.MAX_EDIT_BYTES, self.guard))
+        if edit.size <= RENDER_IN_PLACE_BYTES:
+            return _rendered(edit)
+        return await asyncio.wrap_future(self._renderer.submit(_rendered, edit))
 
     async def _receive_file(self, request: web.BaseRequest) -> tuple[bytes, Payload, list[str]]:
         return b"", await http.gather(http.receive(request, http.MAX_BODY_BYTES, self.guard)), []

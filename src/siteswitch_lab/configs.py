@@ -77,7 +77,12 @@ def stores(folder: Folder, site: str, at: Callable[[Node], str], secret: Callabl
             **trusted,
         },
         "blobs": bucket(clusters[0]),
-        "cache": {"nodes": [at(node) for node in plan.select(site, "cache")], "password": secret("cache"), **trusted},
+        "cache": {
+            "nodes": [at(node) for node in plan.select(site, "cache")],
+            "password": secret("cache"),
+            **({"by_shard": True} if plan.options.cells else {}),
+            **trusted,
+        },
     }
     return {role: table for role, table in every.items() if plan.select(site, role)}
 

@@ -25,6 +25,7 @@ class _Inventory(Struct, forbid_unknown_fields=True):
     hosts: list[_Hosts]
     shards: Shards = 1
     bucket_per_shard: bool = False
+    cells: bool = False
     pages: Count = 0
     media: Count = 0
     store_tls: bool = False
@@ -44,6 +45,7 @@ def read(path: Path, here: str) -> Plan:
             witness=witness,
             shards=inventory.shards,
             bucket_per_shard=inventory.bucket_per_shard,
+            cells=inventory.cells,
             pages=inventory.pages,
             media=inventory.media,
             store_tls=inventory.store_tls,
@@ -68,7 +70,7 @@ def _check(plan: Plan) -> None:
     for site in SITES:
         if missing := [role for role in SITE_ROLES if not plan.select(site, role)]:
             raise ValueError(f"{site} has no host for {', '.join(missing)}")
-        for role in ("rows", "blobs") if plan.options.bucket_per_shard else ("rows",):
+        for role in ["rows", *["blobs"] * plan.options.bucket_per_shard, *["web", "cache"] * plan.options.cells]:
             if len(plan.select(site, role)) % (shards := plan.options.shards):
                 raise ValueError(f"{site} needs the same number of `{role}` nodes for each of {shards} shards")
     if any(node.role not in ("keeper", "meter") for node in plan.select("witness")):

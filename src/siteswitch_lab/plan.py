@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from siteswitch.protocol.shares import Share
 from siteswitch_lab.errors import UsageError
 
 SITES = ("east", "west")
@@ -58,6 +59,8 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     shards: Shards = 1
     bucket_per_shard: bool = False
     """Each shard then has a blob cluster of its own."""
+    cells: bool = False
+    """Each shard then has web processes and cache nodes of its own, and its web processes hold its pages."""
     pages: Count = 0
     media: Count = 0
     stores_only: bool = False
@@ -126,6 +129,11 @@ class Plan(Struct, frozen=True, kw_only=True):
         size = len(nodes) // (self.options.shards if self.options.bucket_per_shard else 1)
         return [nodes[start : start + size] for start in range(0, len(nodes), size)]
 
+    def share_of(self, web: Node) -> Share:
+        """The keys that a web process is sent, in a lab with cells."""
+        members = len(self.select(web.place, "web")) // self.options.shards
+        return Share(*divmod(web.index, members), members)
+
     def has_its_machine(self, node: Node) -> bool:
         """A store that shares its machine with no other node may size itself to fill it."""
         neighbours = [other for other in self.nodes if other.host == node.host and other.role != "meter"]
@@ -183,6 +191,11 @@ def on_one_machine(options: Options, block: tuple[int, int]) -> Plan:
     site["blobs"] *= options.shards if options.bucket_per_shard else 1
     site["rows"] = 2 * options.shards
     site["web"] = options.web or max(2, min(6, cores() // 4))
+    if options.cells:
+        site["cache"] *= options.shards
+        site["web"] = options.web or 2 * options.shards
+        if site["web"] % options.shards:
+            raise UsageError(f"With cells, each of the {options.shards} shards needs as many web processes.")
     site["relay"] = options.relays
     roles = [(place, role) for place in SITES for role, count in site.items() for _ in range(count)]
     if options.witness:

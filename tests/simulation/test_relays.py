@@ -1,4 +1,4 @@
-"""Leases, deletes and database calls through relays."""
+"""Leases and deletes through relays."""
 
 import asyncio
 from collections import Counter
@@ -106,11 +106,12 @@ async def delete_each_page_then_switch(world, clients, faults, operator):
         "scribe",
         "cache",
         "content",
+        "rows",
         "controller",
     }
 
 
-def test_guards_reach_neither_keepers_nor_databases_and_a_delete_takes_under_three_round_trips():
+def test_guards_reach_no_keeper_and_a_delete_takes_under_three_round_trips():
     assert run_script(delete_each_page_then_switch, RELAYED).offences == []
 
 

@@ -82,6 +82,9 @@ class CacheConfig(Store, frozen=True):
     """Turns TLS on. It must have signed each node's certificate."""
     database: Annotated[int, Meta(ge=0)] = 0
     """The harness empties it at times, so nothing else may use it."""
+    by_shard: bool = False
+    """Each shard has as many of `nodes` to itself, in order. A web process that gets one shard's keys then asks one
+    node and not all (journal/cells.md). It is off because it moves stored entries, and needs a node for each shard."""
 
 
 class Place(Section, frozen=True):
@@ -199,6 +202,9 @@ class Config(Section, frozen=True, dict=True):
             raise ValueError(f"`first_writer` must be one of {', '.join(self.sites)}")
         if len({len(self.places[site].rows) for site in self.sites}) != 1:
             raise ValueError("both sites need the same number of `rows` shards")
+        for name, place in self.places.items():
+            if place.rows and place.cache and place.cache.by_shard and len(place.cache.nodes) % len(place.rows):
+                raise ValueError(f"with `by_shard`, {name}'s `cache.nodes` needs as many nodes for each shard")
 
     @property
     def source(self) -> Path | None:

@@ -14,14 +14,16 @@ from siteswitch.guard.errors import (
     Unavailable,
     WrongSite,
 )
+from siteswitch.guard.found import Found
 from siteswitch.guard.guard import Guard, connect
-from siteswitch.guard.reads import Found
+from siteswitch.guard.held import Form
 from siteswitch.guard.sync import SyncGuard, connect_sync
 from siteswitch.guard.transactions import Transaction
 from siteswitch.guard.views import View
 from siteswitch.guard.writes import Receipt
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Condition, Key
+from siteswitch.protocol.shares import Share
 from siteswitch.protocol.versions import epoch_of
 from siteswitch.protocol.versions import parse as parse_version
 from siteswitch.protocol.versions import show as show_version
@@ -31,6 +33,7 @@ __all__ = [
     "ConditionFailed",
     "Config",
     "ConfigError",
+    "Form",
     "Found",
     "Guard",
     "GuardError",
@@ -43,6 +46,7 @@ __all__ = [
     "Payload",
     "Receipt",
     "Refused",
+    "Share",
     "SyncGuard",
     "Transaction",
     "Unavailable",

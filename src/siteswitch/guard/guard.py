@@ -4,19 +4,20 @@ import hashlib
 import secrets
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 
 from siteswitch.config import Config
 from siteswitch.guard import transactions
 from siteswitch.guard.carrying import Transactions
-from siteswitch.guard.crowds import Crowds
 from siteswitch.guard.errors import InvalidRequest, asking_the_database
+from siteswitch.guard.filling import Filler, drop_unheard_deletes
+from siteswitch.guard.found import Found
 from siteswitch.guard.health import Health
+from siteswitch.guard.held import Form
 from siteswitch.guard.lease import Lease
-from siteswitch.guard.pooling import through_relays
-from siteswitch.guard.reads import Found, Reader
+from siteswitch.guard.reads import AS_FOUND, Reader
 from siteswitch.guard.transactions import Transaction
 from siteswitch.guard.views import View, Viewer
 from siteswitch.guard.writes import Receipt, Writer
@@ -24,11 +25,15 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Body, Condition, Key, Revision, Write
 from siteswitch.protocol.originals import is_original
 from siteswitch.protocol.readiness import Use, sentences
+from siteswitch.protocol.shares import Share
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.site.wiring import open_site
 
+T = TypeVar("T")
+
+HELD_BYTES = 64 << 20
 MAX_DATA_BYTES = 4 << 20
 MAX_LINKS = 1_000
 MAX_CONTENT_BYTES = 32 << 20
@@ -38,11 +43,12 @@ MAX_CONTENT_BYTES = 32 << 20
 class Guard:
     """Every method that fails raises a `GuardError`. After any but `OutcomeUnknown`, a write has had no effect."""
 
-    def __init__(self, site: Site, holder_name: str) -> None:
-        self._site = site = through_relays(site, holder_name)
+    def __init__(self, site: Site, holder_name: str, held_bytes: int = HELD_BYTES) -> None:
+        self._site = site
         self._lease = Lease(site, holder_name)
-        self._reader, self._writer = Reader(site, self._lease), Writer(site, self._lease)
-        self._crowds = Crowds(site.tasks, self._lease, self._reader.get)
+        self.reader, self._writer = Reader(site, self._lease, held_bytes), Writer(site, self._lease)
+        self._fillers: list[Filler] = []
+        site.tasks.spawn(drop_unheard_deletes(site, self._lease, self.reader))
         self._viewer = Viewer(site, self._lease)
         self.transactions = Transactions(site, self._writer)
         self.cells: Sequence[int] = ()
@@ -73,6 +79,8 @@ class Guard:
 
     async def problems(self, use: Use, cell: int | None = None) -> list[str]:
         """Why a load balancer should not send reads, or writes, here. It speaks for that cell, or else for its own."""
+        if use == "read" and not self.filled():
+            return ["This process is still filling itself."]
         if self.readable() if use == "read" else self.writable():
             return sentences(await self.health.problems(use, cell))
         if use == "write" and self._lease.valid:
@@ -84,11 +92,28 @@ class Guard:
         await self._writer.admission.expect()
 
     async def get(self, kind: str, name: str) -> Found:
-        return await self._crowds.read(await self._brought(kind, name))
+        return await self.reader.read(await self._brought(kind, name), AS_FOUND)
+
+    async def get_as(self, kind: str, name: str, form: Form[T]) -> T:
+        """As `get`, but it returns what `form` makes of the key, and holds that for as long as its version lasts."""
+        return await self.reader.read(await self._brought(kind, name), form)
+
+    def keep_filled(self, kind: str, form: Form[Any], share: Share) -> None:
+        """Hold these keys whether or not they are read. Until it first has them all, this process has a problem."""
+        self._key(kind, "any")
+        if not (0 <= share.cell < (cells := len(self._site.stores.cells)) and 0 <= share.member < share.members):
+            raise InvalidRequest(
+                f"The cell must be from 0 to {cells - 1}, and the member from 0 to {share.members - 1}."
+            )
+        self.cells = sorted({*self.cells, share.cell})
+        self._fillers.append(Filler(self._site, self._lease, self.reader, kind, form, share))
+
+    def filled(self) -> bool:
+        return all(filler.filled for filler in self._fillers)
 
     async def size(self, kind: str, name: str) -> int:
         """Of the body. It raises as `get` would, but seldom has to read a large one."""
-        return (await self._reader.get(await self._brought(kind, name), with_body=False)).size
+        return await self.reader.size(await self._brought(kind, name))
 
     async def is_lost(self, kind: str, name: str) -> bool:
         """Whether a failover lost the key's newest write, which is yet to be repaired."""
@@ -174,10 +199,10 @@ def _request(action: str, key: Key, idempotency_key: str | None) -> bytes | None
 
 
 @asynccontextmanager
-async def connect(config: Config, site: str) -> AsyncIterator[Guard]:
+async def connect(config: Config, site: str, *, held_bytes: int = HELD_BYTES) -> AsyncIterator[Guard]:
     """Returns at once, even while everything is down. Use one guard for each process."""
     async with open_site(config, site) as opened:
-        guard = Guard(opened, secrets.token_hex(8))
+        guard = Guard(opened, secrets.token_hex(8), held_bytes)
         try:
             yield guard
         finally:

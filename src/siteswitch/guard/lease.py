@@ -9,6 +9,7 @@ from hashlib import sha256
 from siteswitch.guard.errors import Unavailable
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Entry
+from siteswitch.protocol.keys import Key
 from siteswitch.protocol.leases import Holder
 from siteswitch.protocol.messages.keepers import Renew
 from siteswitch.protocol.messages.relays import AwaitReaders
@@ -103,7 +104,9 @@ class Lease:
         self.changed = Signal()
         self.readers = 0
         """About how many processes read at this site, if it has relays."""
-        self._keepers = KeeperLink(site, holder_name, self.holder, lambda _: self.changed.notify())
+        self.on_deletes: Callable[[list[Key]], None] = lambda _: None
+        """Is told the keys of the deletes that it hears of, decided or not."""
+        self._keepers = KeeperLink(site, holder_name, self.holder, self._hear)
         # Each process has an order of its own, so the guards of a dead relay spread over all the others.
         relays = site.config.places[site.name].relays if holder_name else ()
         self._relays = deque(sorted(relays, key=lambda relay: sha256((holder_name + relay).encode()).digest()))
@@ -144,6 +147,10 @@ class Lease:
                 await asyncio.sleep(_LISTEN_S)
         return await self._site.journal.await_cleared(version, voters, deadline - clock.now())
 
+    def _hear(self, news: Entry) -> None:
+        self.on_deletes([delete.key for delete in news.deletes])
+        self.changed.notify()
+
     async def _ask_relay(self) -> None:
         """Stay with one that works: until its grants have run out, a relay that was left holds up every delete."""
         holder, relay, asked_at = self.holder, self._relays[0], clock.now()
@@ -153,8 +160,7 @@ class Lease:
         except Unreachable:
             lease = None
         if lease:
-            holder.accept(relay, lease, asked_at)
-            self.changed.notify()
+            self._hear(holder.accept(relay, lease, asked_at))
             self._relayed_at, self.readers = clock.now(), lease.readers
             self._keepers.stop()
         self._attached = bool(lease and lease.passed_on)

@@ -121,6 +121,7 @@ class SyncGuard:
         atexit.register(self.close)
 
     get = _blocking(Guard.get)
+    get_as = _blocking(Guard.get_as)
     put = _blocking(Guard.put)
     delete = _blocking(Guard.delete)
     size = _blocking(Guard.size)

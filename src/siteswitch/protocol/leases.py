@@ -148,6 +148,10 @@ class Holder:
         self.required: dict[str, Version] = {}
         self._incarnations: dict[int, Version] = {}
         self.serves_until = 0.0
+        self.gaps = 0
+        """How many times it may have missed deletes, which its site's stores had applied before it asked."""
+        self.era = 0
+        """It changes whenever the site may have lost keys that it had."""
 
     def rows_floor(self, shard: int) -> Version:
         """A database whose `Floors.rows` is below this has gone backwards, or is an earlier incarnation."""
@@ -157,6 +161,7 @@ class Holder:
         """Returns the deletes and fates that were new, under a version at or above those of their own entries."""
         site = lease.state.sites[self._site]
         deletes, fates = [], []
+        self.gaps += lease.since > self.safe
         self.floor = max(self.floor, site.floor, lease.since if lease.since > self.safe else 0)
         for store, mark in (*site.required.items(), ("rows", site.marks.get("rows", 0))):
             self.required[store] = max(self.required.get(store, 0), mark)
@@ -174,12 +179,20 @@ class Holder:
         self._forget()
         self.safe = max(self.safe, lease.safe)
         if self.state is None or lease.through >= self.seen:
+            self.era += bool(self.state and self._turns_era(self.state, lease.state))
             self.state, self.seen = lease.state, lease.through
         for grantor, seconds in ({keeper: HELD_S} if lease.granted else lease.passed_on).items():
             self._leases[grantor] = max(self._leases.get(grantor, 0), asked_at + seconds)
         member = self.state.sites[self._site].standing == "member"
         self.serves_until = quorum.agreed(self._places, self.state.voters, self._leases) if member else 0
         return Entry(self.seen, 0, 0, 0, b"", tuple(deletes), tuple(fates), urgent=bool(deletes))
+
+    def _turns_era(self, before: State, now: State) -> bool:
+        """A failover away from the site may have come and gone unseen, unless one election at most lies between."""
+        was, site = before.sites[self._site], now.sites[self._site]
+        harmless = now.epoch <= before.epoch + 2 and (now.cause == "switch" or now.writer == self._site)
+        moved = now.operation != before.operation and not harmless
+        return moved or site.standing != was.standing or site.rolled_back != was.rolled_back
 
     def remembered(self) -> list[tuple[Intent, Fate | None]]:
         return [(delete, self.fates.get(version)) for version, delete in self._deletes.items()]

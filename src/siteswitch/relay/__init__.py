@@ -1,1 +1,1 @@
-"""Stands between many guards and the few keepers and databases."""
+"""Stands between many guards and the few keepers."""

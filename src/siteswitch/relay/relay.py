@@ -1,4 +1,4 @@
-"""A relay passes one read lease on to many guards, and shares a few database connections among them."""
+"""A relay passes one read lease on to many guards."""
 
 import asyncio
 import secrets
@@ -11,8 +11,7 @@ from siteswitch.protocol.leases import Holder, Sublessor
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.keepers import Grant, Renew
-from siteswitch.protocol.messages.relays import AwaitReaders, Commit, ReadHeads, ReadRevisions
-from siteswitch.relay.pool import Pool
+from siteswitch.protocol.messages.relays import AwaitReaders
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import Signal
@@ -31,7 +30,6 @@ class Relay:
         self._keepers = KeeperLink(
             site, f"{name} {secrets.token_hex(8)}", self._holder, self._note, lambda: self._sublessor.seen(clock.now())
         )
-        self._pools = [Pool(rows, site.tasks) for rows in site.stores.rows]
         self._stirred = asyncio.Event()
         self._round = 0
         self._next_round = Signal()
@@ -47,8 +45,6 @@ class Relay:
         match call:
             case Renew():
                 return await self._renew(call)
-            case ReadHeads() | ReadRevisions() | Commit():
-                return await self._pools[call.shard].answer(call)
             case Ping():
                 return []
             case AwaitReaders(version, voters):

@@ -145,6 +145,7 @@ class ValkeyCache:
         self._timeout_s = _FAR_TIMEOUT_SECONDS if far else _TIMEOUT_SECONDS
         self._name = f"cache {address}"
         self._place = b"%d of %d" % (config.nodes.index(address) + 1, len(config.nodes))
+        self._place += b" by shard" if config.by_shard else b""
         self._connection = Connection(lambda: Pipeline.open(config, address), Pipeline.close)
         self._failing_since: float | None = None
         self._asked: tuple[Pipeline | None, bool] = None, False

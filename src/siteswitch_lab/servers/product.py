@@ -2,7 +2,10 @@
 
 import struct
 import sys
+from dataclasses import asdict
 from pathlib import Path
+
+import psutil
 
 from siteswitch_lab import configs
 from siteswitch_lab.processes import python_environment
@@ -39,7 +42,12 @@ class Harness(Product):
 
 class Web(Product):
     def prepare(self) -> list[str]:
-        return self.python("lorewiki", "--site", self.node.place, "--listen", self.node.address)
+        command = self.python("lorewiki", "--site", self.node.place, "--listen", self.node.address)
+        if self.plan.options.cells:
+            command += [f"--{name}={number}" for name, number in asdict(self.plan.share_of(self.node)).items()]
+        if self.plan.has_its_machine(self.node):
+            command.append(f"--held-mib={psutil.virtual_memory().total * 3 // 5 >> 20}")
+        return command
 
 
 class Tool(Server):

@@ -1,6 +1,7 @@
 """The guard's operations as HTTP, on aiohttp: the parts that `siteswitch guard` and any website's own routes share."""
 
 from siteswitch.guard.http.bodies import MAX_BODY_BYTES, gather, receive, send
+from siteswitch.guard.http.finished import Wanted
 from siteswitch.guard.http.headers import checked_name, etag, parse_name, write_terms
 from siteswitch.guard.http.problems import Problem
 from siteswitch.guard.http.server import READS, WRITES, Front, allow, run
@@ -11,6 +12,7 @@ __all__ = [
     "WRITES",
     "Front",
     "Problem",
+    "Wanted",
     "allow",
     "checked_name",
     "etag",

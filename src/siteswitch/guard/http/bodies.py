@@ -15,6 +15,8 @@ MAX_BODY_BYTES = 1 << 30
 STALL_TIMEOUT_S = 60
 ONE_WRITE_BYTES = 1 << 20
 SMALL_BYTES = 256 << 10
+_PIECE_BYTES = 128 << 10
+"""A client that stops reading leaves about one in memory."""
 
 
 async def receive(request: web.BaseRequest, limit_bytes: int, guard: Guard) -> AsyncIterator[bytes]:
@@ -61,7 +63,8 @@ async def send(
     stream.content_length = len(before) + body.size
     with suppress(OSError):
         await stream.prepare(request)
-        for chunk in () if request.method == "HEAD" else chain([before], body.chunks()):
+        pieces = (body.piece(offset, _PIECE_BYTES) for offset in range(0, body.size, _PIECE_BYTES))
+        for chunk in () if request.method == "HEAD" else chain([before], pieces):
             async with asyncio.timeout(STALL_TIMEOUT_S):
                 await stream.write(chunk)
             await asyncio.sleep(0)  # A fast reader never makes `write` wait, and leases must keep renewing.

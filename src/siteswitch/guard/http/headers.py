@@ -49,6 +49,8 @@ def checked_name(name: bytes, what: str = "A name") -> str:
 
 def parse_name(escaped: str) -> str:
     """The rest of a path, percent-decoded once and otherwise untouched."""
+    if escaped.isascii() and "%" not in escaped and 1 <= len(escaped) <= MAX_NAME_BYTES:
+        return escaped
     return checked_name(unquote_to_bytes(escaped.encode(errors="surrogateescape")))
 
 

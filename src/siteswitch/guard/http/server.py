@@ -18,17 +18,19 @@ from aiohttp import web
 
 from siteswitch.config import split_address
 from siteswitch.guard import Config, ConfigError, Guard, GuardError, WrongSite, connect
+from siteswitch.guard.guard import HELD_BYTES
+from siteswitch.guard.held import Copy, Form
+from siteswitch.guard.http.connection import TICK_S, Connections
+from siteswitch.guard.http.finished import Finished, Show, Wanted, finishing, respond
 from siteswitch.guard.http.overload import Overload
 from siteswitch.guard.http.problems import Problem, problem_of
+from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import Tasks
 
 READS = ("GET", "HEAD")
 WRITES = ("PUT", "DELETE")
 
-_PROBES = ("/readable", "/writable", "/metrics")
-# How long the rest of a refused upload is read and dropped. Closing sooner would reset the connection, and a client
-# that sends everything before it reads would never see the answer.
-_LINGER_S = 120
+_PROBES = ("/readable", "/writable", "/serving", "/metrics")
 _SHUTDOWN_S = 5
 
 log = logging.getLogger(__name__)
@@ -47,12 +49,29 @@ class Front(ABC):
     def __init__(self, guard: Guard, site: str) -> None:
         self.guard, self.site = guard, site
         self.overload = Overload()
+        self._use, self.confirm = guard.reader.held.use, guard.reader.freshness.confirm
 
     @abstractmethod
     def route(self, request: web.BaseRequest) -> Awaitable[web.StreamResponse]: ...
 
     @abstractmethod
     def wrong_site(self, request: web.BaseRequest, error: WrongSite) -> Problem: ...
+
+    def wanted(self, path: str, accept: str) -> Wanted | None:
+        """For a GET or HEAD whose answer depends on nothing but these two and one key: that key's kind and name, and a
+        form from `finished`. Such a read never reaches `route`. `path` is as it was sent, less the query."""
+        return None
+
+    def finished(self, show: Show, *, share: float = 1.0) -> Form[Finished]:
+        """The form that holds the response which `show` describes. It gets an `ETag`, and answers `If-None-Match`."""
+        return finishing(show, {self.site_header: self.site}, share)
+
+    def held_for(self, path: str, accept: str) -> Copy[Finished] | None:
+        try:
+            wanted = None if path in _PROBES else self.wanted(path, accept)
+        except Exception:
+            return None  # The ordinary way answers it.
+        return self._use(wanted[:2], wanted[2]) if wanted else None
 
     def answered(self, method: str, status: int, seconds: float) -> None:  # noqa: B027
         """Called for each request, for metrics."""
@@ -64,7 +83,11 @@ class Front(ABC):
                 response = await self._probe(request)
             else:
                 with self.overload.admit_read() if request.method in READS else self.overload.admit_write():
-                    response = await self.route(request)
+                    path, accept = request.rel_url.raw_path, request.headers.get("Accept", "")
+                    if request.method in READS and (wanted := self.wanted(path, accept)):
+                        response = await respond(request, await self.guard.get_as(*wanted))
+                    else:
+                        response = await self.route(request)
         except Problem as problem:
             response = problem.response()
         except WrongSite as error:
@@ -86,6 +109,10 @@ class Front(ABC):
         if asked == "metrics":
             content_type = prometheus_client.CONTENT_TYPE_LATEST
             return web.Response(body=prometheus_client.generate_latest(), headers={"Content-Type": content_type})
+        if asked == "serving":  # Held keys need no store but the cache, so this stays true when a database dies.
+            if not (self.guard.readable() and self.guard.filled()):
+                raise Problem(503, f"{self.site} is cut off or has not rejoined, or this process is starting.")
+            return web.Response(text=f"{self.site} is serving.\n", headers={"Cache-Control": "no-store"})
         if not re.fullmatch(r"[0-9]{0,9}", cell := request.query.get("cell", "")):
             raise Problem(400, "`cell` is the number of a shard, from 0.")
         if problems := await self.guard.problems(
@@ -96,7 +123,13 @@ class Front(ABC):
 
 
 def run(
-    config: Config, site: str, front: Callable[[Guard, str], Front], address: str, tls: ssl.SSLContext | None = None
+    config: Config,
+    site: str,
+    front: Callable[[Guard, str], Front],
+    address: str,
+    tls: ssl.SSLContext | None = None,
+    *,
+    held_bytes: int = HELD_BYTES,
 ) -> None:
     """Serve until SIGINT or SIGTERM, then give the requests in progress a moment to finish."""
 
@@ -104,7 +137,7 @@ def run(
         stop = asyncio.Event()
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
-        async with connect(config, site) as guard, _listen(front(guard, site), address, tls):
+        async with connect(config, site, held_bytes=held_bytes) as guard, _listen(front(guard, site), address, tls):
             guard.health.watch()
             log.info("listening on %s, at %s", address, site)
             gc.freeze()  # Full collections would otherwise walk every imported module while requests wait.
@@ -117,44 +150,19 @@ def run(
 
 @asynccontextmanager
 async def _listen(front: Front, address: str, tls: ssl.SSLContext | None) -> AsyncIterator[None]:
-    class Connection(web.RequestHandler):
-        def handle_error(
-            self,
-            request: web.BaseRequest,
-            status: int = 500,
-            exc: BaseException | None = None,
-            message: str | None = None,
-        ) -> web.StreamResponse:
-            """Answer a request that is not HTTP in the same form as any other error."""
-            if status >= 500:
-                return super().handle_error(request, status, exc, message)
-            response = Problem(status, f"Malformed HTTP: {message!a}", {front.site_header: front.site}).response()
-            response.force_close()
-            return response
-
-    loop = asyncio.get_running_loop()
-    connections = web.Server(front.answer)
-    tasks = Tasks()
-
-    def connection() -> Connection:
-        return Connection(
-            connections,
-            loop=loop,
-            auto_decompress=False,
-            lingering_time=_LINGER_S,
-            access_log=None,  # type: ignore[arg-type]
-        )
+    loop, connections, tasks = asyncio.get_running_loop(), Connections(front), Tasks()
 
     async def serve(accepted: socket.socket) -> None:
         with suppress(OSError):
-            await loop.connect_accepted_socket(connection, accepted, ssl=tls)
+            await loop.connect_accepted_socket(connections, accepted, ssl=tls)
 
     try:
-        listener = await loop.create_server(connection, *split_address(address), ssl=tls, backlog=4096)
+        listener = await loop.create_server(connections, *split_address(address), ssl=tls, backlog=4096)
     except OSError as error:
         raise ConfigError(f"Cannot listen on {address}: {error.strerror}.") from error
     copies = [socket.fromfd(own.fileno(), own.family, own.type) for own in listener.sockets]
     tasks.spawn(front.overload.watch(copies, lambda accepted: tasks.spawn(serve(accepted))))
+    tasks.spawn(repeat("dropping stalled connections", connections.drop_the_stalled, TICK_S))
     try:
         yield
     finally:
@@ -162,5 +170,4 @@ async def _listen(front: Front, address: str, tls: ssl.SSLContext | None) -> Asy
         for copy in copies:
             copy.close()
         listener.close()
-        connections.pre_shutdown()
-        await connections.shutdown(_SHUTDOWN_S)
+        await connections.close(_SHUTDOWN_S)

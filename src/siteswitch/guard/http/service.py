@@ -7,13 +7,14 @@ so nothing is escaped, and the body streams.
 import ipaddress
 from collections.abc import AsyncIterator
 from functools import partial
+from itertools import chain
 
 import msgspec
 from aiohttp import web
 
 from siteswitch.config import split_address
-from siteswitch.guard import Config, ConfigError, Guard, Key, Payload, WrongSite
-from siteswitch.guard.guard import MAX_DATA_BYTES
+from siteswitch.guard import Config, ConfigError, Found, Guard, Key, Payload, WrongSite
+from siteswitch.guard.guard import MAX_CONTENT_BYTES, MAX_DATA_BYTES
 from siteswitch.guard.http import bodies
 from siteswitch.guard.http.headers import etag, parse_name, write_terms
 from siteswitch.guard.http.problems import Problem
@@ -81,15 +82,22 @@ class _Service(Front):
         return web.Response(status=status, headers={"ETag": etag(receipt.version)})
 
     async def _get(self, request: web.BaseRequest, kind: str, name: str) -> web.StreamResponse:
-        found = await self.guard.get(kind, name)
-        headers = {"ETag": etag(found.version), "Cache-Control": "no-store", self.site_header: self.site}
+        headers, before, body = self._shown(await self.guard.get(kind, name))
         if headers["ETag"] in request.headers.get("If-None-Match", ""):
-            return web.Response(status=304, headers=headers)
+            return web.Response(status=304, headers={name: headers[name] for name in ("ETag", "Cache-Control")})
+        return await bodies.send(request, headers, body, before)
+
+    def _shown(self, found: Found) -> tuple[dict[str, str], bytes, Payload]:
+        """Whatever is large goes to a file, since the client may take its time."""
+        headers = {"ETag": etag(found.version), "Cache-Control": "no-store", self.site_header: self.site}
         links = msgspec.json.encode(found.links) if found.links else b""
         headers |= {_DATA_LENGTH: str(len(found.data)), _LINKS_LENGTH: str(len(links))}
         headers |= {f"Siteswitch-{name}": value for name, value in (found.headers or {}).items()}
         headers["Content-Type"] = "application/octet-stream"
-        return await bodies.send(request, headers, found.body or _EMPTY, found.data + links)
+        before, body = found.data + links, found.body or _EMPTY
+        if len(before) + (0 if body.in_file else body.size) > bodies.ONE_WRITE_BYTES and body.size <= MAX_CONTENT_BYTES:
+            return headers, b"", Payload.collect(chain([before], body.chunks()))
+        return headers, before, body
 
     async def _receive(self, request: web.BaseRequest, *, has_body: bool) -> tuple[bytes, list[Key], Payload | None]:
         data_size = _length(request, _DATA_LENGTH, MAX_DATA_BYTES)

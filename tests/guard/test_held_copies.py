@@ -1,0 +1,52 @@
+"""The budget of memory for held copies."""
+
+import tracemalloc
+
+from siteswitch.guard import Form
+from siteswitch.guard.held import Copy, Held
+from siteswitch.protocol.keys import Link
+
+PAGES, FILES = Form(bytes), Form(bytes, share=0.1)
+
+
+def keep(held, form, name, size=2000, drops=None):
+    links = (Link(("".join("media"), f"File-{name}"), 1 << 44 | len(held)),)
+    copy = Copy(("page", name), 1 << 44 | held.size, bytes(size), links, 0, size)
+    held.keep(form, copy, held.drops if drops is None else drops)
+
+
+def test_it_stays_within_its_budget_of_real_memory_and_keeps_what_is_read():
+    tracemalloc.start()
+    try:
+        held = Held(10 << 20)
+        for number in range(20_000):
+            keep(held, PAGES, f"Page-{number}")
+            assert held.use(("page", "Page-0"), PAGES)
+        used, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert 8.5 * 2**20 < used < 10.5 * 2**20
+    assert not held.use(("page", "Page-1"), PAGES)
+
+
+def test_a_form_with_a_small_share_pushes_out_only_its_own():
+    held = Held(1 << 20)
+    for number in range(300):
+        keep(held, PAGES, f"Page-{number}")
+    for number in range(3000):
+        keep(held, FILES, f"File-{number}")
+    assert all(held.use(("page", f"Page-{number}"), PAGES) for number in range(300))
+    assert held.use(("page", "File-2999"), FILES)
+
+
+def test_a_drop_takes_every_form_and_bars_the_reads_that_began_before_it():
+    held = Held(1 << 20)
+    began = held.drops
+    for form in (PAGES, FILES):
+        keep(held, form, "a")
+    held.drop([("page", "a")])
+    keep(held, PAGES, "a", drops=began)
+    assert (len(held), held.size) == (0, 0)
+    keep(held, PAGES, "a")
+    keep(held, PAGES, "b", drops=began)
+    assert len(held) == 2
