@@ -112,7 +112,7 @@ def test_a_file_that_has_rotted_on_the_blob_stores_disk_is_restored(module_lab, 
     before = set(blocks.glob("*/*/*"))
     assert east.ask("PUT", "media/rotted", good)[0] == 201
     assert audit() == {}
-    [block] = set(blocks.glob("*/*/*")) - before
+    [block] = (block for block in set(blocks.glob("*/*/*")) - before if good[:64] in block.read_bytes())
     block.write_bytes(block.read_bytes()[::-1])
     assert west.get("media/rotted") == 503
     assert audit() == {"rotted": ("dangling", "restored", "blobs")}
@@ -266,7 +266,7 @@ def test_an_audit_outlives_its_controller_and_carries_on_where_it_was(module_lab
 
     with ThreadPoolExecutor() as pool:
         pool.submit(module_lab.run, "audit", "--keys-per-s", "40")
-        wait_for(lambda: latest().resume.get("scrub west bytes 0 blobs"))
+        wait_for(lambda: "media" in latest().resume.get("scrub west bytes 0 blobs", ""))
         west.spoil("media/File-0")  # The audit has passed it.
         controllers = [node.name for node in module_lab.nodes("east", "controller")]
         module_lab.kill(*controllers)

@@ -17,6 +17,7 @@ from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import ORIGIN, Version
 from siteswitch.replication import watch
 from siteswitch.replication.transfer import Wanted
+from siteswitch.runtime.limiter import Priority
 from siteswitch.scrub.bodies import Damage, compare_names, unlisted
 from siteswitch.scrub.listing import sharing
 from siteswitch.scrub.mend import can_fetch, fetch, mend
@@ -57,7 +58,7 @@ async def full_copy(site: Site, lane: Lane, shard: int, _slice: int) -> None:
 async def _copy_bodies(site: Site, cell: Cell, store: BodyStore, through: Version) -> None:
     if site.journal.state.failover:
         raise Unsettled("a failover is under way")
-    job = Job(site, cell, operation_in_force(site), through, site.journal.tip.last)
+    job = Job(site, cell.at(Priority.RECOVERY), operation_in_force(site), through, site.journal.tip.last)
 
     async def wanted() -> AsyncIterator[list[Wanted]]:
         async for heads in unlisted(job, store):

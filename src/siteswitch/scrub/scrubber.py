@@ -21,6 +21,7 @@ from siteswitch.replication import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import runs_of
 from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import regardless, together
 from siteswitch.scrub.bodies import Damage, compare_names, examine, judged, kinds_in, read_all
 from siteswitch.scrub.caches import check_cache
@@ -91,7 +92,9 @@ class Scrubber:
         site = self._site
         cell = site.stores.cells[0 if call.walk == "cache" else call.part]
         terms = call.listed_after, call.keys_per_s or math.inf, call.audit, call.acting
-        job = Job(site, cell, call.operation, call.horizon, *terms)
+        job = Job(
+            site, cell.at(Priority.SCRUB if call.audit else Priority.RECOVERY), call.operation, call.horizon, *terms
+        )
         await job.confirm(cell)
         if not call.store:
             return await job.step(_walk(job, call))
@@ -163,7 +166,7 @@ class Scrubber:
             return None
         record, start = await cell.rows.record(), site.journal.tip.start
         horizon = min(recorded_through(record.state(name, start)) for name in ("rows", store))
-        return Job(site, cell, operation_in_force(site), horizon) if horizon else None
+        return Job(site, cell.at(Priority.SCRUB), operation_in_force(site), horizon) if horizon else None
 
     async def _trusted(self, job: Job, store: BodyStore) -> Version:
         if (through := (await watch.look(self._site, job.cell))[store].through) is None:
@@ -230,9 +233,8 @@ class Scrubber:
         by_cell: dict[int, list[Key]] = {}
         for key in keys:
             by_cell.setdefault(site.stores.shard_index(key), []).append(key)
-        jobs = [
-            Job(site, site.stores.cells[index], operation_in_force(site), site.journal.tip.last) for index in by_cell
-        ]
+        cells = [site.stores.cells[index].at(Priority.RECOVERY) for index in by_cell]
+        jobs = [Job(site, cell, operation_in_force(site), site.journal.tip.last) for cell in cells]
         whole = await regardless(self._mend_cell(job, by_cell[job.cell.index], missed=missed) for job in jobs)
         return [key for part in whole for key in part]
 
