@@ -13,9 +13,9 @@ from siteswitch.adoption.job import Job, patiently
 from siteswitch.guard.originals import Originals
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Head
 from siteswitch.protocol.originals import Original, original_of
-from siteswitch.runtime.tasks import each, each_by_size
+from siteswitch.runtime.tasks import each
+from siteswitch.runtime.window import each_by_size
 
-_SMALL_BYTES = 1 << 20
 _PAGE = 1000
 _PASSES = 4
 _GROUPS = 1 << 16
@@ -101,7 +101,7 @@ class FirstCopy:
                     written.append(item)
             await each(written, lambda item: patiently(partial(self._check_clash, item)), at_once=8)
             if due:
-                await each_by_size(due, itemgetter("size"), self._copy, 128, _SMALL_BYTES)
+                await each_by_size(due, itemgetter("size"), self._copy, 128)
                 await job.pace("blobs", sent)
                 sent = job.site.journal.tip.last
             self._tally["objects"] += len(page)

@@ -8,13 +8,14 @@ from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Head, Revision
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.tombstones import undeleted
+from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import Garbage, Rows
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.damage import record_damage
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.wholeness import flaws
+from siteswitch.stores.wholeness import Flaw, flaws
 
 
 def body_size(write: Intent | Revision | Head | None) -> int:
@@ -42,7 +43,11 @@ async def uncollected(site: Site, intents: Sequence[Intent]) -> list[Intent]:
 
 async def missing_bodies(stores: Stores, store: BodyStore, intents: Sequence[Intent]) -> list[Intent]:
     """Those that cannot be served from there."""
-    flawed = await flaws(stores.bodies[store], intents)
+
+    async def look(_: Rows, part: list[Intent]) -> dict[Version, Flaw]:
+        return await flaws(stores.cell(part[0].key).at(Priority.RECOVERY).bodies[store], part)
+
+    flawed = set[Version]().union(*await stores.by_shard(intents, lambda intent: intent.key, look))
     return [intent for intent in intents if intent.version in flawed]
 
 

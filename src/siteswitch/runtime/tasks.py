@@ -10,7 +10,6 @@ from siteswitch.runtime.faults import FAULTS
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 R = TypeVar("R")
-_LARGE_AT_ONCE = 4
 
 
 class Signal:
@@ -106,15 +105,6 @@ async def each(items: Iterable[T], work: Callable[[T], Awaitable[R]], at_once: i
 
     await together(worker() for _ in range(min(at_once, len(pending))))
     return [answers[index] for index in range(len(pending))]
-
-
-async def each_by_size(
-    items: Iterable[T], size: Callable[[T], int], work: Callable[[T], Awaitable[object]], at_once: int, small: int
-) -> None:
-    """`each`, for moving bodies. Those of over `small` bytes come last and few at a time, to spare memory and link."""
-    pending = list(items)
-    await each((item for item in pending if size(item) <= small), work, at_once)
-    await each((item for item in pending if size(item) > small), work, _LARGE_AT_ONCE)
 
 
 async def each_streamed(items: AsyncIterator[T], work: Callable[[T], Awaitable[object]], at_once: int) -> None:

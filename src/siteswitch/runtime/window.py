@@ -3,6 +3,13 @@
 import asyncio
 import heapq
 import itertools
+from collections.abc import Awaitable, Callable, Iterable
+from typing import TypeVar
+
+from siteswitch.runtime.tasks import each
+
+T = TypeVar("T")
+_MOVING_BYTES = 64 << 20
 
 
 class Window:
@@ -47,3 +54,19 @@ class Window:
 
     def _fits(self, weight: int) -> bool:
         return not self.running or self.running + weight <= self.limit
+
+
+async def each_by_size(
+    items: Iterable[T], size: Callable[[T], int], work: Callable[[T], Awaitable[object]], at_once: int
+) -> None:
+    """`each`, for moving bodies, bounded by their bytes too. The smallest go first, and the largest four at a time."""
+    window = Window(_MOVING_BYTES)
+
+    async def in_turn(item: T) -> None:
+        await window.acquire(weight := min(size(item), _MOVING_BYTES // 4))
+        try:
+            await work(item)
+        finally:
+            window.release(weight)
+
+    await each(sorted(items, key=size), in_turn, at_once)

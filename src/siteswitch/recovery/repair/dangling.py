@@ -6,13 +6,16 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from siteswitch.guard.errors import ConditionFailed
+from siteswitch.payload import Payload
 from siteswitch.protocol.findings import OPEN, Ending
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.repair.means import SMALL_BYTES, Means, request_for, runs_of_rows
 from siteswitch.replication.bodies import body_size, intents_of, missing_bodies
 from siteswitch.runtime.faults import FAULTS
-from siteswitch.runtime.tasks import each, each_by_size
+from siteswitch.runtime.limiter import Priority
+from siteswitch.runtime.tasks import each
+from siteswitch.runtime.window import each_by_size
 from siteswitch.stores.base import Garbage, Rows
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import verified, with_broken_links
@@ -91,16 +94,14 @@ async def _restore(means: Means, heads: dict[Key, Head], lacking: dict[Key, list
         with contextlib.suppress(ConditionFailed, *FAULTS):
             if body := await means.body_of(revision):
                 for stores in lacking[revision.key]:
-                    await stores.bodies[revision.body.store].put((revision.key, revision.version), body, replace=True)
+                    await _put(stores, revision, body, replace=True)
                 del remedies[revision.key]
             else:
                 remedies[revision.key] = await _last_resort(means, revision, heads[revision.key])
 
     for key in await _put_back(means, [revision for revision in revisions if lacking[revision.key] == [here]]):
         del remedies[key]
-    await each_by_size(
-        (r for r in revisions if r.body and r.key in remedies), body_size, restore, _AT_ONCE, SMALL_BYTES
-    )
+    await each_by_size((r for r in revisions if r.body and r.key in remedies), body_size, restore, _AT_ONCE)
     # A delete may have removed the bytes while they were being put back.
     now = await here.heads(lacking)
     for revision in revisions:
@@ -110,6 +111,12 @@ async def _restore(means: Means, heads: dict[Key, Head], lacking: dict[Key, list
     return remedies
 
 
+async def _put(stores: Stores, revision: Revision, body: Payload, *, replace: bool) -> None:
+    assert revision.body
+    bodies = stores.cell(revision.key).at(Priority.RECOVERY).bodies[revision.body.store]
+    await bodies.put((revision.key, revision.version), body, replace=replace)
+
+
 async def _put_back(means: Means, revisions: Sequence[Revision]) -> set[Key]:
     """The keys whose content a plain write has mended. It takes a third of the calls of one that must win."""
     plain = [r for r in revisions if r.body and r.body.store == "content" and r.body.size <= SMALL_BYTES]
@@ -117,7 +124,7 @@ async def _put_back(means: Means, revisions: Sequence[Revision]) -> set[Key]:
     async def put(revision: Revision) -> None:
         with contextlib.suppress(*FAULTS):
             if body := await means.body_of(revision):
-                await means.site.stores.bodies["content"].put((revision.key, revision.version), body)
+                await _put(means.site.stores, revision, body, replace=False)
 
     await each(plain, put, _AT_ONCE)
     intents = intents_of(plain, "content")

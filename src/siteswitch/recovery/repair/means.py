@@ -5,7 +5,7 @@ import pkgutil
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
-from functools import cache
+from functools import cache, cached_property
 from typing import TypeVar
 
 from siteswitch.guard.errors import ConditionFailed, GuardError, Overtaken, WrongSite
@@ -15,6 +15,7 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Head, Key, Revision, Write
 from siteswitch.protocol.versions import Version
+from siteswitch.replication.downloads import Downloads
 from siteswitch.runtime.batcher import runs_of
 from siteswitch.runtime.tasks import Tasks
 from siteswitch.site import Site
@@ -81,16 +82,20 @@ class Means:
             return None
         if (rendered := self.render(revision)) and rendered.matches(revision.body):
             return rendered
-        unreadable = None
-        for stores in self.everywhere:
-            try:
-                if payload := await load_body(stores, (revision.key, revision.version), revision.body):
-                    return payload
-            except Unreadable as error:
-                unreadable = error
-        if unreadable:  # It may be whole, so nothing may be given up for want of it.
-            raise unreadable
-        return None
+        try:
+            held = await load_body(self.site.stores, (revision.key, revision.version), revision.body)
+        except Unreadable:
+            if payload := await self._from_peer(revision):
+                return payload
+            raise  # It may be whole, so nothing may be given up for want of it.
+        return held or await self._from_peer(revision)
+
+    async def _from_peer(self, revision: Revision) -> Payload | None:
+        return await self._downloads.get(revision) if self.peer else None
+
+    @cached_property
+    def _downloads(self) -> Downloads:
+        return Downloads(self.site)
 
     def render(self, revision: Revision) -> Payload | None:
         render = self.site.config.kinds[revision.key[0]].render

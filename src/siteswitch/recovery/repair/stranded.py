@@ -19,10 +19,11 @@ from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.originals import is_original
 from siteswitch.protocol.versions import Version, show
-from siteswitch.recovery.repair.means import SMALL_BYTES, Means, request_for, runs_of_rows
+from siteswitch.recovery.repair.means import Means, request_for, runs_of_rows
 from siteswitch.replication.bodies import body_size
 from siteswitch.runtime.faults import FAULTS
-from siteswitch.runtime.tasks import each_by_size, together
+from siteswitch.runtime.tasks import together
+from siteswitch.runtime.window import each_by_size
 
 Replay = Callable[[Revision, Intent, bool], Awaitable[Ending | None]]
 """Takes a stranded write, its intent, and whether a later one waits. None if it could not be replayed, which is final
@@ -56,7 +57,7 @@ async def settle_lost(means: Means, findings: Sequence[Finding], replay: Replay)
         cases = await _cases(means, run)
         older = [case.revision for case in cases if case.revision and case.revision.version not in losses]
         losses.update(await _losses(means, older))
-        await each_by_size(cases, lambda case: body_size(case.revision), one, _AT_ONCE, SMALL_BYTES)
+        await each_by_size(cases, lambda case: body_size(case.revision), one, _AT_ONCE)
     return ended
 
 
