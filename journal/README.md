@@ -14,6 +14,7 @@ To see why the system has its shape, read the first four.
 | [one-chain](one-chain.md) | The journal is one chain, and a planned switch needs no election. |
 | [findings](findings.md) | A finding has one table of transitions, and damage that comes back opens its line again. |
 | [checksums](checksums.md) | A keeper checks all that it reads, and mends a damaged file from one peer. |
+| [cell-by-cell](cell-by-cell.md) | Each cell is promoted, reported on and repaired by itself, and a failover answers in time whatever hangs. |
 | [read-leases](read-leases.md) | Deletes travel with the read leases, so none waits for a lagging store. |
 | [losses](losses.md) | A failover writes its losses into the journal, and `rejoin` does not compare the sites. |
 | [store-states](store-states.md) | Each store of each shard has one state and an incarnation, and a restarted database's word proves no refusal. |

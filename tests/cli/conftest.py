@@ -35,6 +35,11 @@ def wiki(lab):
 
 
 @pytest.fixture
+def module_wiki(module_lab):
+    return Wiki(module_lab)
+
+
+@pytest.fixture
 def wait_for():
     def wait_for(condition):
         deadline = time.monotonic() + 60

@@ -27,6 +27,8 @@ def values(shape):
             return st.one_of(map(values, shape.types))
         case shapes.ListType():
             return st.lists(values(shape.item_type), max_size=2)
+        case shapes.SetType():
+            return st.sets(values(shape.item_type), max_size=2)
         case shapes.VarTupleType():
             return st.lists(values(shape.item_type), max_size=2).map(tuple)
         case shapes.TupleType():

@@ -59,6 +59,14 @@ def test_no_promise_is_asked_for_without_the_right_to_it(site, mandate, answers,
         stand(site, mandate, answers)
 
 
+@pytest.mark.parametrize(("epoch", "promised"), [(499, 501), (499, 505), (999, 1003)])
+def test_an_unfinished_election_is_not_taken_for_a_forced_one(epoch, promised):
+    answers = tips("wx", promised=promised)
+    answers = {k: replace(tip, state=replace(tip.state, opened=pack(epoch, 10))) for k, tip in answers.items()}
+    ballot = stand("west", FAILOVER, answers)
+    assert (ballot.epoch(0), ballot.doubt) == (promised + 2, "")
+
+
 def test_a_failover_needs_the_promise_of_its_own_keeper_and_fences_the_other_site():
     ballot = stand("west", FAILOVER, tips("ewx"))
     promises = {keeper: (True, replace(tip, promised=7)) for keeper, tip in tips("ewx").items()}

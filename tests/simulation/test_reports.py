@@ -6,7 +6,7 @@ from unittest.mock import patch
 
 import pytest
 
-from siteswitch.operations import report as reporting
+from siteswitch.operations import failover as failing_over
 from siteswitch.protocol.cases import Audit, Failover, Reconcile, Rejoin
 from siteswitch.protocol.versions import show
 from siteswitch.replication.rows import settle_absent_rows
@@ -128,12 +128,13 @@ async def report_with_the_blobs_failing(world, clients, faults, operator):
     put = await clients.write(clients.new_put(FILES[0]), "east")
     await asyncio.sleep(1)
     with (
-        patch.object(reporting, "_DEADLINE_S", 5),
+        patch.object(failing_over, "_DEADLINE_S", 5),
         faults.isolated("east"),
         patch.object(west.bodies["blobs"], "digests", side_effect=StoreError("down")),
     ):
         assert (await operator.order(Failover("west"))).counts == {"maybe_lost": 1}
     world.start("west-auditor-0")
+    await asyncio.sleep(4)  # For east to hear who writes.
     await operator.order(Rejoin("east"))
     assert [(finding.version, finding.state) for finding in west.findings()] == [(put.version, "restored")]
     assert (await clients.read(FILES[0], "west")).found.version == put.version

@@ -17,9 +17,9 @@ from siteswitch.protocol.cases import Failover, Rejoin, Switch
 from siteswitch.protocol.election import Candidate
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.transactions import Order
+from siteswitch.recovery.promote import Promotion
 from siteswitch.recovery.report import examine
 from siteswitch.scribe import drain, promotion
-from siteswitch.scribe.promotion import Promotion
 from siteswitch_lab.simulation.application import transact
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout

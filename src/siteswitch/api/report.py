@@ -49,9 +49,9 @@ class Report(Struct):
 async def report(call: Call, query: ReportQuery) -> Report:
     """The totals of the latest failover or audit, or of the one named."""
     found = await call.desk.report(query.operation)
-    unsettled = {
-        line.operation for line in await call.desk.findings(None, ["open", "conflict"], after=None, limit=BATCH)
-    }
+    # A shard that is down must not hide the report that lists its keys.
+    lines = [] if found and found[0].unchecked else await call.desk.findings(None, ["open", "conflict"], limit=BATCH)
+    unsettled = {line.operation for line in lines}
     others = sorted(id_ for id_ in unsettled if "/" not in id_ and not (found and id_ == found[0].id))
     if found is None:
         if query.operation:
@@ -59,9 +59,9 @@ async def report(call: Call, query: ReportQuery) -> Report:
         return Report(None, None, True, True, "No failover or audit has run.", 0, {}, {}, others)
     operation = views.Operation.of(found[0])
     counts, states = Counter[str](), Counter[str]()
-    for (finding, state), lines in found[1].items():
-        counts[finding] += lines
-        states[state] += lines
+    for (finding, state), count in found[1].items():
+        counts[finding] += count
+        states[state] += count
     complete = operation.outcome == "done" if operation.complete is None else operation.complete
     reason = operation.reason if operation.outcome else f"The {operation.type} is still running, so lines may be added."
     totals = counts.total(), dict(counts), dict(states), others

@@ -83,7 +83,7 @@ async def retire(site: Site, shard: int) -> None:
     rows, state = site.stores.rows[shard], site.journal.state
     deleted_through = min((await rows.marks())["tombstones"])
     # A repair may have to fall back on an older revision.
-    repairing = state.failover or any(s == "open" for _, s in await site.stores.casebook.counts())
+    repairing = state.failover or any(s == "open" for _, s in await site.stores.cells[shard].findings.counts())
     # Until a site has rejoined, what supersedes a revision here may be a lost write that it has yet to set aside.
     # And the other site may turn out to have declared one lost, in a failover that has been voided.
     rejoining = state.sites[site.name].standing != "member" or state.sites[site.peer_name].standing == "rejoining"

@@ -21,6 +21,7 @@ from siteswitch.operations.run import Ended, Run, notable
 from siteswitch.operations.scrubbing import keep_repairing_damage
 from siteswitch.operations.status import Observer
 from siteswitch.operations.survey import Survey
+from siteswitch.operations.unchecked import Reports
 from siteswitch.operations.verify import verify_failovers
 from siteswitch.protocol import cases, readiness
 from siteswitch.protocol.cases import AnyOrder, Finding, FindingState, Lagging, Operation, Problem, Status
@@ -46,6 +47,7 @@ class Controller:
         self._colleagues = Colleagues(site, name)
         self._survey, self._roll = Survey(site, name), Roll()
         self._observer = Observer(site, self._colleagues, self._survey)
+        self._reports = Reports(site)
         self._runs: dict[str, Run] = {}
         self._repairing = asyncio.Lock()
         self._orphans = Orphans(site, name, self._colleagues, self._runs, self._launch)
@@ -61,7 +63,7 @@ class Controller:
             site.tasks.spawn(repeat("verifying the stores", self._verify_if_leading, 0.3))
             mending = partial(keep_repairing_damage, site, self._repairing, self._colleagues.leads)
             site.tasks.spawn(repeat("repairing damage", mending, 0))
-            await repeat("looking for orphaned operations", self._orphans.take_over, 0.3)
+            await self._orphans.run()
         finally:
             site.tasks.cancel()
 
@@ -248,7 +250,7 @@ class Controller:
                 found = await self._casebook.operation(found.resume["same_as"])
         else:
             found = next((op for op in await notable(self._site) if "report" in op.resume), None)
-        return (found, await self._casebook.counts(found.id)) if found else None
+        return (found, await self._reports.counts(found)) if found else None
 
     async def findings(
         self,
@@ -259,7 +261,7 @@ class Controller:
         after: tuple[Key, str] | None = None,
         limit: int = 10_000,
     ) -> list[Finding]:
-        return await self._casebook.findings(operation, states, search=search, after=after, limit=limit)
+        return await self._reports.findings(operation, states, search, after, limit)
 
     async def conflict(self, key: Key, version: Version | None) -> conflicts.Sides:
         return await conflicts.show_conflict(self._site, key, version)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 
-from siteswitch.operations import conflicts
+from siteswitch.operations import conflicts, lost_target, turns
 from siteswitch.operations.audit import audit
 from siteswitch.operations.backups import lost_journal
 from siteswitch.operations.failover import failover
@@ -27,6 +27,8 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
         if not accepted and (lost := await lost_journal(run.site)):
             return Ended("refused", lost.problem, lost.fix)
         match order:
+            case cases.Switch() if order.to != run.site.name:
+                return lost_target.aborted(order.to)
             case cases.Switch():
                 return await switch(run, order, observer)
             case cases.Failover():
@@ -37,6 +39,8 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
                 return await audit(run, order)
             case cases.Resolve():
                 return await conflicts.resolve(run, order)
+        if isinstance(order, cases.Rejoin) and (joined := await turns.join_earlier_rejoin(run, order)):
+            return joined
         async with contextlib.nullcontext() if order.dry_run else repairing:
             if isinstance(order, cases.Rejoin):
                 return await rejoin(run, order)

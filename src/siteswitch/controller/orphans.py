@@ -7,10 +7,13 @@ from collections.abc import Callable, Mapping
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.colleagues import Colleagues
+from siteswitch.operations.lost_target import has_aborted
+from siteswitch.operations.report import LATE, finish_late
 from siteswitch.operations.run import Run, notable
 from siteswitch.protocol import cases
 from siteswitch.protocol.cases import Operation
 from siteswitch.runtime import clock
+from siteswitch.runtime.retry import repeat
 from siteswitch.site import Site
 
 log = logging.getLogger(__name__)
@@ -27,7 +30,12 @@ class Orphans:
         self._controllers = list(site.config.places[site.name].controllers)
         self._orphaned_at: dict[str, float] = {}
 
-    async def take_over(self) -> None:
+    async def run(self) -> None:
+        self._site.tasks.spawn(repeat("looking for switches to a lost site", self._end_lost_switches, 1))
+        self._site.tasks.spawn(repeat("finishing a late report", self._finish_report, 1))
+        await repeat("looking for orphaned operations", self._take_over, 0.3)
+
+    async def _take_over(self) -> None:
         """Each controller waits a little longer than the one listed before it, so that they seldom race."""
         now, orphans = clock.now(), {}
         for operation in await self._unfinished():
@@ -36,12 +44,35 @@ class Orphans:
             if not running and not (run and run.operation.outcome is None):
                 orphans[operation.id] = since = self._orphaned_at.get(operation.id, now)
                 if now - since > 1 + 0.5 * self._controllers.index(self._name):
-                    operation.controller, operation.steps = self._name, operation.steps or [cases.Step(cases.CHECK)]
-                    operation.revision = (operation.revision // _TAKEOVER_REVISIONS + 1) * _TAKEOVER_REVISIONS
-                    if await self._casebook.save(operation):
-                        log.warning("taking over from %s", owner, extra={"operation": operation.id})
-                        self._launch(Run(self._site, operation, self._colleagues))
+                    await self._adopt(operation, 1)
         self._orphaned_at = orphans
+
+    async def _end_lost_switches(self) -> None:
+        """Those to the other site, if none of its controllers is left to say that they have aborted."""
+        site, theirs = self._site, self._site.config.places[self._site.peer_name].controllers
+        if not site.journal.tips or any(map(self._colleagues.answers, theirs)) or not self._colleagues.leads():
+            return
+        for operation in await notable(site):
+            lost = (
+                isinstance(operation.order, cases.Switch) and not operation.outcome and operation.controller in theirs
+            )
+            if lost and await has_aborted(site, operation):
+                await self._adopt(operation, 3)  # Ahead of the controller that takes it over when that site is back.
+
+    async def _finish_report(self) -> None:
+        journal = self._site.journal
+        if journal.tips and (pending := journal.state.failover) and journal.state.writer == self._site.name:
+            operation = await self._casebook.operation(pending.operation)
+            if operation and operation.outcome and LATE in operation.resume and self._colleagues.leads():
+                await finish_late(self._site, operation.id)
+
+    async def _adopt(self, operation: Operation, leaps: int) -> None:
+        owner = operation.controller
+        operation.controller, operation.steps = self._name, operation.steps or [cases.Step(cases.CHECK)]
+        operation.revision = (operation.revision // _TAKEOVER_REVISIONS + leaps) * _TAKEOVER_REVISIONS
+        if await self._casebook.save(operation):
+            log.warning("taking over from %s", owner, extra={"operation": operation.id})
+            self._launch(Run(self._site, operation, self._colleagues))
 
     async def _unfinished(self) -> list[Operation]:
         """First the failover whose report the journal still waits for, even if its record is lost."""
@@ -52,6 +83,8 @@ class Orphans:
             if (pending := state.failover) and state.writer == site.name:
                 report = await self._casebook.operation(pending.operation)
                 report = report or Operation(pending.operation, cases.Failover(site.name), "", time.time(), self._name)
+                if report.outcome and LATE in report.resume:
+                    return unfinished
                 report.outcome, report.steps = None, report.steps or [cases.Step("seal")]
                 return [report, *(op for op in unfinished if op.id != report.id)]
         return unfinished

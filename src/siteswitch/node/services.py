@@ -5,37 +5,30 @@ from typing import Any
 
 from siteswitch.auditor.auditor import Auditor
 from siteswitch.controller.controller import Controller
-from siteswitch.guard.errors import WrongSite
-from siteswitch.network.calls import Unreachable
-from siteswitch.operations.hand import Hand
 from siteswitch.protocol.messages import Call
-from siteswitch.protocol.messages.recovery import Examine, Repair
+from siteswitch.protocol.messages.recovery import Work
+from siteswitch.recovery.worker import CellWorker
 from siteswitch.relay.relay import Relay
 from siteswitch.scribe.scribe import Scribe
 from siteswitch.site import Site
 
 
-class HelpingAuditor(Auditor):
-    """It also takes pages of the reports and repairs that its site's controllers run."""
+class RecoveringAuditor(Auditor):
+    """It also promotes, reports on and repairs the cells that its site's scribes and controllers name."""
 
     def __init__(self, site: Site, name: str) -> None:
         super().__init__(site, name)
-        self._hand = Hand(site)
+        self._worker = CellWorker(site)
 
     async def handle(self, call: Call[Any]) -> Any:
-        if not isinstance(call, Examine | Repair):
-            return await super().handle(call)
-        try:
-            return await self._hand.handle(call)
-        except (WrongSite, TimeoutError) as error:
-            raise Unreachable(repr(error)) from error
+        return await (self._worker.handle(call) if isinstance(call, Work) else super().handle(call))
 
 
 Service = Scribe | Auditor | Controller | Relay
 
 SERVICES: dict[str, Callable[[Site, str], Service]] = {
     "scribe": Scribe,
-    "auditor": HelpingAuditor,
+    "auditor": RecoveringAuditor,
     "controller": Controller,
     "relay": Relay,
 }

@@ -11,6 +11,8 @@ from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import repeat
 from siteswitch.site import Site
+from siteswitch.stores.base import StoreError
+from siteswitch.stores.casebooks import is_partial
 
 CHANGES = 10_000
 _SILENT_S = 2.0
@@ -72,11 +74,13 @@ class Colleagues:
                 self._cursor, self._distrusted = "", distrusted
             while True:
                 cursor, operations, findings = await self.call_peer(Changes(self._cursor), 10.0)
-                await self._casebook.record(findings)
                 for operation in operations:
                     await self._casebook.save(operation)
+                await self._casebook.record(findings)
                 self._cursor = cursor
                 if len(operations) + len(findings) < CHANGES // 2:
+                    if is_partial(cursor):
+                        raise StoreError(f"one of {self._site.peer_name}'s databases does not answer")
                     return
 
     async def exchange(self) -> None:

@@ -1,14 +1,19 @@
 """A failover, as a controller runs it at the site that is to write: check, have a scribe seize the epoch, report."""
 
+import asyncio
 import contextlib
+import math
+from collections import Counter
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 from siteswitch.operations import trial
 from siteswitch.operations.backups import lost_journal
 from siteswitch.operations.moves import OPEN_S, await_scribe, expect_epoch, follow
-from siteswitch.operations.report import write_report
+from siteswitch.operations.report import LATE, Reporting, await_report
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status import Observer
+from siteswitch.operations.unchecked import Reports
 from siteswitch.protocol import cases, quorum
 from siteswitch.protocol.election import Mandate, Refusal, Undecided
 from siteswitch.protocol.journal import State
@@ -17,19 +22,49 @@ from siteswitch.protocol.messages.moves import Progress, Seize
 from siteswitch.protocol.messages.scribes import Reported
 from siteswitch.protocol.tips import remembering
 from siteswitch.protocol.versions import ORIGIN
-from siteswitch.recovery.report.window import WindowReader
 from siteswitch.replication import watch
+from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
-from siteswitch.runtime.retry import persist, repeat
+from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import together
 from siteswitch.scribe.election import look
 from siteswitch.site import Site
 
 _NOTICED_S = 1.5
-_READ_AHEAD_S = 0.05
+_DEADLINE_S = 270.0
+_LEAST_S = 20.0
+"""For a failover that is taken over late."""
+_LAST_WORDS_S = 10.0
+_WAITING_S = 10.0
+"""How long a shard that is down may hold up the answer, and with it the hooks that move the other shards' traffic."""
+_REPORT = "report"
 
 
 async def failover(run: Run, order: cases.Failover, observer: Observer) -> Ended:
+    """It answers within five minutes of the order, its hooks included, whatever hangs."""
+    hooks = [hook for hook in run.site.config.hooks.values() if "after" in hook.when and "failover" in hook.operations]
+    left_s = _DEADLINE_S - max((hook.timeout_s for hook in hooks), default=0) - run.refresh().seconds
+    reporting = Reporting(run.site, run.operation.id, partial(_show_progress, run))
+    written = run.site.tasks.spawn(reporting.run())
+    try:
+        async with asyncio.timeout(max(left_s, _LEAST_S)) as deadline:
+            return await _fail_over(run, order, observer, partial(_report, run, reporting, written))
+    except TimeoutError:
+        if not deadline.expired():
+            raise
+        return await _answer_early(run, reporting)
+    finally:
+        written.cancel()
+
+
+def _show_progress(run: Run, done: int, total: int) -> None:
+    if run.operation.steps[-1].name == _REPORT:
+        run.advance(done, total)
+
+
+async def _fail_over(
+    run: Run, order: cases.Failover, observer: Observer, report: Callable[[], Awaitable[Ended]]
+) -> Ended:
     site, operation = run.site, run.operation
     if not run.resumed:
         run.step(cases.CHECK)
@@ -44,15 +79,9 @@ async def failover(run: Run, order: cases.Failover, observer: Observer) -> Ended
                 return await _rehearse(run, order, observer)
             operation.resume["after"] = site.journal.state.operation
         await run.save()
-    reader = WindowReader(site)
-    reading = site.tasks.spawn(repeat("reading ahead for the report", reader.read_ahead, _READ_AHEAD_S))
-    try:
-        seize = partial(Seize, operation.id, order.confirm_down, order.expect_epoch)
-        progress = await follow(run, partial(seize, accept_backup=bool(order.accept_backup)), OPEN_S)
-    finally:
-        reading.cancel()
-        del reading  # Its traceback would keep the first window in memory throughout the report.
-    return await _failure(run, progress) or await trial.after_failover(run, observer.survey, _report(run, reader))
+    seize = partial(Seize, operation.id, order.confirm_down, order.expect_epoch)
+    progress = await follow(run, partial(seize, accept_backup=bool(order.accept_backup)), OPEN_S)
+    return await _failure(run, progress) or await trial.after_failover(run, observer.survey, report())
 
 
 async def _failure(run: Run, progress: Progress | None) -> Ended | None:
@@ -64,7 +93,7 @@ async def _failure(run: Run, progress: Progress | None) -> Ended | None:
     silent = not (progress and progress.outcome)
     if progress and progress.outcome == "done":
         operation.writes_open_seconds = run.refresh().seconds
-    elif (state := await await_scribe(run, OPEN_S if silent and progress else 10)) is None or (
+    elif (state := await await_scribe(site, OPEN_S if silent and progress else 10)) is None or (
         silent and state.writer != site.name  # The scribe may only be frozen, and carry on when it wakes.
     ):
         next_step = "Ask `status`. If it has, its report is written once two places answer."
@@ -77,21 +106,25 @@ async def _failure(run: Run, progress: Progress | None) -> Ended | None:
     return None
 
 
-async def _report(run: Run, reader: WindowReader) -> Ended:
+async def _report(run: Run, reporting: Reporting, written: asyncio.Task[str | None]) -> Ended:
     site, operation = run.site, run.operation
     state = await persist(run.state, 30)
-    await site.journal.changed.until(lambda: site.journal.state.promoted, OPEN_S)
-    pending = site.journal.state.failover
+    await site.journal.changed.until(lambda: site.journal.state.promoted, math.inf)
     if state.writer != site.name:
-        overtaken = "A later failover has overtaken this one, and its report covers both."
-        return Ended("needs_attention", overtaken, "Read `report`.")
+        return _overtaken()
     if state.operation != operation.id:
         return await _already_the_writer(run, state)
     operation.resume["report"], operation.stores_verified = operation.id, bool(operation.stores_verified)
-    if pending and not pending.promoted:
-        return Ended("needs_attention", f"{site.name} has not managed to open writes.", "Run `check`.")
-    if pending:
-        doubt = await write_report(run, pending, reader)
+    run.step(_REPORT)
+    began = clock.now()
+    while not (await asyncio.wait([written], timeout=0.25))[0]:
+        if (state := site.journal.state).operation != operation.id:
+            return _overtaken()
+        operation.leave_unchecked(state.waiting)
+        if state.waiting and reporting.unchecked <= set(state.waiting) and clock.now() - began > _WAITING_S:
+            return await _answer_early(run, reporting)
+    if (doubt := written.result()) is not None:
+        operation.leave_unchecked(())
         operation.complete = not doubt
         operation.resume["doubt"] = doubt
         await run.save()
@@ -108,19 +141,58 @@ async def _report(run: Run, reader: WindowReader) -> Ended:
     return Ended("done", f"Writes have moved. The report is complete, and lists {counted(lines, 'key')}.", next_step)
 
 
+def _overtaken() -> Ended:
+    overtaken = "A later failover has overtaken this one, and its report covers both."
+    return Ended("needs_attention", overtaken, "Read `report`.")
+
+
+async def _count(run: Run, failover: cases.Operation) -> None:
+    counts = Counter[str]()
+    for (finding, _), lines in (await Reports(run.site).counts(failover)).items():
+        counts[finding] += lines
+    run.operation.counts = dict(counts)
+
+
+async def _answer_early(run: Run, reporting: Reporting) -> Ended:
+    """The scribes and the leading controller carry on. It waits for no store."""
+    site, operation = run.site, run.operation
+    state = site.journal.state
+    if state.operation != operation.id or state.writer != site.name:
+        next_step = "Ask `status`. If it has, its report is written once two places answer."
+        return Ended("unknown", "The failover has run out of time, and may or may not have taken effect.", next_step)
+    if operation.complete is not None:
+        return Ended("needs_attention", "Writes have moved, but the failover has run out of time.", "Run `check`.")
+    operation.leave_unchecked(reporting.unchecked)
+    operation.resume |= {"report": operation.id, LATE: "yes", "doubt": "it is not finished"}
+    operation.complete = operation.stores_verified = False
+    obstacles = await reporting.obstacles()
+    with contextlib.suppress(*FAULTS):
+        async with asyncio.timeout(_LAST_WORDS_S):
+            await _count(run, operation)
+    happened = f"{site.name} has not opened writes."
+    if state.promoted:
+        but = f", but for {counted(len(state.waiting), 'shard')} that cannot be promoted" if state.waiting else ""
+        happened = f"Writes have moved{but}."
+    left = f"The report is incomplete: {counted(len(reporting.unchecked), 'shard')} could not be checked, so every key"
+    happened += f" {left} written there since the last watermark is listed as maybe lost. {obstacles}"
+    return Ended(
+        "needs_attention", happened.strip(), "Mend that, and the failover and its `report` finish by themselves."
+    )
+
+
 async def _already_the_writer(run: Run, state: State) -> Ended:
     """Until the old site is back, this repeats the failover that moved the writes here, and has its report."""
     site, operation = run.site, run.operation
     happened = f"{site.name} was already the writer."
     if state.alone:
         happened += " It writes alone, and takes no deletes until a second place is back."
-    await site.journal.changed.until(lambda: not site.journal.state.failover, OPEN_S)
+    await await_report(site, OPEN_S)
     standing = state.sites[site.peer_name].standing
     earlier = None if standing == "member" else await site.stores.casebook.operation(state.operation)
     if earlier and isinstance(earlier.order, cases.Failover):
         operation.resume["same_as"] = earlier.id
         operation.stores_verified = bool(earlier.stores_verified)
-        await run.count([earlier.id], by="finding")
+        await _count(run, earlier)
         doubt = "" if earlier.complete else earlier.resume.get("doubt") or "it is not finished"
     else:  # Only a failover fences a site.
         doubt = f"{site.name}'s database has lost its record" if standing == "fenced" else ""

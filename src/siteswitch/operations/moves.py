@@ -17,6 +17,7 @@ from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.moves import Inquire, Progress
 from siteswitch.runtime import clock
+from siteswitch.site import Site
 
 MAX_PAUSE_S = 60.0
 _SCRIBE_SILENT_S = 3.0
@@ -75,9 +76,9 @@ async def follow(run: Run, call: Callable[[str, bool], Call[Progress]], patience
     return progress
 
 
-async def await_scribe(run: Run, timeout_s: float) -> State | None:
+async def await_scribe(site: Site, timeout_s: float) -> State | None:
     """The state, once some scribe is making records safe again."""
-    journal, deadline = run.site.journal, clock.now() + max(timeout_s, 1)
+    journal, deadline = site.journal, clock.now() + max(timeout_s, 1)
     first = None
     while clock.now() < deadline:
         tips = await journal.survey()

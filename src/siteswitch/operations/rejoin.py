@@ -6,7 +6,7 @@ from itertools import product
 
 from siteswitch.operations.peer import UNREACHABLE_S, await_peer, usable_peer
 from siteswitch.operations.reconcile import as_writer, reconcile
-from siteswitch.operations.repair import open_count, repair_all
+from siteswitch.operations.repair import Repairs, count_in_state
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import cases
 from siteswitch.protocol.journal import Loss, State
@@ -31,7 +31,7 @@ async def rejoin(run: Run, order: cases.Rejoin) -> Ended:
         return Ended("done", f"{site.name} is the writer, so it has nothing to rejoin.")
     if not await site.journal.changed.until(lambda: run.colleagues.reachable(order.site), UNREACHABLE_S):
         return Ended("refused", f"{order.site} does not answer.", "Start it, then run the same command again.")
-    repaired: set[str] = set()
+    repairs = Repairs(run)
     if not order.dry_run:
         joined = state.sites[order.site].standing == "member"
         # Its auditors now follow the journal, whose losses make them set each stranded write aside as they undo it.
@@ -41,21 +41,21 @@ async def rejoin(run: Run, order: cases.Rejoin) -> Ended:
         try:
             # Otherwise `_admit` has yet to settle which writes are lost, and what lies beneath them.
             if not state.voids and not state.sites[order.site].overcollected:
-                await _repair_early(run, version, repaired)
+                await _repair_early(run, version, repairs)
             run.step("catch up")
             await admitting
         finally:
             admitting.cancel()
             await asyncio.gather(admitting, return_exceptions=True)
-    return await reconcile(run, cases.Reconcile(dry_run=order.dry_run), repaired)
+    return await reconcile(run, cases.Reconcile(dry_run=order.dry_run), repairs)
 
 
-async def _repair_early(run: Run, version: Version, repaired: set[str]) -> None:
+async def _repair_early(run: Run, version: Version, repairs: Repairs) -> None:
     """A repair needs only the old site's stranded writes, so it need not wait for that site to catch up."""
     await await_peer(run, version, ("tombstones",), patient=True)
     with contextlib.suppress(*FAULTS):
-        if await open_count(run.site) and (peer := await usable_peer(run, ("member", "rejoining"))):
-            await repair_all(run, peer, repaired)
+        if await count_in_state(run.site, "open") and await usable_peer(run, ("member", "rejoining")):
+            await repairs.repair_all(with_peer=True)
 
 
 async def _admit(run: Run, state: State, version: Version) -> None:

@@ -1,97 +1,157 @@
-"""The report of a failover: every key whose newest write before it is lost, dangling or was put right in time.
+"""The report of a failover: each cell's auditor writes its part, and the controller adds them up.
 
-The journal names every write that the old site can have made, and the promotion has recorded which rows were absent.
-So the cost follows the lag, not the size of the stores, and running it again gives the same lines.
+A cell that has not finished when the failover must answer is *unchecked*. The journal goes on waiting for the report,
+`unchecked.py` lists that cell's keys meanwhile, and the leading controller finishes it once its stores answer.
 """
 
-from functools import partial
+import asyncio
+import contextlib
+import math
+from collections import Counter
+from collections.abc import Callable
 
-from msgspec.structs import replace
-
-from siteswitch.operations.crew import Crew
-from siteswitch.operations.run import Run
-from siteswitch.protocol.cases import Finding
-from siteswitch.protocol.journal import DURABLE, PendingFailover
-from siteswitch.protocol.keys import Key
-from siteswitch.protocol.messages.scribes import Lose
-from siteswitch.recovery.report.closing import close_window
-from siteswitch.recovery.report.window import PAGE, WindowReader, passes
+from siteswitch.config import BodyStore
+from siteswitch.operations.run import counted
+from siteswitch.protocol.cases import Operation
+from siteswitch.protocol.journal import PendingFailover, State
+from siteswitch.protocol.messages.auditors import Troubles
+from siteswitch.protocol.messages.recovery import Report, Share, Tally
+from siteswitch.protocol.messages.scribes import Reported
+from siteswitch.recovery.worker import Workers
+from siteswitch.replication import watch
 from siteswitch.runtime import clock
-from siteswitch.runtime.batcher import batches
-from siteswitch.runtime.faults import FAULTS
-from siteswitch.runtime.retry import persist
-from siteswitch.runtime.tasks import each, together
+from siteswitch.runtime.faults import FAULTS, Fault
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 
-_DEADLINE_S = 240.0
+LATE = "late"
+"""In `Operation.resume`, once the failover has answered without its whole report."""
+_AGAIN_S = 0.1
+_NAMED = 3
+_FINISHING_S = 10.0
 
 
-async def write_report(run: Run, failover: PendingFailover, reader: WindowReader) -> str:
-    """Returns what the report cannot know, if anything."""
-    site, deadline = run.site, clock.now() + _DEADLINE_S - run.refresh().seconds
-    run.step("report")
-    while True:
-        records = await persist(lambda: together(cell.rows.record() for cell in site.stores.cells), _DEADLINE_S)
-        doubt = await _report_since(run, failover, reader, deadline)
-        since, unknown = await close_window(site, failover, records, deadline)
-        if since is None:
-            return doubt or unknown
-        failover = replace(failover, since=since)
+class Reporting:
+    def __init__(self, site: Site, operation: str, progress: Callable[[int, int], object] = lambda *_: None) -> None:
+        self._site, self._operation, self._progress, self._workers = site, operation, progress, Workers(site)
+        self._tallies: dict[Share, Tally] = {}
+        self._failures: dict[int, str] = {}
+        self.unchecked = set(range(len(site.stores.cells)))
 
+    async def run(self) -> str | None:
+        """Returns what the report cannot know, or None if the journal does not wait for it.
 
-async def _report_since(run: Run, failover: PendingFailover, reader: WindowReader, deadline: float) -> str:
-    site, parts, through = run.site, passes(failover), run.site.journal.tip.last
-    checked = unchecked = 0
-    crew = Crew(site)
-    mustered = site.tasks.spawn(crew.muster())
+        It may be started before the failover has sealed, and goes on through any fault.
+        """
+        journal = self._site.journal
 
-    async def report_on(part: int) -> None:
-        window = await persist(partial(reader.read, failover, through, part), _DEADLINE_S)
-        await mustered
-        total = checked + len(window.written.keys() | window.lost.keys()) * (parts - part)
+        def sealed() -> bool:
+            return any(tip.state for tip in journal.tips.values()) and journal.state.operation == self._operation
 
-        async def check(keys: list[Key]) -> None:
-            nonlocal checked, unchecked
+        while not await journal.changed.until(sealed, math.inf):
+            pass
+        if not (pending := self._pending(state := journal.state)):
+            return None
+        doubts = await together(self._cell(index, state, pending) for index in sorted(self.unchecked))
+        return "; ".join(dict.fromkeys(filter(None, [(self._pending(journal.state) or pending).doubt, *doubts])))
+
+    def _pending(self, state: State) -> PendingFailover | None:
+        return state.failover if state.failover and state.failover.operation == self._operation else None
+
+    async def _cell(self, index: int, state: State, pending: PendingFailover) -> str:
+        journal = self._site.journal
+        while True:
             try:
-                call = window.part(failover.operation, keys)
-                findings, moot = await persist(partial(crew.do, call), deadline - clock.now())
-                window.moot += moot
-            except FAULTS:
-                unchecked += len(keys)
-                newest = [max(window.intents(key), key=lambda intent: intent.version) for key in keys]
-                findings = [Finding(failover.operation, i.key, i.version, "maybe_lost", DURABLE) for i in newest]
-            await persist(lambda: site.stores.casebook.record(findings), _DEADLINE_S)
-            checked += len(keys)
-            run.advance(checked, total)
+                tallies = await together(self._share(share, state) for share in self._workers.shares(index))
+                self.unchecked.discard(index)
+                if not any(tally.passed_over for tally in tallies):
+                    await self._vouch(index, pending, tallies)
+                    return next((tally.doubt for tally in tallies if tally.doubt), "")
+                await journal.changed.until(lambda: not journal.state.waiting, math.inf)
+            except FAULTS as error:
+                self.unchecked.add(index)
+                self._failures[index] = str(error) or repr(error)
+            await asyncio.sleep(_AGAIN_S)
 
-        await each(window.pages(), check, crew.at_once)
-        # A later failover could not tell, once a delete has removed the write that replaced them.
-        for moot in batches(window.moot, PAGE):
-            await persist(partial(site.journal.amend, Lose(site.name, list(moot))), _DEADLINE_S)
+    async def _share(self, share: Share, state: State) -> Tally:
+        def hear(tally: Tally) -> None:
+            self._tallies[share] = tally
+            self._progress(sum(t.done for t in self._tallies.values()), sum(t.total for t in self._tallies.values()))
 
-    for part in range(parts):
-        await report_on(part)
-    unfinished = await persist(lambda: _check_tables(site, failover.operation), _DEADLINE_S)
-    late = f"a store did not answer, so {unchecked:,} keys are listed as maybe lost unchecked" if unchecked else ""
-    doubt = failover.doubt or await persist(partial(_check_rows, site, failover), _DEADLINE_S)
-    return "; ".join(filter(None, [doubt, unfinished, late]))
+        return await self._workers.do(share, Report(state), hear)
+
+    async def _vouch(self, index: int, pending: PendingFailover, tallies: list[Tally]) -> None:
+        """From here on the findings, not the watermarks, stand for what is missing."""
+        site, cell = self._site, self._site.stores.cells[index]
+
+        async def vouch(store: BodyStore) -> None:
+            checked = [tally.checked[store] for tally in tallies if store in tally.checked]
+            since = max((since for _, since in checked), default=0)
+            if len(checked) < len(tallies) or since < site.journal.state.sites[site.name].required.get(store, 0):
+                return  # It lacks more than these findings say, and is to be checked in full.
+            incarnation, *others = {incarnation for incarnation, _ in checked}
+            if others or not await watch.vouch(cell, store, incarnation, since, pending.opened):
+                raise Fault(f"its store for {store} may have gone backwards while it was checked")
+
+        await together(map(vouch, cell.bodies))
+
+    async def obstacles(self) -> str:
+        """What is in the way of the unchecked cells, as a sentence."""
+        site, state = self._site, self._site.journal.state
+        known = dict(self._failures) | {share.cell: t.obstacle for share, t in self._tallies.items() if t.obstacle}
+        promoting = []
+        with contextlib.suppress(*FAULTS):
+            promoting = [trouble.why for trouble in await site.network.call(state.scribe, Troubles(), 1.0)]
+        slow = "its stores answer, but too slowly"
+        reporting = [f"shard {c + 1}: {known.get(c, slow)}" for c in sorted(self.unchecked) if state.is_promoted(c)]
+        if not (found := promoting + reporting):
+            return f"No scribe at {site.name} is promoting it." if not state.promoted or state.waiting else ""
+        more = f", and {counted(len(found) - _NAMED, 'more shard')}" if found[_NAMED:] else ""
+        return f"In the way at {site.name}: {'; '.join(found[:_NAMED])}{more}."
 
 
-async def _check_rows(site: Site, failover: PendingFailover) -> str:
-    """The report takes the promotion's word for which rows are here, and the promotion moved their mark."""
-    gone_back = (await site.stores.marks())["rows"] < failover.opened
-    return f"{site.name}'s database has gone backwards since it took over, and may lack more" if gone_back else ""
+async def await_report(site: Site, timeout_s: float) -> None:
+    """Until the journal waits for no report, unless that one's failover has already answered without it."""
+    journal, deadline = site.journal, clock.now() + timeout_s
+    while (pending := journal.state.failover) and clock.now() < deadline:
+        operation = await site.stores.casebook.operation(pending.operation)
+        if operation and LATE in operation.resume:
+            deadline = min(deadline, clock.now() + _FINISHING_S)
+        await journal.changed.until(lambda: not journal.state.failover, 0.5)
 
 
-async def _check_tables(site: Site, operation: str) -> str:
-    """Lists the rows that are here but that their adopted tables cannot take. Returns what was never copied."""
-    if not (tables := site.stores.tables()):
-        return ""
-    await site.stores.casebook.record(
-        [
-            Finding(operation, key, version, "dangling", ("rows",), note=problem)
-            for key, (version, problem) in (await tables.unplaced()).items()
-        ]
-    )
-    unfinished = (await tables.standing()).unfinished
-    return unfinished and f"{site.name} may lack older data, since {unfinished}"
+async def finish_late(site: Site, id_: str) -> None:
+    """For a failover that has answered already. Returns when its report is whole, or a later failover covers it."""
+    reporting, casebook, journal = Reporting(site, id_), site.stores.casebook, site.journal
+
+    async def save(change: Callable[[Operation], None]) -> None:
+        if operation := await casebook.operation(id_):
+            change(operation)
+            operation.revision += 1
+            if not await casebook.save(operation):
+                raise Fault("another controller has changed the failover's record")
+
+    running, noted = site.tasks.spawn(reporting.run()), set(reporting.unchecked)
+    try:
+        while not (await asyncio.wait([running], timeout=0.5))[0]:
+            if journal.state.operation != id_:
+                return
+            if reporting.unchecked < noted:
+                noted = set(reporting.unchecked)
+                await save(lambda operation: operation.leave_unchecked(noted & operation.unchecked))  # noqa: B023
+    finally:
+        running.cancel()
+    if (doubt := running.result()) is None:
+        return
+    counts = Counter[str]()
+    for (finding, _), lines in (await casebook.counts(id_)).items():
+        counts[finding] += lines
+
+    def conclude(operation: Operation) -> None:
+        operation.leave_unchecked(())
+        operation.complete, operation.counts, operation.resume["doubt"] = not doubt, dict(+counts), doubt
+        now = f"is incomplete: {doubt}" if doubt else f"is complete, and lists {counted(counts.total(), 'key')}"
+        operation.reason = f"The failover answered before its report was finished. The report now {now}."
+
+    await save(conclude)
+    await journal.amend(Reported(site.name, id_))

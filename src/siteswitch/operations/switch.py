@@ -8,8 +8,10 @@ from siteswitch.operations import trial
 from siteswitch.operations.moves import MAX_PAUSE_S, await_scribe, expect_epoch, follow
 from siteswitch.operations.run import Ended, Run, counted, notable
 from siteswitch.operations.status import Observer
+from siteswitch.operations.turns import wait_for_moves_away
 from siteswitch.protocol import cases
 from siteswitch.protocol.journal import DURABLE, State, Store
+from siteswitch.protocol.messages.controllers import Sync
 from siteswitch.protocol.messages.moves import Inherit, Inquire, Progress
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist
@@ -21,6 +23,11 @@ async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
         run.step(cases.CHECK)
         state = await _state_or_refuse(run)
         expect_epoch(state, order.expect_epoch)
+        if state.writer == site.name and await wait_for_moves_away(run, order):
+            run.step(cases.CHECK)
+        if state.writer == site.name:
+            state = await _state_or_refuse(run)
+            expect_epoch(state, order.expect_epoch)
         if state.writer == site.name:
             operation.write_pause_seconds = 0
             return Ended("done", f"{site.name} already writes.")
@@ -30,6 +37,7 @@ async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
             return Ended(predicted.outcome, predicted.happened + warnings, predicted.next_step)
         operation.resume |= {"after": state.operation, "epoch": str(state.epoch)}
         await run.save()
+        site.tasks.spawn(run.colleagues.call_peer(Sync(), 5))  # Should this site be lost, the other ends the switch.
     epoch = int(operation.resume["epoch"]) if "epoch" in operation.resume else None
     order = cases.Switch(order.to, min(order.max_pause_s, MAX_PAUSE_S), order.drain_timeout_s, epoch)
     patience_s = order.drain_timeout_s + order.max_pause_s
@@ -50,11 +58,11 @@ async def _how_it_ended(run: Run, progress: Progress | None, epoch: int | None) 
         # The old site either sees our opening or opens a later epoch itself. Say which.
         run.step("wait for writes to reopen")
         fenced_at = clock.now() - sum(
-            step.seconds for step in operation.steps if step.name not in (cases.CHECK, cases.DRAIN)
+            step.seconds for step in operation.steps if step.name not in (cases.CHECK, cases.TURN, cases.DRAIN)
         )
         deadline = fenced_at + MAX_PAUSE_S - 2
         words = await _bar(run, deadline)
-        after = await await_scribe(run, deadline - clock.now())
+        after = await await_scribe(site, deadline - clock.now())
         word = words.get(after.scribe) if after else None
         if word and word.pause_s is not None:
             operation.write_pause_seconds = word.pause_s
@@ -100,7 +108,8 @@ async def _bar(run: Run, deadline: float) -> dict[str, Progress]:
 async def abort(run: Run) -> Ended:
     run.step("end the drain")
     for operation in await notable(run.site):
-        if isinstance(operation.order, cases.Switch) and operation.outcome is None:
+        waiting = operation.steps and operation.steps[-1].name == cases.TURN
+        if isinstance(operation.order, cases.Switch) and operation.outcome is None and not waiting:
             call = Inquire(operation.id, cancel=not run.operation.order.dry_run)
             scribes = list(run.site.config.places[operation.order.to].scribes)
             replies = await run.site.journal.ask(call, 1.5, nodes=scribes)

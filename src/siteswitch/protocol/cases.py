@@ -102,6 +102,7 @@ AnyOrder = Switch | Failover | Rejoin | Reconcile | Resolve | Audit | Abort
 
 CHECK, DRAIN, FENCE, OPEN = "check", "drain", "fence", "open the new epoch"
 """The steps that another process acts on."""
+TURN = "wait for an earlier operation"
 SAVE, REPAIR = "save the stranded writes", "repair"
 
 
@@ -162,8 +163,16 @@ class Operation(Struct):
         return self.outcome is not None and "report" not in self.resume
 
     @property
+    def unchecked(self) -> set[int]:
+        """The shards whose part of a failover's report is still missing."""
+        return set(map(int, self.resume.get("unchecked", "").split()))
+
+    def leave_unchecked(self, shards: Iterable[int]) -> None:
+        self.resume["unchecked"] = " ".join(map(str, sorted(shards)))
+
+    @property
     def begun(self) -> bool:
-        return any(step.name != CHECK for step in self.steps)
+        return any(step.name not in (CHECK, TURN) for step in self.steps)
 
 
 class StoreLag(Struct):

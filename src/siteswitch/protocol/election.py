@@ -106,7 +106,7 @@ class Candidate:
             # With no witness, the other site could have gone on only if this one had been stopped.
             sure = state.writer == self.site and attentive and len(self.places) == 2
             why = "too few places answered"
-        elif quorum.stride_of(max(tip.promised for tip in tips.values())) > quorum.stride_of(state.epoch):
+        elif quorum.may_follow_blind(max(tip.promised for tip in tips.values()), state.epoch):
             sure, why = both_sites, "an epoch may have been opened on the operator's word"
         else:
             # With both of them stopped, the silent site could have been told to go on, whatever its standing.
@@ -173,10 +173,11 @@ class Ballot:
 
     def _seized(self, state: State, base: Version) -> State:
         site, peer, operation = self.candidate.site, self.candidate.peer, self.candidate.mandate.failover
-        stayed = state.writer == site and (state.promoted or bool(state.failover and state.failover.stayed))
+        promoted = state.promoted and not state.waiting
+        stayed = state.writer == site and (promoted or bool(state.failover and state.failover.stayed))
         since, theirs = whole_through(state.sites[site].marks), state.sites[peer]
         overcollected = theirs.overcollected or state.sites[site].standing != "member" or bool(self.doubt)
-        wrote_until = base if state.writer == peer and state.promoted else theirs.wrote_until
+        wrote_until = base if state.writer == peer and promoted else theirs.wrote_until
         theirs = replace(theirs, standing="fenced", overcollected=overcollected, wrote_until=wrote_until)
         return replace(
             state,

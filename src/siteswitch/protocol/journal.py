@@ -119,6 +119,8 @@ class PendingFailover(Struct, frozen=True):
     """The new site's lowest watermark as the old one was sealed. The report covers the intents above it."""
     stayed: bool = False
     """The writer did not change, so its own database can say how each open intent ended."""
+    waiting: tuple[int, ...] = ()
+    """The shards that had not been promoted when writes opened, and have not been since."""
 
 
 class Incarnation(Struct, frozen=True, array_like=True):
@@ -196,8 +198,16 @@ class State(Struct, frozen=True):
 
     @property
     def promoted(self) -> bool:
-        """No failover is still making the writer's stores fit to write."""
+        """No failover is still making the writer's stores fit to write, but for the shards that are `waiting`."""
         return not self.failover or self.failover.promoted
+
+    @property
+    def waiting(self) -> tuple[int, ...]:
+        """The writer's shards that serve nothing, though the others take writes."""
+        return self.failover.waiting if self.failover else ()
+
+    def is_promoted(self, shard: int) -> bool:
+        return self.promoted and shard not in self.waiting
 
     def rows_everywhere(self) -> Version:
         """As `verified_everywhere`, for the rows alone."""

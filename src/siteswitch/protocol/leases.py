@@ -18,7 +18,7 @@ from siteswitch.protocol import quorum
 from siteswitch.protocol.journal import Entry, Fate, Intent, State
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages.keepers import Grant, Renew
-from siteswitch.protocol.versions import ORIGIN, Version
+from siteswitch.protocol.versions import NEWER_THAN_ANY, ORIGIN, Version
 
 LEASE_S = 3.0
 HELD_S = 2.8
@@ -155,6 +155,8 @@ class Holder:
 
     def rows_floor(self, shard: int) -> Version:
         """A database whose `Floors.rows` is below this has gone backwards, or is an earlier incarnation."""
+        if self.state and self.state.writer == self._site and shard in self.state.waiting:
+            return NEWER_THAN_ANY  # It serves nothing until it has been promoted.
         return max(self.required.get("rows", 0), self._incarnations.get(shard, 0))
 
     def accept(self, keeper: str, lease: Grant, asked_at: float) -> Entry:

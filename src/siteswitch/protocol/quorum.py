@@ -12,6 +12,7 @@ Places = Mapping[str, tuple[str, ...]]
 """The keepers of each place."""
 
 _BLIND_STRIDE = 1000
+_UNFINISHED_GAP = 100
 
 
 def holding(places: Places, keepers: Container[str]) -> list[str]:
@@ -55,11 +56,16 @@ def next_epoch(promised: Iterable[int]) -> int:
     return highest + 2 if highest else 1
 
 
-def stride_of(epoch: int) -> int:
-    """It rises with each blind epoch."""
-    return epoch // (_BLIND_STRIDE // 2)
+def may_follow_blind(promised: int, epoch: int) -> bool:
+    """Whether a promise lies so far above the last epoch known to have opened that a blind one may be between them.
+
+    Elections that do not finish raise the promises too, but by two at a time.
+    """
+    half = _BLIND_STRIDE // 2
+    return promised // half > epoch // half and promised - epoch > _UNFINISHED_GAP
 
 
 def blind_epoch(promised: Iterable[int], site_index: int) -> int:
     """For a failover that cannot know what the other site did alone: far above its epochs, and never one of them."""
-    return (max(promised) // _BLIND_STRIDE + 1) * _BLIND_STRIDE + site_index * _BLIND_STRIDE // 2 + 2
+    half = _BLIND_STRIDE // 2
+    return ((max(promised) + half) // _BLIND_STRIDE + 1) * _BLIND_STRIDE + site_index * half + 2

@@ -42,7 +42,9 @@ class CommitSearch:
 
     def _is_writer(self) -> bool:
         state = self._site.journal.state
-        return state.writer == self._site.name and (state.promoted or bool(state.failover and state.failover.stayed))
+        return state.writer == self._site.name and (
+            state.is_promoted(self._cell.index) or bool(state.failover and state.failover.stayed)
+        )
 
     def _owed_through(self) -> Version:
         return NEWER_THAN_ANY if self._is_writer() else self._site.journal.state.sites[self._site.name].wrote_until
@@ -60,7 +62,7 @@ class CommitSearch:
         return bool(missing) and max(missing) > min((await rows.marks())["rows"])
 
     async def _awaits(self, below: Version) -> bool:
-        if not (self._is_writer() and self._site.journal.state.promoted):
+        if not (self._is_writer() and self._site.journal.state.is_promoted(self._cell.index)):
             return False  # A promotion settles them all before it opens the fence.
         waiting = [intent for intent in self._ledger.open.values() if intent.version < below and self._is_here(intent)]
         held = await self._cell.rows.holds(objects_of(waiting))

@@ -130,9 +130,9 @@ class Follower:
         finally:
             self._backlog = None
             tasks.cancel()
-        if _yields_to_failover(site, lane):
+        if _yields_to_failover(site, lane, self._shard):
             self._doing = "leaving its work to the failover"
-            await site.journal.changed.until(lambda: not _yields_to_failover(site, lane), 3600)
+            await site.journal.changed.until(lambda: not _yields_to_failover(site, lane, self._shard), 3600)
 
     async def _read(self, incarnation: str, adopted: Backlogs) -> None:
         site, lane, backlog, began = self._site, self.lane, self._backlog, self._site.journal.tip.last
@@ -142,7 +142,7 @@ class Follower:
                 if self._mark < required and lane in site.stores.bodies:
                     await self._rows.rewind(lane, 0)  # Findings that stood for what it lacks were ended without it.
                     return
-                if _yields_to_failover(site, lane):
+                if _yields_to_failover(site, lane, self._shard):
                     return
                 await self._apply(batch, adopted)
                 if backlog is not None:
@@ -162,7 +162,7 @@ class Follower:
             await adopted.ensure("rows", await apply_transactions(site, batch.transactions), math.inf)
         if self.lane == "tombstones":
             self._doing = "applying deletes and losses"
-            await apply_tombstones(site.stores, batch)
+            await apply_tombstones(site.stores, batch, [site.stores.cells[self._shard]])
         elif self.lane == "cache":
             self._doing = "evicting keys as their rows arrive"
             await _evict_on_arrival(site, batch.committed if site.stores.caches else [])
@@ -172,7 +172,7 @@ class Follower:
             return min(self._through, (backlog.oldest or NEWER_THAN_ANY) - 1)
 
         dropped = False
-        while not _yields_to_failover(self._site, self.lane) and await self._advance(done(), incarnation):
+        while not _yields_to_failover(self._site, self.lane, self._shard) and await self._advance(done(), incarnation):
             if backlog.age_s < OVERDUE_S["rows"] / 2:
                 dropped = False
             elif not dropped and self._is_stream_too_late(backlog):
@@ -205,11 +205,11 @@ class Follower:
         return True
 
 
-def _yields_to_failover(site: Site, lane: Lane) -> bool:
+def _yields_to_failover(site: Site, lane: Lane, shard: int) -> bool:
     """The promotion and the report do this work and move the marks. Doing it beside them would only slow them."""
     state = site.journal.state
     return bool(
-        state.writer == site.name and state.failover and (lane in site.stores.bodies or not state.failover.promoted)
+        state.writer == site.name and state.failover and (lane in site.stores.bodies or not state.is_promoted(shard))
     )
 
 

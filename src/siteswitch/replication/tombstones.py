@@ -8,6 +8,7 @@ from siteswitch.protocol.messages.scribes import Lose
 from siteswitch.protocol.versions import NEWER_THAN_ANY
 from siteswitch.site import Site
 from siteswitch.stores.base import Garbage, ObjectId
+from siteswitch.stores.cell import Cell
 from siteswitch.stores.sharded import Stores
 
 
@@ -21,12 +22,15 @@ def evictions_of(batch: Batch) -> list[ObjectId]:
     return objects_of([intent for intent in batch.committed if intent.deleted]) + lost
 
 
-async def apply_tombstones(stores: Stores, batch: Batch) -> None:
-    """Apply what needs nothing from the other site: deletes, idempotency keys, refusals and losses."""
+async def apply_tombstones(stores: Stores, batch: Batch, cells: Sequence[Cell] = ()) -> None:
+    """Apply what needs nothing from the other site: deletes, idempotency keys, refusals and losses.
+
+    With `cells`, the batch has only their keys.
+    """
     for above, below in batch.state.voids if batch.state else ():
         if batch.since < below:
-            for rows in stores.rows:
-                await rows.void(above, below)
+            for cell in cells or stores.cells:
+                await cell.rows.void(above, below)
     remembered = [intent for intent in batch.committed if intent.deleted or intent.request]
     await stores.by_shard(remembered, lambda intent: intent.key, lambda rows, part: rows.apply(part))
     await stores.by_shard(batch.losses, lambda loss: loss.intent.key, lambda rows, part: rows.strand(part))

@@ -12,6 +12,7 @@ from siteswitch.protocol.messages.scribes import (
     Carry,
     Conclude,
     Confirm,
+    Decide,
     Distrust,
     Extend,
     Intend,
@@ -25,7 +26,7 @@ from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist, repeat
 from siteswitch.runtime.tasks import Signal
-from siteswitch.scribe.promotion import Promotion, take_up
+from siteswitch.scribe.promotion import Promotions, pass_over_caches, take_up
 from siteswitch.scribe.settling import settle
 from siteswitch.scribe.shards import Watermarks, announce
 from siteswitch.scribe.term import Deposed, Term
@@ -44,6 +45,7 @@ class Office:
         self._ready = False
         self.yielded = False
         self._watermarks = Watermarks(site, term)
+        self.promotions = Promotions(site, term, self._open_fence)
         self._storing: dict[Version, float] = {}
         """When the writer of each large body last said that it was still at work."""
         # Readers may still hold leases from the voters before, which a quorum of the new ones need not include.
@@ -62,23 +64,20 @@ class Office:
 
     async def _serve(self, failed_caches: set[str]) -> None:
         site, term = self._site, self.term
-        if not term.state.promoted:
-            failed_caches = await persist(lambda: Promotion(site, term).run(), math.inf)
-        if failed_caches:
-            version = max(term.distrust(site.name, name) for name in failed_caches)
-            await term.make_safe(version, math.inf)
-            await site.journal.await_cleared(version, term.state.voters, math.inf)
+        taking_up = term.tasks.spawn(persist(lambda: take_up(site, term), math.inf))
+        await self.promotions.open_writes()
+        await pass_over_caches(site, term, failed_caches)
         for shard in range(len(site.stores.rows)):
             self._open_fence(shard)
         term.tasks.spawn(repeat("looking for unwatched shards", self._watermarks.stand_in, 0.1))
         self._ready = True
         self._changed.notify()
-        await persist(lambda: take_up(site, term), math.inf)
+        await taking_up
         await repeat("settling abandoned intents", self._settle_abandoned, 0.25)
 
     def _open_fence(self, shard: int) -> None:
         async def attempt() -> None:
-            if not self.yielded:
+            if not self.yielded and self.term.state.is_promoted(shard):
                 await self._site.stores.rows[shard].fence(self.term.state.epoch, writable=True)
 
         self.term.tasks.spawn(persist(attempt, math.inf))
@@ -104,7 +103,8 @@ class Office:
             or intent.version in term.unanswered
             or now - self._storing.get(intent.version, now) > _ABANDONED_S
         ]
-        await settle(self._site, term, abandoned)
+        promoted = [i for i in abandoned if term.state.is_promoted(self._site.stores.shard_index(i.key))]
+        await settle(self._site, term, promoted)
 
     async def admit(self, call: Intend | Carry) -> Admitted:
         term, intents = self.term, call.intents
@@ -147,6 +147,9 @@ class Office:
                 version = announce(term, call)
                 if site == state.writer and self._ready:
                     self._open_fence(shard)  # A database that was restored comes back with an older fence.
+            case Decide():
+                if not (version := await self.promotions.decide(call)):
+                    return 0
             case Distrust(site, store):
                 version = term.distrust(site, store)
             case Lose(_, losses):

@@ -13,6 +13,7 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import quorum
 from siteswitch.protocol.election import Mandate, Refusal
 from siteswitch.protocol.messages import Call
+from siteswitch.protocol.messages.auditors import Trouble, Troubles
 from siteswitch.protocol.messages.moves import Handoff, Inherit, Inquire, Seize, Yield
 from siteswitch.protocol.messages.scribes import Admitted, Amend, Carry, Intend, Settle
 from siteswitch.protocol.messages.sequels import BeginSequel, EndSequel
@@ -77,6 +78,9 @@ class Scribe:
                 return self._sequels.begin(name)
             case EndSequel(name):
                 return self._sequels.end(name)
+            case Troubles():
+                left = self._office.promotions.obstacles if self._office else {}
+                return [Trouble("rows", f"shard {n + 1}: {why or 'it is being promoted'}") for n, why in left.items()]
             case Yield():
                 return await self._yield(call)
             case Inherit() | Seize() if call.begun and call.operation not in self._moves:

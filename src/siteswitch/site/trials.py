@@ -84,7 +84,10 @@ async def _expect_open(rows: Rows, site: str, state: Callable[[], State | None])
     """The writer's fence is closed for a moment at each new epoch, which is no problem."""
     for _ in range(int(_FENCE_S * 10)):
         known = state()
-        if not (known and known.writer == site and known.promoted) or (extent := await rows.extent()).writable:
+        if (
+            not (known and known.writer == site and known.promoted and not known.waiting)
+            or (extent := await rows.extent()).writable
+        ):
             return
         await asyncio.sleep(0.1)
     raise StoreError(f"its fence is still closed, at epoch {extent.epoch}")

@@ -325,6 +325,9 @@ class Casebook(Protocol):
     async def record(self, findings: Sequence[Finding]) -> None:
         """One line for each operation and key: of two, keep the one whose `rank` is higher, or else the first."""
 
+    async def forget(self, findings: Sequence[Finding]) -> None:
+        """Drop these lines, unless their `rank` has risen since. They have been moved to another shard."""
+
     async def findings(
         self,
         operation: str | None = None,

@@ -6,7 +6,7 @@ from typing import cast
 
 from siteswitch.config import BodyStore
 from siteswitch.runtime.limiter import Limiter, Priority
-from siteswitch.stores.base import Bodies, Rows
+from siteswitch.stores.base import Bodies, Casebook, Rows
 from siteswitch.stores.limited import Limited
 
 
@@ -16,6 +16,7 @@ class Cell:
     rows: Rows
     bodies: Mapping[BodyStore, Bodies]
     """Several cells may share one store, so a listing can name other cells' keys."""
+    findings: Casebook
     limiters: Mapping[str, Limiter]
     """By store. Cells that share a store share its limiter."""
     unlimited: "Cell | None" = None

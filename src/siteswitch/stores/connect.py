@@ -10,6 +10,7 @@ from siteswitch.config import BlobsConfig, BodyStore, CacheConfig, ConfigError, 
 from siteswitch.config.mistakes import suggest
 from siteswitch.stores.base import Bodies, Cache, Casebook, Rows
 from siteswitch.stores.buckets import Buckets
+from siteswitch.stores.casebooks import as_one
 
 
 @dataclass(frozen=True)
@@ -49,7 +50,7 @@ def connect(place: Place, *, far: bool = False) -> SiteStores:
         [_shard(shard, number, len(place.rows)) for number, shard in enumerate(place.rows, 1)],
         bodies,
         [_cache(cache, node, far) for node in cache.nodes] if cache else [],
-        _adapter("casebook", place.rows[0], "postgres:PostgresCasebook")(place.rows[0]),
+        as_one([_adapter("casebook", shard, "postgres:PostgresCasebook")(shard) for shard in place.rows]),
     )
 
 

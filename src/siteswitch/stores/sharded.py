@@ -12,6 +12,7 @@ from siteswitch.runtime.limiter import Limiter
 from siteswitch.runtime.tasks import regardless, together
 from siteswitch.stores.base import Bodies, Garbage, ObjectId, Rows, StoreError
 from siteswitch.stores.buckets import Buckets
+from siteswitch.stores.casebooks import only
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.connect import SiteStores
 from siteswitch.stores.limited import NARROWEST
@@ -48,7 +49,7 @@ class Stores:
         bodies = {name: b.by_shard[shard] if isinstance(b, Buckets) else b for name, b in self.bodies.items()}
         stores: list[tuple[str, Rows | Bodies]] = [("rows", self.rows[shard]), *bodies.items()]
         limiters = {name: self._limiters.setdefault(id(store), Limiter(NARROWEST[name])) for name, store in stores}
-        return Cell(shard, self.rows[shard], bodies, limiters)
+        return Cell(shard, self.rows[shard], bodies, only(self.casebook, [shard]), limiters)
 
     def shard_index(self, key: Key) -> int:
         return key_hash(key) % len(self.rows) if len(self.rows) > 1 else 0
@@ -155,6 +156,8 @@ class Stores:
                 parts.setdefault(index, []).append(object_)
         return [key for keys in await together(at_node(*part) for part in parts.items()) for key in keys]
 
-    async def marks(self) -> dict[Lane, Version]:
-        shards = await together(rows.marks() for rows in self.rows)
+    async def marks(self, keys: Iterable[Key] | None = None) -> dict[Lane, Version]:
+        """The lowest of all shards, or of these keys'."""
+        asked = self.rows if keys is None else [self.rows[index] for index in sorted(set(map(self.shard_index, keys)))]
+        shards = await together(rows.marks() for rows in asked)
         return {lane: min(min(marks[lane]) for marks in shards) for lane in LANES}

@@ -13,6 +13,7 @@ from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Head, Key, Result, Revision, Verdict, Write, key_hash
 from siteswitch.protocol.versions import Version, show
 from siteswitch.stores.base import Floors, ObjectId
+from siteswitch.stores.casebooks import as_one
 from siteswitch.stores.connect import SiteStores
 from siteswitch_lab.simulation.events import Events
 from siteswitch_lab.simulation.layout import SITES, Layout
@@ -64,13 +65,14 @@ class SiteStorage:
         self.content = MemoryContent()
         self.bodies: dict[BodyStore, MemoryBlobs] = {"content": self.content, "blobs": MemoryBlobs()}
         self.caches = [MemoryCache() for _ in range(caches)]
-        self.casebook = MemoryCasebook()
+        self.casebooks = [MemoryCasebook() for _ in range(shards)]
+        self.casebook = self.casebooks[0]
         by_role: dict[str, Sequence[object]] = {
             "rows": self.rows,
             "content": [self.content],
             "blobs": [self.bodies["blobs"]],
             "cache": self.caches,
-            "casebook": [self.casebook],
+            "casebook": self.casebooks,
         }
         self.servers = {
             role: [Server(role, store, Process(f"{name}-{role}-{index}", name)) for index, store in enumerate(stores)]
@@ -87,7 +89,9 @@ class SiteStorage:
         return payload is not None and payload.digest == head.body.digest
 
     def findings(self) -> list[Finding]:
-        return list(at_once(self.casebook.findings()))
+        return sorted(
+            (f for book in self.casebooks for f in at_once(book.findings())), key=lambda f: (f.key, f.operation)
+        )
 
 
 class Storage:
@@ -109,7 +113,7 @@ class Storage:
             role: [Remote(s, self._loop, self._links, self._events, self.weather, self._dice) for s in servers]
             for role, servers in self.sites[name].servers.items()
         }
-        [content], [blobs], [casebook] = remotes["content"], remotes["blobs"], remotes["casebook"]
+        [content], [blobs], casebook = remotes["content"], remotes["blobs"], as_one(remotes["casebook"])
         return SiteStores(remotes["rows"], {"content": content, "blobs": blobs}, remotes["cache"], casebook)
 
     def note_delete(self, key: Key, version: Version, request: bytes | None) -> None:

@@ -23,4 +23,4 @@ class Trouble(Struct):
 
 
 class Troubles(Call[list[Trouble]]):
-    """Asks an auditor why each of its lanes that stands still does so."""
+    """Asks an auditor why each of its lanes that stands still does so, or a scribe why a shard is not promoted."""

@@ -1,25 +1,76 @@
-"""Calls that report on a failover, and repair after it."""
+"""The call that has a cell promoted, reported on or repaired."""
 
-from siteswitch.protocol.cases import Finding
-from siteswitch.protocol.journal import Intent, Loss
+from msgspec import Struct, field
+
+from siteswitch.protocol.journal import State, Store
+from siteswitch.protocol.keys import Key, key_hash
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.versions import Version
 
 
-class Examine(Call[tuple[list[Finding], list[Loss]]]):
-    """One page of a failover's report. The reply has its lines, and the losses that turn out to be moot."""
+class Share(Struct, frozen=True, array_like=True):
+    """A cell's keys, or one part of them where a site has more auditors than cells."""
 
-    operation: str
-    written: list[Intent]
-    beneath: list[Intent]
-    lost: list[Loss]
+    cell: int
+    cells: int
+    part: int = 0
+    parts: int = 1
+
+    def has(self, key: Key) -> bool:
+        whole = self.cells * self.parts
+        return whole == 1 or key_hash(key) % whole == self.part * self.cells + self.cell
+
+    def split(self, ways: int) -> list["Share"]:
+        return [Share(self.cell, self.cells, self.part + n * self.parts, self.parts * ways) for n in range(ways)]
 
 
-class Repair(Call[list[Finding]]):
-    """One page of open findings. The reply has those that have ended, for the caller to record."""
+class Promote(Struct, tag=True):
+    state: State
+    through: Version
+    """A safe entry. An earlier try's losses lie at or before it."""
 
-    findings: list[Finding]
+
+class Report(Struct, tag=True):
+    """It may be asked for while the cell is still being promoted, and then reads ahead."""
+
+    state: State
+
+
+class Repair(Struct, tag=True):
+    """One pass over the open findings."""
+
     with_peer: bool
     give_up: bool
     seen: Version
     """How far the caller knows the journal."""
+    unlink: bool = False
+    """The last pass, which writes again each row that lists a key that was given up on."""
+
+
+class Tally(Struct):
+    """How a piece of work stands."""
+
+    finished: bool = False
+    failed: bool = False
+    obstacle: str = ""
+    """What it is waiting for, or why it failed."""
+    done: int = 0
+    total: int = 0
+    failed_caches: set[str] = field(default_factory=set)
+    """For a promotion, the cache nodes that it could not bring up to date."""
+    doubt: str = ""
+    """What a report cannot know."""
+    passed_over: bool = False
+    """The report could not look at the files in cells that are not promoted yet."""
+    checked: dict[Store, tuple[str, Version]] = field(default_factory=dict)
+    """For each body store, the incarnation that a report checked, and the version from which."""
+    operations: set[str] = field(default_factory=set)
+    """Those whose findings a repair has worked on."""
+
+
+class Work(Call[Tally]):
+    """Starts the task, or asks how it stands. It is dropped once nobody asks. Each task is safe to do twice."""
+
+    attempt: str
+    share: Share
+    task: Promote | Report | Repair

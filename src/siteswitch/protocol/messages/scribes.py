@@ -74,6 +74,19 @@ class Lose(Amend):
     losses: list[Loss]
 
 
+class Decide(Amend):
+    """What an attempt at promoting a shard has found. The reply is 0 if the scribe has given that attempt up."""
+
+    attempt: str
+    since: Version
+    """Where it began to read the journal."""
+    arrived: Version
+    """The shard's mark for rows."""
+    doubt: str
+    losses: list[Loss]
+    fates: list[tuple[Version, Fate]]
+
+
 class Confirm(Amend):
     """This delete has committed. By the reply it has a safe fate, though an earlier one would stand."""
 

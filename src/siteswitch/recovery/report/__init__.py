@@ -1,1 +1,1 @@
-"""The report of a failover: `write` runs it, over the `window` of the journal, and `examine` judges each key."""
+"""The report of a failover: `cell` runs it, over the `window` of the journal, and `examine` judges each key."""

@@ -1,4 +1,4 @@
-"""Holds one page of a report's keys against the stores. It changes nothing, so any process of the site may do it."""
+"""Holds one page of a report's keys against the stores. It changes nothing."""
 
 from msgspec.structs import replace
 
@@ -6,7 +6,6 @@ from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import LOST, Finding, newest_by_key, promotion_notes
 from siteswitch.protocol.journal import STORES, Intent, Loss, Store
 from siteswitch.protocol.keys import Key
-from siteswitch.protocol.messages.recovery import Examine
 from siteswitch.protocol.transactions import transaction_of
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch.recovery.report.window import Window
@@ -14,11 +13,6 @@ from siteswitch.replication.bodies import intents_of, missing_bodies
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.wholeness import verified, with_broken_links
-
-
-async def examine(site: Site, call: Examine) -> tuple[list[Finding], list[Loss]]:
-    window = Window.of(call)
-    return await _findings(site, call.operation, window, list(window.keys())), window.moot
 
 
 def finding_of(loss: Loss, operation: str) -> Finding:
@@ -51,7 +45,7 @@ async def _vanished_among(site: Site, operation: str, keys: set[Key]) -> list[Fi
     """A listed key may be below its watermark, and so outside the window. A repair trusts it unless it has a line."""
     if not keys:
         return []
-    marks, heads = await site.stores.marks(), await site.stores.heads(sorted(keys))
+    marks, heads = await site.stores.marks(keys), await site.stores.heads(sorted(keys))
     listed = newest_by_key(await site.stores.findings_of(sorted(keys), "open"))
     sure = [head for head in verified(heads.values(), marks) if listed.get(head.key, 0) < head.version]
     gone = [
@@ -62,15 +56,16 @@ async def _vanished_among(site: Site, operation: str, keys: set[Key]) -> list[Fi
     return [Finding(operation, i.key, i.version, "dangling", (i.body.store,)) for i in current if i.body]
 
 
-async def _findings(site: Site, operation: str, window: Window, keys: list[Key]) -> list[Finding]:
+async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -> list[Finding]:
+    """These keys' lines. The losses that turn out not to matter are added to the window's `moot`."""
     stores = site.stores
-    heads = await stores.heads(key for key in window.lost if key not in window.written)
+    heads = await stores.heads(key for key in keys if key not in window.written)
     known = await stores.findings_of(keys)
     notes = {f.key: f for f in known if f.operation == promotion_notes(operation)}
     reported = newest_by_key(f for f in known if f.finding in LOST and f.operation != operation)
     newest = {key: window.written[key] for key in keys if key in window.written}
     lost: dict[Key, Loss] = {}
-    for key in window.lost:
+    for key in filter(window.lost.__contains__, keys):
         held = _replaces_below(newest[key]) if key in newest else heads[key].version if key in heads else 0
         for loss in window.losses(key):
             if loss.intent.version <= reported.get(key, 0):
@@ -82,7 +77,7 @@ async def _findings(site: Site, operation: str, window: Window, keys: list[Key])
                 if key not in newest or held <= loss.intent.version:
                     newest[key] = loss.intent
                 break
-            window.moot.append(replace(loss, moot=True))
+            window.moot[loss.intent.version] = replace(loss, moot=True)
     faults: dict[Key, set[Store]] = {key: {"rows"} for key in lost}
 
     async def check_bodies(store: BodyStore) -> None:
@@ -92,6 +87,10 @@ async def _findings(site: Site, operation: str, window: Window, keys: list[Key])
 
     await together(check_bodies(store) for store in stores.bodies)
     whole = await stores.heads(key for key, intent in newest.items() if key not in faults and not intent.deleted)
+    for key, head in whole.items() if window.waiting else ():
+        whole[key] = replace(
+            head, links=tuple(k for k in head.links if stores.shard_index(k.key) not in window.waiting)
+        )
     broken = await with_broken_links(stores, (h for key, h in whole.items() if h.version == newest[key].version))
     faults |= broken
     findings = await _vanished_among(site, operation, {link.key for key in broken for link in whole[key].links})

@@ -4,17 +4,19 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import chain, islice
-from typing import Self
 
+from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Intent, Loss, PendingFailover
-from siteswitch.protocol.keys import Key, key_hash
+from siteswitch.protocol.keys import Key
 from siteswitch.protocol.ledger import Ledger
-from siteswitch.protocol.messages.recovery import Examine
+from siteswitch.protocol.messages.recovery import Share
 from siteswitch.protocol.transactions import is_left_out
 from siteswitch.protocol.versions import Version, epoch_of, sequence_of
 from siteswitch.site import Site
+from siteswitch.stores.losses import pages_of_losses
 
 PAGE = 2_000
+_PACE_S = 0.02
 _VERSIONS_PER_PASS = 220_000
 """Bounds memory: a longer window is read several times, for a share of the keys each time."""
 
@@ -26,8 +28,10 @@ class Window:
     beneath: dict[Key, list[Intent]] = field(default_factory=dict)
     """Older ones for which the newest cannot vouch, being conditional or of another epoch."""
     lost: dict[Key, list[Loss]] = field(default_factory=dict)
-    moot: list[Loss] = field(default_factory=list)
+    moot: dict[Version, Loss] = field(default_factory=dict)
     """What this report has found not to matter."""
+    waiting: tuple[int, ...] = ()
+    """The cells that had not been promoted when it was read."""
 
     def keys(self) -> Iterator[Key]:
         return chain(self.written, (key for key in self.lost if key not in self.written))
@@ -36,26 +40,6 @@ class Window:
         keys = self.keys()
         while page := list(islice(keys, PAGE)):
             yield page
-
-    def part(self, operation: str, keys: list[Key]) -> Examine:
-        return Examine(
-            operation,
-            [self.written[key] for key in keys if key in self.written],
-            [intent for key in keys for intent in self.beneath.get(key, ())],
-            [loss for key in keys for loss in self.lost.get(key, ())],
-        )
-
-    @classmethod
-    def of(cls, part: Examine) -> Self:
-        window = cls({intent.key: intent for intent in part.written})
-        for intent in part.beneath:
-            window.beneath.setdefault(intent.key, []).append(intent)
-        for loss in part.lost:
-            window.add_loss(loss)
-        return window
-
-    def intents(self, key: Key) -> list[Intent]:
-        return [loss.intent for loss in self.lost.get(key, ())] + ([self.written[key]] if key in self.written else [])
 
     def add_write(self, intent: Intent) -> None:
         older = self.written.setdefault(intent.key, intent)
@@ -75,62 +59,37 @@ class Window:
         return sorted(losses, key=lambda loss: (not is_left_out(loss), loss.intent.version, loss.certain), reverse=True)
 
 
-def passes(failover: PendingFailover) -> int:
-    return max(1, math.ceil((sequence_of(failover.opened) - sequence_of(failover.since)) / _VERSIONS_PER_PASS))
+def passes(since: Version, opened: Version, share: Share) -> int:
+    return max(
+        1, math.ceil((sequence_of(opened) - sequence_of(since)) / share.cells / share.parts / _VERSIONS_PER_PASS)
+    )
 
 
-@dataclass
-class _Pass:
-    failover: PendingFailover
-    part: int
-    ledger: Ledger
-    window: Window = field(default_factory=Window)
-
-    def is_for(self, failover: PendingFailover, part: int) -> bool:
-        return (self.failover.opened, self.failover.since, self.part) == (failover.opened, failover.since, part)
-
-
-class WindowReader:
-    """Reads a report's windows. It can do most of the first while the scribe is still promoting."""
-
-    def __init__(self, site: Site) -> None:
-        self._site = site
-        self._begun: _Pass | None = None
-
-    async def read_ahead(self) -> None:
-        state = self._site.journal.state
-        if state.failover and state.writer == self._site.name:
-            await self._read_journal(state.failover, self._site.journal.tip.safe, 0)
-
-    async def read(self, failover: PendingFailover, through: Version, part: int) -> Window:
-        window, parts = await self._read_journal(failover, through, part), passes(failover)
-        self._begun = None
-        # An earlier failover's report may never have been finished, or may be only at the site that is now lost.
-        for rows in self._site.stores.rows:
-            after = 0
-            while after < failover.since and (losses := await rows.losses(after, PAGE, unreleased=True)):
-                after = losses[-1].intent.version
-                for loss in losses:
-                    if key_hash(loss.intent.key) % parts == part:
-                        window.add_loss(loss)
-        return window
-
-    async def _read_journal(self, failover: PendingFailover, through: Version, part: int) -> Window:
-        journal, parts = self._site.journal, passes(failover)
-        if not self._begun or not self._begun.is_for(failover, part):
-            # What every keeper has collected since was verified here.
-            start = min((tip.start for tip in journal.tips.values()), default=0)
-            self._begun = _Pass(failover, part, Ledger(max(failover.since, start)))
-        ledger, window = self._begun.ledger, self._begun.window
-        try:
-            async for batch in journal.replay(ledger, through):
-                for intent in batch.committed:
-                    if intent.version < failover.opened and (parts == 1 or key_hash(intent.key) % parts == part):
-                        window.add_write(intent)
-                for loss in batch.losses:
-                    if parts == 1 or key_hash(loss.intent.key) % parts == part:
-                        window.add_loss(loss)
-        except Exception:
-            self._begun = None  # A later epoch may have voided what it has read.
-            raise
-        return window
+async def read_window(site: Site, share: Share, failover: PendingFailover, since: Version) -> Window:
+    """It reads on until the cell has been promoted, so most of it is read while that is still under way."""
+    journal, window, now = site.journal, Window(), failover
+    # What every keeper has collected since was verified here.
+    ledger = Ledger(max(since, min((tip.start for tip in journal.tips.values()), default=0)))
+    known = max(journal.tip.safe, failover.opened)
+    async for batch in journal.follow(ledger, pace_s=_PACE_S):
+        for intent in batch.committed:
+            if intent.version < failover.opened and share.has(intent.key):
+                window.add_write(intent)
+        for loss in batch.losses:
+            if share.has(loss.intent.key):
+                window.add_loss(loss)
+        if batch.state and batch.state.opened >= failover.opened:
+            if not batch.state.failover or batch.state.failover.opened != failover.opened:
+                raise Unreachable("the journal no longer waits for this report")
+            now = batch.state.failover
+        if ledger.read >= known and now.promoted and share.cell not in now.waiting:
+            break
+    if now.since < since:
+        return await read_window(site, share, now, now.since)
+    # An earlier failover's report may never have been finished, or may be only at the site that is now lost.
+    async for losses in pages_of_losses(site.stores.rows[share.cell], PAGE, below=since + 1, unreleased=True):
+        for loss in losses:
+            if share.has(loss.intent.key):
+                window.add_loss(loss)
+    window.waiting = now.waiting
+    return window

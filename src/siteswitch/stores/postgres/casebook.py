@@ -54,6 +54,10 @@ class PostgresCasebook:
                      FROM jsonb_array_elements($1) l))"""
         await self._database.bulk(sql, lines)
 
+    async def forget(self, findings: Sequence[Finding]) -> None:
+        lines = [(from_key(f.key), f.operation.encode(), *f.rank) for f in findings]
+        await self._database.bulk("SELECT forget_lines($1)", lines)
+
     async def findings(
         self,
         operation: str | None = None,

@@ -43,6 +43,13 @@ class MemoryCasebook:
                 self._findings[line] = finding
                 self._changed.append(line)
 
+    async def forget(self, findings: Sequence[Finding]) -> None:
+        for finding in findings:
+            if (line := (finding.key, finding.operation)) in self._findings and self._findings[
+                line
+            ].rank <= finding.rank:
+                del self._findings[line]
+
     async def findings(
         self,
         operation: str | None = None,
@@ -73,7 +80,7 @@ class MemoryCasebook:
         batch = self._changed[start : start + limit]
         names = dict.fromkeys(batch)
         operations = [_decode(self._operations[name]) for name in names if isinstance(name, str)]
-        findings = [self._findings[name] for name in names if not isinstance(name, str)]
+        findings = [self._findings[name] for name in names if not isinstance(name, str) and name in self._findings]
         return f"{self._life}:{start + len(batch)}", operations, findings
 
     async def close(self) -> None:

@@ -89,6 +89,21 @@ BEGIN
     ON CONFLICT (operation, finding, state) DO UPDATE SET lines = c.lines + excluded.lines;
 END $$;
 
+-- Each line is a key and an operation, in base64, and a rank. One that has moved on since stays.
+CREATE FUNCTION forget_lines(old_lines jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    l jsonb;
+    gone findings;
+BEGIN
+    PERFORM take_turn();
+    FOR l IN SELECT jsonb_array_elements(old_lines) LOOP
+        DELETE FROM findings WHERE (key, operation) = (decode(l->>0, 'base64'), decode(l->>1, 'base64'))
+            AND (version, stage) <= ((l->2)::bigint, (l->3)::integer)
+        RETURNING * INTO gone;
+        UPDATE counts SET lines = lines - 1 WHERE (operation, finding, state) = (gone.operation, gone.finding, gone.state);
+    END LOOP;
+END $$;
+
 -- Being stable, it reads everything in one snapshot.
 CREATE FUNCTION changes_since(
     seen_turn bigint, seen_token text, seen_change bigint, most integer,

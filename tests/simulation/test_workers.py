@@ -1,4 +1,4 @@
-"""Reports and repairs whose pages are shared with the auditors."""
+"""Promotions, reports and repairs, which the auditors do for their cells."""
 
 import asyncio
 from functools import partial
@@ -6,13 +6,14 @@ from functools import partial
 import pytest
 
 from siteswitch.network.calls import Unreachable
-from siteswitch.node.services import HelpingAuditor
-from siteswitch.operations import repair as passes
+from siteswitch.node.services import RecoveringAuditor
 from siteswitch.protocol.cases import Failover, Reconcile, Rejoin, Switch
-from siteswitch.protocol.messages.recovery import Examine, Repair
+from siteswitch.protocol.messages.recovery import Promote, Repair, Report, Work
 from siteswitch.protocol.versions import epoch_of
+from siteswitch.recovery.repair import cell as passes
 from siteswitch.recovery.repair import means
 from siteswitch.recovery.report import window
+from siteswitch.runtime.retry import repeat
 from siteswitch_lab.simulation.clients import FILES, PAGES, Change
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -29,7 +30,7 @@ def pages_of_one_key(monkeypatch):
 
 
 async def lose_and_repair_every_key(mishap, world, clients, faults, operator):
-    asked, handle = [], HelpingAuditor.handle
+    asked, handle = [], RecoveringAuditor.handle
 
     async def die():
         name = world.loop.current.name
@@ -38,10 +39,10 @@ async def lose_and_repair_every_key(mishap, world, clients, faults, operator):
         await asyncio.sleep(60)
 
     async def unreliably(self, call):
-        if not isinstance(call, Examine | Repair):
+        if not isinstance(call, Work):
             return await handle(self, call)
-        first = type(call) not in asked
-        asked.append(type(call))
+        first = type(call.task) not in asked
+        asked.append(type(call.task))
         if mishap == "refuses":  # As one of an earlier release does.
             raise Unreachable("unknown call")
         if first and mishap == "dies before":
@@ -53,7 +54,7 @@ async def lose_and_repair_every_key(mishap, world, clients, faults, operator):
             raise Unreachable("lost")
         return answer
 
-    HelpingAuditor.handle = unreliably  # A script has a process of its own.
+    RecoveringAuditor.handle = unreliably  # A script has a process of its own.
     for name in world.named("west", "auditor"):
         world.kill(name)
         world.start(name)
@@ -70,7 +71,7 @@ async def lose_and_repair_every_key(mishap, world, clients, faults, operator):
     [rows] = world.storage.sites["west"].rows
     for key in KEYS:
         assert sum(epoch_of(revision.version) == failover.epoch for revision in await rows.history(key)) == 1
-    assert set(asked) == {Examine, Repair}
+    assert set(asked) == {Promote, Report, Repair}
 
 
 @pytest.mark.parametrize("mishap", ["none", "refuses", "dies before", "dies after", "its answer is lost"])
@@ -79,12 +80,12 @@ def test_every_lost_write_is_reported_and_replayed_once_whatever_befalls_an_audi
 
 
 async def finish_pages_after_later_moves(conflicting, world, clients, faults, operator):
-    handle, write, held, woken = HelpingAuditor.handle, means.Means.write, [], asyncio.Event()
+    handle, write, held, woken = RecoveringAuditor.handle, means.Means.write, [], asyncio.Event()
 
     async def unheard(self, call):
-        if not isinstance(call, Repair):
+        if not (isinstance(call, Work) and isinstance(call.task, Repair)):
             return await handle(self, call)
-        self._site.tasks.spawn(handle(self, call))
+        self._site.tasks.spawn(repeat("keeping it at work", partial(handle, self, call), 1))
         raise Unreachable("it has gone silent")
 
     async def late(self, *arguments):
@@ -93,7 +94,7 @@ async def finish_pages_after_later_moves(conflicting, world, clients, faults, op
             await woken.wait()
         return await write(self, *arguments)
 
-    HelpingAuditor.handle, means.Means.write = unheard, late
+    RecoveringAuditor.handle, means.Means.write = unheard, late
     for name in world.named("west", "auditor"):
         world.kill(name)
         world.start(name)

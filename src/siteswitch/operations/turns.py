@@ -1,0 +1,64 @@
+"""Orders that find an earlier one at work."""
+
+import asyncio
+import contextlib
+
+from siteswitch.operations.repair import count_in_state
+from siteswitch.operations.run import Ended, Run, counted, notable
+from siteswitch.protocol import cases
+from siteswitch.protocol.messages.moves import Inquire
+from siteswitch.runtime import clock
+from siteswitch.runtime.faults import FAULTS
+
+_ASK_S = 1.5
+
+
+async def wait_for_moves_away(run: Run, order: cases.Switch) -> bool:
+    """A switch to the writer is not "already so" while another takes the writes away. Returns whether any did."""
+    site, deadline = run.site, clock.now() + order.drain_timeout_s
+    with contextlib.suppress(*FAULTS):
+        async with asyncio.timeout(_ASK_S):
+            await run.colleagues.pull()
+    away = [op for op in await notable(site) if isinstance(op.order, cases.Switch) and op.order.to != site.name]
+    waited = False
+    for other in away:
+        while await _is_running(run, other.id):
+            if order.dry_run or clock.now() > deadline:
+                why = f"Switch {other.id} is moving the writes to {site.peer_name}."
+                raise Ended("refused", why, "Let it end, or `abort` it, then run the same command again.")
+            run.step(cases.TURN)
+            waited = True
+            await asyncio.sleep(0.1)
+    return waited
+
+
+async def join_earlier_rejoin(run: Run, order: cases.Rejoin) -> Ended | None:
+    """How it ended, if one was running and has left nothing to do."""
+    site, mine = run.site, run.operation
+    here = site.config.places[site.name].controllers
+    for first in [] if order.dry_run else reversed(await notable(site)):
+        earlier = (first.started, first.id) < (mine.started, mine.id) and first.controller in here
+        if earlier and isinstance(first.order, cases.Rejoin) and first.order.site == order.site and not first.outcome:
+            run.step(cases.TURN)
+            while (record := await site.stores.casebook.operation(first.id)) and not record.outcome:
+                await asyncio.sleep(0.1)
+            state = await run.state()
+            whole = state.writer == site.name and state.sites[order.site].standing == "member"
+            if record and record.outcome == "done" and whole and not await count_in_state(site, "open"):
+                mine.counts = record.counts
+                waiting = await count_in_state(site, "conflict")
+                conflicts = f" `conflicts list` has {counted(waiting, 'conflict')}." if waiting else ""
+                return Ended("done", f"Rejoin {first.id} was running, and has ended. No finding is open.{conflicts}")
+    return None
+
+
+async def _is_running(run: Run, id_: str) -> bool:
+    """A record stays unfinished for as long as its site is away, so someone there must still be at work on it."""
+    site = run.site
+    operation = await site.stores.casebook.operation(id_)
+    if not operation or operation.outcome:
+        return False
+    if run.colleagues.answers(operation.controller):
+        return True
+    told = await site.journal.ask(Inquire(id_), _ASK_S, nodes=list(site.config.places[site.peer_name].scribes))
+    return any(progress and not progress.outcome for progress in told.values())

@@ -1,0 +1,73 @@
+"""A report's lines while some cells are unchecked: all their keys above the last known watermark are maybe lost.
+
+Those lines come from the journal alone, which is kept until the report is whole. So they need no store that may be
+down, and nothing has to be taken back when the exact lines replace them.
+"""
+
+import heapq
+import itertools
+from bisect import bisect_right
+from collections import Counter
+from collections.abc import Sequence
+
+from siteswitch.protocol.cases import Finding, FindingState, Operation
+from siteswitch.protocol.journal import DURABLE
+from siteswitch.protocol.keys import Key
+from siteswitch.protocol.ledger import Ledger
+from siteswitch.protocol.transactions import rows_of
+from siteswitch.protocol.versions import Version
+from siteswitch.site import Site
+from siteswitch.stores.base import Casebook
+from siteswitch.stores.casebooks import only
+
+_NOTE = "its shard has not been checked yet"
+
+
+def _place(line: Finding) -> tuple[Key, str]:
+    return line.key, line.operation
+
+
+class Reports:
+    """Reads any report, as `Casebook` would."""
+
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._read: tuple[object, list[Finding]] = None, []
+
+    async def counts(self, operation: Operation) -> dict[tuple[str, FindingState], int]:
+        stored, unchecked = await self._sources(operation)
+        counts = Counter(await stored.counts(operation.id) if stored else {})
+        return dict(counts + Counter({("maybe_lost", "open"): len(unchecked)}))
+
+    async def findings(
+        self, id_: str | None, states: Sequence[FindingState], search: str, after: tuple[Key, str] | None, limit: int
+    ) -> list[Finding]:
+        stored, unchecked = await self._sources(await self._site.stores.casebook.operation(id_) if id_ else None)
+        lines = await stored.findings(id_, states, search=search, after=after, limit=limit) if stored else []
+        start = bisect_right(unchecked, after, key=_place) if after else 0
+        wanted = (line for line in unchecked[start:] if search in line.key[1] and (not states or line.state in states))
+        return list(itertools.islice(heapq.merge(lines, wanted, key=_place), limit))
+
+    async def _sources(self, operation: Operation | None) -> tuple[Casebook | None, list[Finding]]:
+        stores = self._site.stores
+        if not (operation and operation.unchecked and (pending := self._site.journal.state.failover)):
+            return stores.casebook, []
+        if pending.operation != operation.id:
+            return stores.casebook, []
+        if self._read[0] != (name := (pending.opened, pending.since, operation.unchecked)):
+            newest = await self._newest(pending.since, pending.opened, operation.unchecked)
+            lines = [Finding(operation.id, k, v, "maybe_lost", DURABLE, note=_NOTE) for k, v in sorted(newest.items())]
+            self._read = name, lines
+        checked = set(range(len(stores.cells))) - operation.unchecked
+        return only(stores.casebook, checked) if checked else None, self._read[1]
+
+    async def _newest(self, since: Version, opened: Version, cells: set[int]) -> dict[Key, Version]:
+        journal, shard_index = self._site.journal, self._site.stores.shard_index
+        ledger, newest = Ledger(max(since, journal.tip.start)), dict[Key, Version]()
+        async for batch in journal.replay(ledger, opened):
+            writes = [*batch.committed, *(loss.intent for loss in batch.losses)]
+            for write in [*writes, *(ledger.open.values() if ledger.read >= opened else ())]:
+                for one in rows_of(write) if write.names else [write]:
+                    if one.version < opened and shard_index(one.key) in cells:
+                        newest[one.key] = max(one.version, newest.get(one.key, 0))
+        return newest

@@ -1,0 +1,103 @@
+"""One cell's part of a failover's report: each key whose newest write is lost, dangling or was put right in time.
+
+The journal names every write that the old site can have made, and the promotion has recorded which rows were absent.
+So the cost follows the lag, not the size of the stores, and doing it again gives the same lines.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import TypeVar
+
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.journal import PendingFailover, Store
+from siteswitch.protocol.keys import Key
+from siteswitch.protocol.messages.recovery import Report, Share, Tally
+from siteswitch.protocol.messages.scribes import Lose
+from siteswitch.protocol.trust import Copying, Empty, Trust
+from siteswitch.protocol.versions import Version
+from siteswitch.recovery.report.examine import examine
+from siteswitch.recovery.report.window import PAGE, Window, passes, read_window
+from siteswitch.replication import watch
+from siteswitch.runtime.batcher import batches
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.tasks import each
+from siteswitch.site import Site
+from siteswitch.stores.base import StoreError
+from siteswitch.stores.cell import Cell
+
+T = TypeVar("T")
+_PAGES_AT_ONCE = 4
+_ANSWER_S = 10.0
+
+
+async def report_share(site: Site, share: Share, task: Report, tally: Tally) -> None:
+    """It goes on through faults, for as long as it is asked for."""
+    assert task.state.failover
+    cell, failover = site.stores.cells[share.cell], task.state.failover
+
+    async def insist(work: Callable[[], Awaitable[T]]) -> T:
+        while True:
+            try:
+                return await work()
+            except FAULTS as error:
+                tally.obstacle = str(error) or repr(error)
+            await asyncio.sleep(0.1)
+
+    async def check(window: Window, keys: list[Key]) -> None:
+        findings = await insist(partial(examine, site, failover.operation, window, keys))
+        await insist(partial(site.stores.casebook.record, findings))
+        tally.done += len(keys)
+
+    before = await insist(partial(_look, site, cell))
+    start = site.journal.tip.start
+    trusted = {store: max(start, before[store].through or 0) for store in cell.bodies}
+    since = min([failover.since, *trusted.values()])
+    parts = share.split(passes(since, failover.opened, share))
+    for left, part in zip(range(len(parts), 0, -1), parts, strict=True):
+        window = await insist(partial(read_window, site, part, failover, since))
+        tally.total = tally.done + left * len(window.written.keys() | window.lost.keys())
+        tally.passed_over |= bool(window.waiting)
+        await each(window.pages(), partial(check, window), _PAGES_AT_ONCE)
+        # A later failover could not tell, once a delete has removed the write that replaced them.
+        for moot in batches(list(window.moot.values()), PAGE):
+            await insist(partial(site.journal.amend, Lose(site.name, list(moot))))
+    unfilled = "" if share.cell or share.part else await insist(partial(_check_tables, site, failover.operation))
+    after = await insist(partial(_look, site, cell))
+    if changed := [store for store in cell.bodies if not after[store].continues(before[store])]:
+        raise StoreError(f"the {changed[0]} may have gone backwards while they were checked")
+    whole = [store for store in cell.bodies if (after[store].through or 0) >= since]
+    tally.checked = {store: (after[store].state.incarnation, since) for store in whole}
+    tally.doubt = _doubt(site, failover, after) or unfilled
+
+
+async def _look(site: Site, cell: Cell) -> dict[Store, Trust]:
+    """A silent store may have lost anything, so the report waits for it."""
+    looks = await watch.look(site, cell, _ANSWER_S)
+    if silent := [store for store, trust in looks.items() if trust.through is None]:
+        raise StoreError(f"its store for {' and '.join(silent)} does not answer")
+    return looks
+
+
+def _doubt(site: Site, failover: PendingFailover, looks: dict[Store, Trust]) -> str:
+    if any(isinstance(trust.state, Empty | Copying) for trust in looks.values()):
+        return f"{site.name} lacks writes that are older than the journal, until it has been copied in full"
+    if gone_back := [store for store, trust in looks.items() if trust.lost_track and store != "rows"]:
+        return f"{site.name}'s store for {gone_back[0]} has gone backwards, and may lack older writes too"
+    # The report takes the promotion's word for which rows are here, and the promotion moved their mark.
+    rows: Version = looks["rows"].through or 0
+    return f"{site.name}'s database has gone backwards, and may lack more" if rows < failover.opened else ""
+
+
+async def _check_tables(site: Site, operation: str) -> str:
+    """Lists the rows that are here but that their adopted tables cannot take. Returns what was never copied."""
+    if not (tables := site.stores.tables()):
+        return ""
+    await site.stores.casebook.record(
+        [
+            Finding(operation, key, version, "dangling", ("rows",), note=problem)
+            for key, (version, problem) in (await tables.unplaced()).items()
+        ]
+    )
+    unfinished = (await tables.standing()).unfinished
+    return unfinished and f"{site.name} may lack older data, since {unfinished}"

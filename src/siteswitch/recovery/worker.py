@@ -1,0 +1,119 @@
+"""A cell's promotion, report and repair run in an auditor. Scribes and controllers only ask, and add up.
+
+Any auditor can work for any cell. If none answers, the caller does the work itself.
+"""
+
+import asyncio
+import logging
+import math
+import secrets
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from siteswitch.guard.errors import WrongSite
+from siteswitch.network.calls import Unreachable
+from siteswitch.protocol.messages.auditors import Ping
+from siteswitch.protocol.messages.recovery import Promote, Repair, Report, Share, Tally, Work
+from siteswitch.recovery.promote import Promotion
+from siteswitch.recovery.repair.cell import repair_share
+from siteswitch.recovery.report.cell import report_share
+from siteswitch.runtime import clock
+from siteswitch.runtime.faults import FAULTS, Fault
+from siteswitch.site import Site
+
+log = logging.getLogger(__name__)
+_POLL_S = 0.25
+_ANSWER_S = 4.0
+_PING_S = 0.2
+_UNASKED_S = 2 * _ANSWER_S
+_PASSED_OVER_S = 30.0
+_AUDITORS_TRIED = 3
+_MOST_PARTS = 4
+"""More workers for one cell would only queue in its stores, ahead of the application's own requests."""
+
+
+@dataclass
+class _Job:
+    task: asyncio.Task[None]
+    tally: Tally
+    asked_at: float = field(default_factory=lambda: clock.now())
+
+
+class CellWorker:
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._jobs: dict[str, _Job] = {}
+
+    async def handle(self, call: Work) -> Tally:
+        if call.attempt not in self._jobs:
+            self._jobs[call.attempt] = _Job(self._site.tasks.spawn(self._do(call, tally := Tally())), tally)
+            self._site.tasks.spawn(self._drop_once_unasked(call.attempt))
+        job = self._jobs[call.attempt]
+        job.asked_at = clock.now()
+        await asyncio.wait([job.task], timeout=_POLL_S)
+        job.tally.failed = job.task.done() and not job.tally.finished
+        return job.tally
+
+    async def _do(self, call: Work, tally: Tally) -> None:
+        try:
+            match call.task:
+                case Promote():
+                    await Promotion(self._site, call.attempt, call.share, call.task, tally).run()
+                case Report():
+                    await report_share(self._site, call.share, call.task, tally)
+                case Repair():
+                    await repair_share(self._site, call.share, call.task, tally)
+        except (WrongSite, *FAULTS) as error:
+            tally.obstacle = str(error) or repr(error)
+        else:
+            tally.finished, tally.obstacle = True, ""
+
+    async def _drop_once_unasked(self, attempt: str) -> None:
+        while (left_s := self._jobs[attempt].asked_at + _UNASKED_S - clock.now()) > 0:
+            await asyncio.sleep(left_s + _POLL_S)
+        self._jobs.pop(attempt).task.cancel()
+
+
+class Workers:
+    """A site's auditors, for one who asks."""
+
+    def __init__(self, site: Site) -> None:
+        self._site, self._here = site, CellWorker(site)
+        self._auditors = list(site.config.places[site.name].auditors)
+        self._failed_at = dict.fromkeys(self._auditors, -math.inf)
+
+    def shares(self, cell: int) -> list[Share]:
+        cells = len(self._site.stores.cells)
+        return Share(cell, cells).split(max(1, min(len(self._auditors) // cells, _MOST_PARTS)))
+
+    async def do(
+        self, share: Share, task: Promote | Report | Repair, hear: Callable[[Tally], object], attempt: str = ""
+    ) -> Tally:
+        """One attempt, to its end. After a fault, the next passes over an auditor that did not answer."""
+        call, auditor = Work(attempt or new_attempt(), share, task), await self._choose(share)
+        while True:
+            try:
+                tally = await (
+                    self._site.network.call(auditor, call, _ANSWER_S) if auditor else self._here.handle(call)
+                )
+            except Unreachable as error:
+                log.warning("going on without %s: %s", auditor, error)
+                self._failed_at[auditor] = clock.now()
+                raise
+            hear(tally)
+            if tally.finished:
+                return tally
+            if tally.failed:
+                raise Fault(tally.obstacle or "the work ended in an error, which its log shows")
+
+    async def _choose(self, share: Share) -> str:
+        """The first that answers, in an order of this share's own. Empty if none does."""
+        turn = (share.part * share.cells + share.cell) % max(len(self._auditors), 1)
+        in_turn = self._auditors[turn:] + self._auditors[:turn]
+        tried = [name for name in in_turn if clock.now() - self._failed_at[name] > _PASSED_OVER_S][:_AUDITORS_TRIED]
+        ready = await self._site.journal.ask(Ping(), _PING_S, lambda ready: tried[0] in ready, tried) if tried else {}
+        return next((name for name in tried if name in ready), "")
+
+
+def new_attempt() -> str:
+    return secrets.token_hex(8)

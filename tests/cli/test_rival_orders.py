@@ -1,0 +1,51 @@
+"""What a switch answers when another is under way, or when the site that runs it is lost."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+
+def running(lab):
+    operation = lab.run("status", "--via", "east")[1]["operation"]
+    return [step["name"] for step in operation["steps"]] if operation else []
+
+
+@pytest.fixture
+def draining(module_lab, module_wiki, wait_for):
+    """A switch to west that cannot end until the rows flow again."""
+    lab = module_lab
+    lab.stall("rows")
+    assert module_wiki.put("east", "Atlantis", "text") < 300
+    with ThreadPoolExecutor() as pool:
+        away = pool.submit(lab.run, "switch", "--to", "west")
+        wait_for(lambda: "drain" in running(lab))
+        yield pool, away
+        lab.unstall("rows")
+
+
+def test_a_switch_to_the_writer_waits_for_a_move_away_and_then_moves_back(module_lab, draining, wait_for):
+    lab, (pool, away) = module_lab, draining
+    assert lab.run("switch", "--to", "east", "--dry-run")[1]["outcome"] == "refused"
+    back = pool.submit(lab.run, "switch", "--to", "east")
+    wait_for(lambda: back.done() or "wait for an earlier operation" in running(lab))
+    lab.unstall("rows")
+    assert [(each.result()[1]["outcome"], each.result()[1]["writer"]) for each in (away, back)] == [
+        ("done", "west"),
+        ("done", "east"),
+    ]
+    assert lab.run("status")[1]["writer"] == "east"
+
+
+def test_a_switch_whose_target_dies_says_that_it_aborted(module_lab, module_wiki, draining, wait_for):
+    lab, (_, away) = module_lab, draining
+    lab.kill("west")
+    code, result = away.result()
+    assert (code, result["writer"], result["write_pause_seconds"]) == (4, "east", 0), result["reason"]
+    assert module_wiki.put("east", "Atlantis", "more") == 200
+    lab.start("west")
+
+    def outcome_at_west():
+        operations = lab.run("history", "--via", "west")[1].get("operations", ())
+        return [each["outcome"] for each in operations if each["operation"] == result["operation"]]
+
+    wait_for(lambda: outcome_at_west() == ["aborted"])
