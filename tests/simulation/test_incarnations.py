@@ -7,7 +7,7 @@ from functools import partial
 import pytest
 
 from siteswitch.guard.admission import Admission
-from siteswitch.protocol.cases import DAMAGE, Reconcile
+from siteswitch.protocol.cases import DAMAGE, Reconcile, Switch
 from siteswitch.protocol.journal import Intent
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import KEYS, PAGES
@@ -141,3 +141,31 @@ async def leave_an_intent_open(world, clients, faults, operator):
 
 def test_an_open_intent_holds_back_only_its_own_shards_marks():
     assert run_script(leave_an_intent_open, Layout(shards=2)).offences == []
+
+
+async def restore_within_a_moment_of_the_opening(world, clients, faults, operator):
+    faults.loses_data = True
+    [rows] = world.storage.sites["west"].rows
+    await clients.write(clients.new_put(PAGES[0]), "east")
+    await asyncio.sleep(2)
+    backups, fence = [], rows.fence
+
+    async def back_up_as_it_opens(epoch, *, writable):
+        if writable and not backups:
+            backups.append(copy.deepcopy(rows.tables))
+            patch.setattr(rows, "advance", unreachable)  # As behind a long upload.
+        return await fence(epoch, writable=writable)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(rows, "fence", back_up_as_it_opens)
+        assert (await operator.order(Switch("west"))).outcome == "done"
+        put = await clients.write(clients.new_put(PAGES[0]), "west")
+        rows.restore(backups[0])
+        for _ in range(50):
+            read = await clients.read(PAGES[0], "west")
+            assert read.outcome == "unavailable" or read.found.version == put.version
+            await asyncio.sleep(0.01)
+
+
+def test_a_backup_from_just_before_a_new_writers_fence_opened_serves_no_older_row():
+    assert run_script(restore_within_a_moment_of_the_opening, Layout(caches=0)).offences == []

@@ -6,7 +6,9 @@ backup from just before the commit, and nothing in it would show that.
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Sequence
+from functools import partial
 
 from siteswitch.protocol.cases import DAMAGE, Finding
 from siteswitch.protocol.journal import Fate, Intent, Loss
@@ -14,6 +16,7 @@ from siteswitch.protocol.messages.scribes import Announce
 from siteswitch.protocol.trust import has_fallen, is_admitted
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.retry import persist
 from siteswitch.scribe.shards import announce
 from siteswitch.scribe.term import Term
 from siteswitch.scribe.transactions import list_left_out
@@ -21,7 +24,10 @@ from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.cell import Cell
 
-_PEER_S = 1.0
+log = logging.getLogger(__name__)
+_BRIEF_S = 1.0
+_PEER_S = 5.0
+"""A scribe that has just started must first connect across the link, which takes many round trips."""
 IN_FLIGHT = "it was in flight when its database restarted"
 
 
@@ -56,6 +62,7 @@ async def _list_maybe_lost(site: Site, term: Term, cell: Cell, puts: list[Intent
     _, heads = await cell.rows.heads([put.key for put in puts])
     moot = {put.version for put in puts if put.key in heads and heads[put.key].version > put.version}
     listed = [put for put in puts if put.version not in moot]
+    log.warning("%d puts were in flight when the database of shard %d restarted", len(puts), cell.index + 1)
     await site.stores.casebook.record(
         [Finding(DAMAGE, put.key, put.version, "maybe_lost", ("rows",), note=IN_FLIGHT) for put in listed]
     )
@@ -91,6 +98,7 @@ async def _held_by_peer(site: Site, term: Term, cell: Cell, versions: list[Versi
     """If it is silent, or they are still on their way there, it sets them aside as losses and a repair replays them."""
     if versions and term.state.sites[site.peer_name].standing == "member":
         with contextlib.suppress(*FAULTS):
-            async with asyncio.timeout(_PEER_S):
-                return set(await site.peer.cells[cell.index].rows.sizes(versions))
+            async with asyncio.timeout(_BRIEF_S if term.unanswered.issuperset(versions) else _PEER_S):
+                return set(await persist(partial(site.peer.cells[cell.index].rows.sizes, versions), _BRIEF_S))
+        log.warning("%s did not say whether it has %d writes that were in flight", site.peer_name, len(versions))
     return set()
