@@ -3,8 +3,12 @@
 import asyncio
 from dataclasses import replace
 
+from msgspec import structs
+
+from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Switch
-from siteswitch.replication import follower, stream
+from siteswitch.protocol.keys import Condition
+from siteswitch.replication import follower, rendering, stream
 from siteswitch.replication.progress import what_is_left
 from siteswitch.runtime import metrics
 from siteswitch_lab.simulation.clients import FILES, PAGES
@@ -118,3 +122,43 @@ async def ask_what_is_left(world, clients, faults, operator):
 
 def test_auditors_tell_the_keys_and_bytes_that_are_left():
     assert run_script(ask_what_is_left, Layout(auditors=2, shards=2), 0).offences == []
+
+
+async def render_at_the_standby(world, clients, faults, operator):
+    world.config.kinds["page"] = structs.replace(world.config.kinds["page"], render_at_standby=True)
+    world.kill("west-auditor-0")
+    world.start("west-auditor-0")
+    east, west = (world.storage.sites[site].content for site in ("east", "west"))
+    east.on_write = west.on_write = lambda *_: None  # Each site has a keyspace of its own.
+    get, sent = east.get, []
+
+    async def noting(object_):
+        sent.append(object_[0])
+        return await get(object_)
+
+    def differently(config, revision):
+        return Payload(b"another version's") if revision.key == PAGES[0] else render(config, revision)
+
+    east.get, render, rendering.render = noting, rendering.render, differently  # The script has a process of its own.
+    with faults.lagging("rows", 1):
+        attempts = [await clients.write(clients.new_put(page), "east") for page in PAGES]
+        await asyncio.sleep(3)
+    assert set(west.objects) == {(attempt.change.key, attempt.version) for attempt in attempts}
+    assert sent == [PAGES[0]]
+
+
+def test_a_standby_that_renders_is_sent_only_what_comes_out_differently():
+    assert run_script(render_at_the_standby, Layout(), 0).offences == []
+
+
+async def edit_an_old_version(world, clients, faults, operator):
+    old, _ = [await clients.write(clients.new_put(PAGES[0]), "east") for _ in range(2)]
+    content, stored = world.storage.sites["east"].content, []
+    content.on_write = lambda object_, timestamp, payload: stored.append(payload)
+    edit = await clients.write(replace(clients.new_put(PAGES[0]), condition=Condition(one_of=(old.version,))), "east")
+    assert edit.outcome == "refused"
+    assert not any(stored)
+
+
+def test_no_body_is_stored_for_an_edit_that_is_bound_to_be_refused():
+    assert run_script(edit_an_old_version, Layout(), 0).offences == []

@@ -46,3 +46,19 @@ async def write_only_to_the_dead_cache_nodes_keys(world, clients, faults, operat
 
 def test_one_dead_cache_node_of_two_does_not_stall_the_caches_watermark():
     assert run_script(write_only_to_the_dead_cache_nodes_keys, Layout(caches=2), 0).offences == []
+
+
+async def write_beside_a_frozen_shard(world, clients, faults, operator):
+    shard_of, writes = world.services["east-web-0"]._site.stores.shard_index, []
+    with faults.hung(world.storage.sites["east"].servers["rows"][:1]):
+        for page in PAGES * 40:
+            writes.append(asyncio.create_task(clients.write(clients.new_put(page), "east")))
+            await asyncio.sleep(0.01)
+        attempts = await asyncio.gather(*writes)
+    assert {attempt.outcome for attempt in attempts if shard_of(attempt.change.key)} == {"acknowledged"}
+    frozen = [attempt for attempt in attempts if not shard_of(attempt.change.key)]
+    assert any(attempt.outcome == "refused" and attempt.end - attempt.start < 0.1 for attempt in frozen)
+
+
+def test_a_frozen_shard_gets_only_its_own_writes_refused():
+    assert run_script(write_beside_a_frozen_shard, Layout(shards=4), 0).offences == []

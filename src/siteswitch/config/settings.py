@@ -123,6 +123,14 @@ class Kind(Section, frozen=True):
     """The store that holds this kind's bodies."""
     render: str | None = None
     """`module:function` that makes a body again from its row's data, bytes to bytes."""
+    render_at_standby: bool = False
+    """The standby renders every body from its own rows, so that only the rows cross the link. It is off because a store
+    that replicates would send the bodies all the same, and it costs the auditors a rendering for each write. Turn it on
+    if each site has a store of its own, and the link is narrow. journal/transfer.md has the measurements."""
+
+    def __post_init__(self) -> None:
+        if self.render_at_standby and not self.render:
+            raise ValueError("`render_at_standby` needs `render`")
 
 
 class Tls(Section, frozen=True):

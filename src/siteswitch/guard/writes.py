@@ -15,7 +15,7 @@ from siteswitch.guard.lease import Lease
 from siteswitch.network.calls import Unreachable
 from siteswitch.payload import Payload
 from siteswitch.protocol.journal import STORES, UNCONFIRMED, Fate, Intent
-from siteswitch.protocol.keys import Key, Link, Result, Verdict, Write
+from siteswitch.protocol.keys import Condition, Key, Link, Result, Verdict, Write
 from siteswitch.protocol.messages.scribes import Confirm, Distrust
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
@@ -165,6 +165,9 @@ class Writer:
 
     async def _store_parts(self, write: Write, version: Version, body: Payload | None, links: Sequence[Key]) -> Write:
         revision = replace(write.revision, version=version, conditional=write.condition is not None)
+        if body is not None and await self._is_bound_to_fail(write):
+            # Nothing is stored for it. The database still gives the verdict, but can no longer let it commit.
+            return replace(write, revision=revision, condition=Condition(one_of=()))
         if body is not None and revision.body:
             cell = self._stores.cell(revision.key)
             with cell.limiters[revision.body.store].live(body.size), self.admission.storing(version, body.size):
@@ -173,6 +176,14 @@ class Writer:
             live = {key: head.version for key, head in (await self._stores.heads(links)).items() if not head.deleted}
             revision = replace(revision, links=tuple(Link(key, live.get(key, 0)) for key in links))
         return replace(write, revision=revision)
+
+    async def _is_bound_to_fail(self, write: Write) -> bool:
+        """A repair's writes are not asked about, since they come by the thousand and seldom fail."""
+        if write.condition is None or write.origin:
+            return False
+        cell = self._stores.cell(write.revision.key)
+        with cell.limiters["rows"].live():
+            return (await cell.rows.preview(write, self.floors(cell.index))).result == Result.CONDITION_FAILED
 
     async def _commit(self, rows: Rows, writes: list[Write]) -> list[Verdict]:
         if self._holder.state is None:  # Without the floors, a database that has gone backwards would pass.

@@ -18,6 +18,7 @@ from siteswitch.protocol.messages.transfers import Copied, Left, Wanted
 from siteswitch.protocol.versions import Version, show
 from siteswitch.replication.bodies import record_dangling, uncollected
 from siteswitch.replication.prefetch import Prefetch
+from siteswitch.replication.rendering import Rendering, is_rendered_here
 from siteswitch.replication.rows import settle_absent_rows
 from siteswitch.replication.source import Source, peer_source
 from siteswitch.replication.stream import Stream
@@ -70,6 +71,8 @@ class Backlog:
         self._site, self._cell, self._store = site, cell.at(Priority.RECOVERY), store
         self._poll_s, self._may_copy = poll_s, may_copy
         self._source = source or peer_source(site, cell)
+        if store != "rows" and any(kind.render_at_standby for kind in site.config.kinds.values()):
+            self._source = Rendering(site.config, cell, self._source)
         self._stream = Stream(store)
         self._writes: dict[Version, _Write] = {}
         self._versions: list[Version] = []
@@ -206,10 +209,14 @@ class Backlog:
     def _due(self, missing: list[_Write]) -> set[Version]:
         if not missing or not self._may_copy():
             return set()
-        due = {write.intent.version for write in missing if self._stream.will_not_bring(write.made_at)}
+        due = {write.intent.version for write in missing if self._is_due(write)}
         if not due and not self._copying and self._stream.is_in_doubt(missing[0].made_at):
             return {missing[0].intent.version}
         return due
+
+    def _is_due(self, write: _Write) -> bool:
+        rendered = self._store != "rows" and is_rendered_here(self._site.config, write.intent.key[0])
+        return rendered or self._stream.will_not_bring(write.made_at)
 
     async def _look_at_newest(self) -> None:
         newest = [self._queue[-back] for back in range(1, min(_NEWEST, len(self._queue)) + 1)]

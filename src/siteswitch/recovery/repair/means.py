@@ -1,11 +1,10 @@
 """What every kind of repair works with: the sites that answer, the bodies that they can supply, and the write path."""
 
 import hashlib
-import pkgutil
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
-from functools import cache, cached_property
+from functools import cached_property
 from typing import TypeVar
 
 from siteswitch.guard.errors import ConditionFailed, GuardError, Overtaken, WrongSite
@@ -16,6 +15,7 @@ from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Head, Key, Revision, Write
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.downloads import Downloads
+from siteswitch.replication.rendering import render
 from siteswitch.runtime.batcher import runs_of
 from siteswitch.runtime.tasks import Tasks
 from siteswitch.site import Site
@@ -26,7 +26,6 @@ from siteswitch.stores.wholeness import load_body
 T = TypeVar("T")
 SMALL_BYTES = 256 << 10
 _RUN_BYTES = 4 << 20
-_renderer = cache(pkgutil.resolve_name)
 
 
 def request_for(action: str, version: Version) -> bytes:
@@ -98,5 +97,4 @@ class Means:
         return Downloads(self.site)
 
     def render(self, revision: Revision) -> Payload | None:
-        render = self.site.config.kinds[revision.key[0]].render
-        return Payload(_renderer(render)(revision.data)) if render else None
+        return render(self.site.config, revision)
