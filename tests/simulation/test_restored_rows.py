@@ -433,20 +433,21 @@ async def restore_to_the_opening(move, opened, world, clients, faults, operator)
     await clients.write(clients.new_put(PAGE), "east")
     await asyncio.sleep(2)
     world.kill("west-auditor-0")
+    fence, backups = rows.fence, []
+
+    async def back_up_as_it_opens(epoch, *, writable):
+        before, done = copy.deepcopy(rows.tables), await fence(epoch, writable=writable)
+        if writable and not backups:
+            backups.append(copy.deepcopy(rows.tables) if opened else before)
+        return done
+
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(rows, "admit" if opened else "fence", unreachable)
+        patch.setattr(rows, "fence", back_up_as_it_opens)
         assert (await operator.order(move)).outcome == "done"
-        await asyncio.sleep(5)
-        backup = copy.deepcopy(rows.tables)
-        assert backup.writable == opened
-        if not opened:
-            patch.undo()
-            await asyncio.sleep(1)
+        assert backups[0].writable == opened
         assert (await clients.write(clients.new_put(PAGE), "west")).outcome == "acknowledged"
-        await asyncio.sleep(3)
-        patch.setattr(rows, "admit", unreachable)
         patch.setattr(rows, "holds", unreachable)
-        await restore_west_and_expect_refusals(rows, backup, clients)
+        await restore_west_and_expect_refusals(rows, backups[0], clients)
     world.start("west-auditor-0")
 
 

@@ -16,7 +16,6 @@ from siteswitch.replication.bodies import missing_bodies
 from siteswitch.replication.tombstones import objects_of
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
-from siteswitch.stores.base import StoreError
 from siteswitch.stores.sharded import Stores
 
 _MOST = 100_000
@@ -26,9 +25,8 @@ async def lagging(site: Site) -> Lagging:
     journal, stores = site.journal, site.stores
     # An acknowledged write is known to some keeper of any quorum. Most can be checked while they are being asked.
     survey = site.tasks.spawn(journal.survey())
-    marks, start = await watch.trusted_marks(site), journal.tip.start
-    if silent := [store for store in DURABLE if store not in marks]:
-        raise StoreError(f"{site.name}'s store for {silent[0]} does not answer")
+    trusted, start = await watch.trusted_marks(site), journal.tip.start
+    marks = await stores.marks() | trusted
     ledger = Ledger(max(start, min(marks[store] for store in DURABLE)))
     writes: list[LaggingWrite] = []
 
@@ -46,6 +44,7 @@ async def lagging(site: Site) -> Lagging:
     doubts = [
         not site.knows_every_write(tips) and f"{unsure}, so there may be newer writes",
         any(marks[store] < start for store in DURABLE) and f"{site.name} is being copied in full",
+        any(store not in trusted for store in DURABLE) and f"a store at {site.name} may have lost older writes unseen",
         len(writes) >= _MOST and f"the list ends at {_MOST:,} writes",
     ]
     return Lagging(sorted(writes, key=lambda write: write.version)[:_MOST], "; ".join(d for d in doubts if d))

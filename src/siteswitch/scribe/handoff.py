@@ -21,7 +21,7 @@ from siteswitch.protocol.versions import sequence_of
 from siteswitch.replication import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
-from siteswitch.runtime.tasks import Tasks, together
+from siteswitch.runtime.tasks import Tasks
 from siteswitch.scribe.drain import Drain, clear_the_way
 from siteswitch.scribe.move import Move
 from siteswitch.scribe.settling import settle
@@ -154,9 +154,6 @@ async def _drain_while_writing(site: Site, order: Switch, move: Move, tasks: Tas
         check()
         with contextlib.suppress(*FAULTS):
             looks = await watch.look_at_all(site)
-            if watch.lowest(looks, "rows") is None:  # Its auditors may be down.
-                async with asyncio.timeout(_HEIR_SILENT_S):
-                    await together(watch.admit(site, cell) for cell in site.stores.cells)
             marks = await watch.trusted_marks(site, looks)
             mark = whole_through(marks)
             if mark > best:

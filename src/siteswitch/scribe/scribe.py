@@ -26,6 +26,7 @@ from siteswitch.scribe import handoff
 from siteswitch.scribe.election import elect
 from siteswitch.scribe.move import Move
 from siteswitch.scribe.office import Office
+from siteswitch.scribe.shards import admit_if_unwatched
 from siteswitch.scribe.term import Term
 from siteswitch.scribe.transactions import Sequels
 from siteswitch.site import Site
@@ -61,6 +62,7 @@ class Scribe:
     async def run(self) -> None:
         try:
             self._journal.watch()
+            self._site.tasks.spawn(repeat("standing in for the auditors", partial(admit_if_unwatched, self._site), 0.5))
             await repeat("watching the epoch", self._supervise, 0.05)
         finally:
             self._leave()

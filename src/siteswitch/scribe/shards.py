@@ -27,6 +27,14 @@ def announce(term: Term, call: Announce) -> Version:
     return term.amend_site(call.site, urgent=True, incarnations=incarnations, last_rollback=last_rollback)
 
 
+async def admit_if_unwatched(site: Site) -> None:
+    """At a standby whose auditors are down, a database that has restarted would serve no reads."""
+    state, now_ms = site.journal.state, site.journal.tip.elapsed_ms
+    here = state.sites[site.name]
+    if state.writer != site.name and here.standing == "member" and now_ms - here.reported_ms > 3 * _UNWATCHED_MS:
+        await asyncio.gather(*(watch.admit(site, cell) for cell in site.stores.cells), return_exceptions=True)
+
+
 class Watermarks:
     """Adds up what the auditors say of their own shards."""
 
