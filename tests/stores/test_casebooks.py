@@ -1,0 +1,59 @@
+"""The casebooks of several shards as one."""
+
+import pytest
+from msgspec.structs import replace
+
+from siteswitch.protocol.cases import Audit, Finding, Operation
+from siteswitch.protocol.keys import key_hash
+from siteswitch.stores.base import StoreError
+from siteswitch.stores.casebooks import Casebooks, is_partial, only
+from siteswitch_lab.simulation.stores.casebook import MemoryCasebook
+
+LINES = sorted((Finding("f", ("page", str(n)), 5, "lost", ("rows",)) for n in range(30)), key=lambda line: line.key)
+RUNNING = Operation("one", Audit(), "", 1)
+
+
+def lines_of(cell):
+    return [line for line in LINES if key_hash(line.key) % 3 == cell]
+
+
+class Stoppable(MemoryCasebook):
+    down = False
+
+    def __getattribute__(self, name):
+        if name in ("save", "operation", "operations", "findings", "counts", "changes") and self.down:
+            raise StoreError("down")
+        return super().__getattribute__(name)
+
+
+async def test_findings_that_were_all_in_the_first_shard_move_to_their_cells_before_any_is_read(casebook):
+    await casebook.record(LINES)
+    books = [casebook, MemoryCasebook(), MemoryCasebook()]
+    site = Casebooks(books)
+    with pytest.raises(StoreError, match="yet to be given its findings"):
+        await site.findings(keys=[lines_of(1)[0].key])
+    await Casebooks(books).install()
+    assert [await book.findings() for book in books] == [lines_of(cell) for cell in range(3)]
+    assert (await site.findings(), await site.counts("f")) == (LINES, {("lost", "open"): len(LINES)})
+    assert await site.findings(after=(LINES[3].key, "f"), limit=5) == LINES[4:9]
+    assert await site.operations(9) == []
+
+
+async def test_a_shard_that_is_down_hides_no_operation_and_no_other_cells_findings():
+    site = Casebooks(books := [Stoppable() for _ in range(3)])
+    await site.install()
+    await site.record(LINES)
+    assert await site.save(RUNNING)
+    books[0].down = True
+    assert await site.save(ended := replace(RUNNING, revision=1, outcome="done"))
+    assert await only(site, [1]).findings() == lines_of(1)
+    with pytest.raises(StoreError):
+        await site.counts()
+    cursor, operations, found = await site.changes("", 100)
+    assert (is_partial(cursor), operations, len(found)) == (True, [ended], len(LINES) - len(lines_of(0)))
+
+    books[0].down = False
+    site = Casebooks(books)
+    assert (await site.operation("one"), await site.save(RUNNING)) == (ended, False)
+    assert all(operation.outcome for operation in await site.operations(9, routine=False))
+    assert (await site.changes(cursor, 100))[2] == lines_of(0)
