@@ -7,6 +7,7 @@ from dataclasses import replace
 
 import pytest
 
+from siteswitch.guard.admission import Admission
 from siteswitch.protocol.cases import Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.messages.keepers import Gossip
@@ -185,7 +186,9 @@ async def resend_what_a_restored_database_cannot_vouch_for(world, clients, fault
     await write(clients)
     await asyncio.sleep(1)
     database.armed, change = True, replace(clients.new_put(FILE), idempotent=True)
-    assert (await clients.write(change, "east")).outcome == "unknown"
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Admission, "settle", lambda *_: None)  # Or the scribe would ask before the restore.
+        assert (await clients.write(change, "east")).outcome == "unknown"
     await write(clients)
     await asyncio.sleep(0.5)
     rows.restore(backup)
