@@ -99,11 +99,11 @@ def test_status_counts_what_is_at_risk_and_calls_no_unknown_lag_zero(module_lab,
     wait_for(lambda: module_lab.run("status")[1]["at_risk_keys"] == lag("blobs")["behind_keys"] == 7)
     assert lag("blobs")["behind_seconds"] > 0
     module_lab.unstall("blobs")
-    wait_for(lambda: lag("blobs") == {"behind_keys": 0, "behind_seconds": 0})
+    wait_for(lambda: set(lag("blobs").values()) == {0})
     module_lab.pause("west")
     try:
         east.put("media/at-risk-unseen")
-        wait_for(lambda: all(lag(store) == {"behind_keys": None, "behind_seconds": None} for store in STORES))
+        wait_for(lambda: all(set(lag(store).values()) == {None} for store in STORES))
         assert module_lab.run("status")[1]["at_risk_keys"] != 0
     finally:
         module_lab.resume("west")

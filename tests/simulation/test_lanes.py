@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import re
 from collections import Counter
 from contextlib import contextmanager
 
@@ -10,7 +11,7 @@ from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.messages.keepers import Read
 from siteswitch.replication import backlog, follower
-from siteswitch.stores.base import Busy, StoreError
+from siteswitch.stores.base import Busy, StoreError, Unreadable
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import SITES, Layout
 from siteswitch_lab.simulation.run import run_script
@@ -237,3 +238,50 @@ async def count_what_is_decoded_to_catch_up(world, clients, faults, operator):
 
 def test_lanes_that_are_behind_share_a_reader_too():
     assert run_script(count_what_is_decoded_to_catch_up, Layout(shards=4, slices=2), 0).offences == []
+
+
+async def write_an_unreadable_file_again(world, clients, faults, operator):
+    source = world.storage.sites["east"].bodies["blobs"]
+    world.kill("west-auditor-0")
+    [broken], get = await write(clients, FILES[:1]), source.get
+
+    async def unless_broken(object_):
+        if object_[1] == broken:
+            raise Unreadable("it broke off")
+        return await get(object_)
+
+    source.get = unless_broken
+    world.start("west-auditor-0")
+    await asyncio.sleep(10)
+    assert mark(world, "west", "blobs") < broken
+    assert not world.storage.sites["west"].findings()
+    [again] = await write(clients, FILES[:1])
+    await asyncio.sleep(3)
+    assert mark(world, "west", "blobs") >= again
+
+
+def test_a_file_that_cannot_be_read_is_passed_only_once_a_newer_version_is_whole():
+    assert run_script(write_an_unreadable_file_again, Layout(), 0).offences == []
+
+
+async def watch_a_full_copy(world, clients, faults, operator):
+    faults.loses_data = True
+    last = (await write(clients, [("media", f"File-{number}") for number in range(600)]))[-1]
+    await asyncio.sleep(3)
+    [server] = world.storage.sites["west"].servers["blobs"]
+    server.store.wipe()
+    server.bodies_per_second, began = 20, world.loop.now
+    await asyncio.sleep(15)
+    told = await note(world, "west")
+    keys, seconds = map(int, re.search(r"blobs: (\d+) keys and .* MB to go, about (\d+) s", told).groups())
+    assert 0 <= keys - (600 - len(server.store.objects)) < 60
+    while len(server.store.objects) < 600:
+        await asyncio.sleep(0.1)
+    assert seconds / 2 < world.loop.now - began - 15 < 2 * seconds
+    server.bodies_per_second = 0
+    await asyncio.sleep(10)
+    assert mark(world, "west", "blobs") >= last
+
+
+def test_status_tells_how_much_of_a_full_copy_is_left():
+    assert run_script(watch_a_full_copy, Layout(), 0).offences == []

@@ -19,10 +19,12 @@ from siteswitch.protocol import quorum
 from siteswitch.protocol.cases import Operation, SiteStatus, Status, StoreLag
 from siteswitch.protocol.journal import DURABLE, STORES, Intent, Lane, State, Store, whole_through
 from siteswitch.protocol.ledger import Ledger
+from siteswitch.protocol.messages.transfers import Copied, Left
 from siteswitch.protocol.readiness import Verdict, sentences
 from siteswitch.protocol.tips import newest
 from siteswitch.protocol.versions import Version, sequence_of
 from siteswitch.replication import watch
+from siteswitch.replication.progress import in_words, what_is_left
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import repeat
@@ -101,6 +103,7 @@ class Observer:
         """What each site's adopted tables and buckets were last known to lack."""
         self._troubles: dict[str, str] = {}
         """Why a watermark of each site stands still."""
+        self._left: dict[str, dict[Copied, Left]] = {}
         self._lost_track: dict[str, set[Store]] = {}
         """Each site's stores that have lost a part, as far as their databases last said."""
         self._own_marks: tuple[float, dict[Lane, Version]] = (-_SILENT_S, {})
@@ -123,6 +126,7 @@ class Observer:
             with contextlib.suppress(*FAULTS):
                 looks = await together(watch.look(self._site, cell) for cell in self._site.stores_of(name).cells)
                 self._lost_track[name] = {store for cell in looks for store in cell if cell[store].lost_track}
+        self._left[name] = await what_is_left(self._site, name) if self._colleagues.reachable(name) else {}
         stuck = self._colleagues.reachable(name) and any(self.stuck(name, store) for store in STORES)
         self._troubles[name] = await why_stuck(self._site, name) if stuck else ""
 
@@ -252,7 +256,15 @@ class Observer:
                 else:
                     result.note = f"its first copy of {store} is not finished"
         if result.state not in ("unreachable", "fenced"):
-            result.note = "; ".join(filter(None, (result.note, self._troubles.get(name))))
+            notes = [result.note, self._troubles.get(name)]
+            for store, left in self._left.get(name, {}).items():
+                if (lag := result.stores[store]).behind_keys == 0:
+                    lag.behind_bytes = lag.seconds_left = 0
+                else:
+                    lag.behind_bytes = None if left.uncounted else left.bytes
+                    lag.seconds_left = left.seconds and round(left.seconds, 1)
+                    notes.append(in_words(store, left))
+            result.note = "; ".join(filter(None, notes))
         if flaw := self._flaws.get(name):
             result.stores["rows"], result.stores["blobs"], result.note = StoreLag(), StoreLag(), flaw
         return result

@@ -178,6 +178,10 @@ class Operation(Struct):
 class StoreLag(Struct):
     behind_keys: int | None = None
     behind_seconds: float | None = None
+    behind_bytes: int | None = None
+    """As the site's auditors last counted, before compression."""
+    seconds_left: float | None = None
+    """How long that takes at the rate of the last seconds."""
 
 
 class SiteStatus(Struct):

@@ -14,10 +14,11 @@ from contextlib import aclosing
 from dataclasses import dataclass
 
 from siteswitch.protocol.journal import Intent
-from siteswitch.protocol.messages.transfers import Copied, Left, Wanted
+from siteswitch.protocol.messages.transfers import Copied, Wanted
 from siteswitch.protocol.versions import Version, show
-from siteswitch.replication.bodies import record_dangling, uncollected
+from siteswitch.replication.bodies import is_superseded, record_dangling, uncollected
 from siteswitch.replication.prefetch import Prefetch
+from siteswitch.replication.progress import Tally
 from siteswitch.replication.rendering import Rendering, is_rendered_here
 from siteswitch.replication.rows import settle_absent_rows
 from siteswitch.replication.source import Source, peer_source
@@ -43,8 +44,9 @@ _NEWEST = 8
 _SHRINKING = 4
 """After each failure a write is tried in a group so many times smaller, until it fails alone."""
 _MOST_REST_S = 1.0
+_HOPELESS = 8
+"""After so many failures, a newer body that is whole here stands in for one."""
 _OLD_S = 2.0
-_RATE_S = 2.0
 
 
 @dataclass(slots=True)
@@ -80,10 +82,9 @@ class Backlog:
         self._queue: deque[_Write] = deque()
         self._failed: list[_Write] = []
         self._copying: set[Version] = set()
-        self._bytes = 0
+        self.tally = Tally()
         self._page = _PAGE[store] // _SHRINKING
         """How many are looked for at once. It doubles after a success."""
-        self._done: deque[tuple[float, int, int]] = deque()
         self._breaker = Breaker(poll_s or 0.05, _MOST_REST_S)
         self._added = Signal()
         self.changed = Signal()
@@ -99,7 +100,7 @@ class Backlog:
             ours = self._store == "rows" or (intent.body and intent.body.store == self._store)
             if ours and intent.version not in self._writes:
                 self._writes[intent.version] = write = _Write(intent, self._wanted(intent).size, made_at)
-                self._bytes += write.size
+                self.tally.add(1, write.size)
                 self._queue.append(write)
                 heapq.heappush(self._versions, intent.version)
         self._added.notify()
@@ -137,11 +138,6 @@ class Backlog:
             return "nothing"
         (kind, name), more = self._writes[oldest].intent.key, len(self._writes) - 1
         return f"{kind} {name!r} at {show(oldest)}" + (f" and {more:,} more" if more else "")
-
-    def left(self) -> Left:
-        lately = [done for done in self._done if done[0] > clock.now() - _RATE_S]
-        keys_per_s, bytes_per_s = (sum(done[part] for done in lately) / _RATE_S for part in (1, 2))
-        return Left(len(self._writes), self._bytes, keys_per_s, bytes_per_s)
 
     async def run(self) -> None:
         """Until it is cancelled. If it ends otherwise, running it again takes up all that is not done."""
@@ -260,6 +256,10 @@ class Backlog:
         found = await flaws(self._cell.bodies[self._store], intents)
         flawed = [intent for intent in intents if intent.version in found]
         needed = await uncollected(site, flawed if old else await undeleted(site.stores, flawed))
+        # A body that cannot be had would hold the watermark for good. Writing its key again must be a way out.
+        for intent in [i for i in needed if (write := self._writes.get(i.version)) and write.failures >= _HOPELESS]:
+            if await is_superseded(site.stores, intent):
+                needed.remove(intent)
         return {i.version for i in intents} - found.keys(), {i.version: found[i.version] != "absent" for i in needed}
 
     def _to_copy(self, writes: list[_Write], missing: dict[Version, bool], tasks: Tasks) -> list[Wanted]:
@@ -312,12 +312,8 @@ class Backlog:
         oldest = self.oldest
         done = [write for version in versions if (write := self._writes.pop(version, None))]
         if done:
-            now, size = clock.now(), sum(write.size for write in done)
             self._copying.difference_update(write.intent.version for write in done)
-            self._bytes -= size
-            self._done.append((now, len(done), size))
-            while self._done[0][0] < now - _RATE_S:
-                self._done.popleft()
+            self.tally.finish(len(done), sum(write.size for write in done))
             self.failure = self.failure if oldest in self._writes else ""
             self.changed.notify()
         return [write.intent for write in done]

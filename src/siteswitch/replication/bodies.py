@@ -15,7 +15,7 @@ from siteswitch.stores.base import Garbage, Rows
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.damage import record_damage
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.wholeness import Flaw, flaws
+from siteswitch.stores.wholeness import Flaw, flaws, is_whole
 
 
 def body_size(write: Intent | Revision | Head | None) -> int:
@@ -39,6 +39,12 @@ async def uncollected(site: Site, intents: Sequence[Intent]) -> list[Intent]:
     old = [intent for intent in intents if intent.version <= published]
     gone = set().union(*await site.stores.by_shard(old, lambda intent: intent.key, collected))
     return [intent for intent in intents if intent.version not in gone]
+
+
+async def is_superseded(stores: Stores, intent: Intent) -> bool:
+    """By a newer version that is whole there."""
+    head = (await stores.heads([intent.key])).get(intent.key)
+    return bool(head and head.version > intent.version and await is_whole(stores, (head.key, head.version), head.body))
 
 
 async def missing_bodies(stores: Stores, store: BodyStore, intents: Sequence[Intent]) -> list[Intent]:

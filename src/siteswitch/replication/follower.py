@@ -25,6 +25,7 @@ from siteswitch.protocol.messages.transfers import Left
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version, epoch_of, sequence_of, show
 from siteswitch.replication import watch
 from siteswitch.replication.backlog import Backlog, Backlogs
+from siteswitch.replication.progress import Tally
 from siteswitch.replication.stream import OVERDUE_S
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
 from siteswitch.replication.transactions import apply_transactions
@@ -45,8 +46,8 @@ _MOST_REST_S = 1.0
 _REREAD_S = 10.0
 
 
-FullCopy = Callable[[Site, Lane, int, int], Awaitable[None]]
-"""Of one lane, shard and slice."""
+FullCopy = Callable[[Site, Lane, int, Tally], Awaitable[None]]
+"""Of one lane and shard."""
 
 
 class Follower:
@@ -59,6 +60,8 @@ class Follower:
         self._through: Version = 0
         """Every write up to here is done, or in the backlog."""
         self._backlog: Backlog | None = None
+        self._copied: Tally | None = None
+        """Of the full copy that is under way."""
         self._rest_s = 0.0
         self.copies_from = 0.0
         """Until this moment a switch does the copying."""
@@ -79,9 +82,11 @@ class Follower:
 
     def left(self) -> Left | None:
         """What it has yet to read is taken to be like what it has."""
-        if (backlog := self._backlog) is None:
+        if self.lane in ("tombstones", "cache"):
             return None
-        left, last = backlog.left(), sequence_of(self._site.journal.tip.safe)
+        if (backlog := self._backlog) is None:
+            return self._copied.left() if self._copied else None
+        left, last = backlog.tally.left(), sequence_of(self._site.journal.tip.safe)
         if left.keys < self._most_waiting:
             return left
         times = (last - sequence_of(self._mark)) / max(1, sequence_of(self._through) - sequence_of(self._mark))
@@ -112,7 +117,11 @@ class Follower:
                     self._collected = self._mark, clock.now()
             self._doing = "making or waiting for a full copy"
             if self._slice == 0 or (await rows.marks())[lane][0] >= site.journal.tip.start:
-                await self._full_copy(site, lane, self._shard, self._slice)
+                self._copied = Tally(counted=False)
+                try:
+                    await self._full_copy(site, lane, self._shard, self._copied)
+                finally:
+                    self._copied = None
         except FAULTS as error:
             self._failure, self._rest_s = str(error) or repr(error), min(2 * self._rest_s + PACE_S, _MOST_REST_S)
             raise
@@ -185,7 +194,7 @@ class Follower:
         state, peer = self._site.journal.state, self._site.peer_name
         if self.lane != "rows" or self._slice or state.writer != peer or backlog.missing_s < OVERDUE_S["rows"]:
             return False
-        return len(backlog) > _DROP_KEYS or backlog.left().bytes > _DROP_BYTES
+        return len(backlog) > _DROP_KEYS or backlog.tally.left().bytes > _DROP_BYTES
 
     def _concerns(self, batch: Batch, began: Version) -> list[Intent]:
         if self.lane == "rows":

@@ -6,6 +6,7 @@ the source lacks is left alone. What a body store lists is not sent again, so a 
 
 import logging
 from collections.abc import AsyncIterator
+from functools import partial
 
 from siteswitch.config import BodyStore
 from siteswitch.network.calls import Unreachable
@@ -16,6 +17,8 @@ from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import ORIGIN, Version
 from siteswitch.replication import watch
+from siteswitch.replication.bodies import body_size
+from siteswitch.replication.progress import Tally
 from siteswitch.replication.transfer import Wanted
 from siteswitch.runtime.limiter import Priority
 from siteswitch.scrub.bodies import Damage, compare_names, unlisted
@@ -33,14 +36,14 @@ log = logging.getLogger(__name__)
 _PAGE = 5_000
 
 
-async def full_copy(site: Site, lane: Lane, shard: int, _slice: int) -> None:
+async def full_copy(site: Site, lane: Lane, shard: int, tally: Tally) -> None:
     cell, start = site.stores.cells[shard], site.journal.tip.start
     record = await cell.rows.record()
     if min(record.marks[lane]) >= start:
         return
     if lane == "rows" or (lane == "tombstones" and min(record.marks["rows"]) >= start):
         incarnation = await watch.begin_copy(cell, "rows")
-        await watch.finish_copy(cell, "rows", incarnation, await _copy_rows(site, cell))
+        await watch.finish_copy(cell, "rows", incarnation, await _copy_rows(site, cell, tally))
         return
     mark = record.mark("rows")
     if lane == "tombstones" or mark < max(start, site.journal.state.sites[site.name].required.get(lane, 0)):
@@ -51,11 +54,11 @@ async def full_copy(site: Site, lane: Lane, shard: int, _slice: int) -> None:
             await site.journal.amend(Distrust(site.name, cache_name(index)))
     elif lane in cell.bodies:
         log.warning("checking all of shard %d's %s", shard, lane)
-        await _copy_bodies(site, cell, lane, mark)
+        await _copy_bodies(site, cell, lane, mark, tally)
     await watch.finish_copy(cell, lane, incarnation, mark)
 
 
-async def _copy_bodies(site: Site, cell: Cell, store: BodyStore, through: Version) -> None:
+async def _copy_bodies(site: Site, cell: Cell, store: BodyStore, through: Version, tally: Tally) -> None:
     if site.journal.state.failover:
         raise Unsettled("a failover is under way")
     job = Job(site, cell.at(Priority.RECOVERY), operation_in_force(site), through, site.journal.tip.last)
@@ -68,8 +71,19 @@ async def _copy_bodies(site: Site, cell: Cell, store: BodyStore, through: Versio
         if failed := (await mend(job, damage)).failed:
             raise Unreachable(f"{len(failed)} bodies, such as that of {failed[0].key!r}, could not be copied")
 
-    if can_fetch(job) and await fetch(job, wanted()):
-        job.listed_after = max(site.journal.tip.last, job.listed_after + 1)
+    async def count() -> None:
+        """The copy's own walk goes only as fast as the link, so a second one runs ahead to tell how much is left."""
+        async for heads in unlisted(job, store):
+            tally.add(len(heads), sum(map(body_size, heads)))
+        tally.counted = True
+
+    if can_fetch(job):
+        counting = site.tasks.spawn(count())
+        try:
+            if await fetch(job, wanted(), partial(_note, tally)):
+                job.listed_after = max(site.journal.tip.last, job.listed_after + 1)
+        finally:
+            counting.cancel()
     # What is left is corrupt, lies beneath a removal in the content store, or is at neither site.
     async for _ in compare_names(job, store, "", mend_all):
         pass
@@ -78,7 +92,11 @@ async def _copy_bodies(site: Site, cell: Cell, store: BodyStore, through: Versio
         await begin(site.stores.rows[index], "strays", store)
 
 
-async def _copy_rows(site: Site, cell: Cell) -> Version:
+def _note(tally: Tally, copied: list[Wanted]) -> None:
+    tally.finish(len(copied), sum(item.size for item in copied))
+
+
+async def _copy_rows(site: Site, cell: Cell, tally: Tally) -> Version:
     state, rows, source = site.journal.state, cell.rows, site.peer.cells[cell.index].rows
     mark = (await source.record()).mark("rows")
     if mark < ORIGIN and not state.intents and site.name == site.config.first_writer:
@@ -103,7 +121,7 @@ async def _copy_rows(site: Site, cell: Cell) -> Version:
             await rows.copy_in(await _decided(source, set(page).difference(heads), mark))
             yield [Wanted.row(head) for head in heads if not head.deleted]
 
-    await fetch(Job(site, cell, DAMAGE, mark), wanted())
+    await fetch(Job(site, cell, DAMAGE, mark), wanted(), partial(_note, tally))
     return mark
 
 

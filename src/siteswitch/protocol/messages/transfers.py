@@ -58,13 +58,19 @@ class Left(Struct, frozen=True):
     """Before compression. A row counts for as much as its content does."""
     keys_per_s: float = 0
     bytes_per_s: float = 0
+    uncounted: int = 0
+    """How many full copies do not know their size, so that the above is too little."""
+    done: int = 0
+    """Keys since the work began."""
 
     def __add__(self, other: "Left") -> "Left":
         return Left(*map(operator.add, astuple(self), astuple(other)))
 
     @property
     def seconds(self) -> float | None:
-        """How long this much takes at that rate. None if nothing moves."""
+        """How long this much takes at that rate. None if nothing moves, or the amount is not known."""
+        if self.uncounted:
+            return None
         if not self.keys_per_s:
             return None if self.keys else 0
         return max(self.keys / self.keys_per_s, self.bytes / self.bytes_per_s if self.bytes_per_s else 0)
