@@ -24,6 +24,20 @@ satisfies. A committed one would leave a key or a tombstone among the applicatio
 The insert that it skips is covered by the trial that rolls its row back. Each auditor makes these writes for its own cells, with a guard of its own. The
 application's guards were the other choice, but 240 of them trying 40 cells is 19,200 writes just as the site opens.
 
+## Who owns a store
+
+A store's record is worth little unless two deployments with the same site names differ in it.
+
+| The deployment's id | Against it |
+| --- | --- |
+| A name in the configuration | It is copied with the file, which is how staging comes to point at production. Files of 0.3.0 have none. |
+| The certificate authority's key | Replacing the authority would lock a deployment out of its own stores. Two deployments may share one. |
+| **Random, in the journal's state** (chosen) | A process must ask a keeper once. Keepers that start empty must learn it again. |
+
+They learn it from the writer's own databases and from no other store. Otherwise a new deployment would take on the id of the one whose bucket it
+was given by mistake. Each adapter compares the record before its first call, so no caller can forget to. While no keeper can tell the id, only the site and
+the shards are compared, and again at every call: refusing then would keep `check` and a restore from their stores.
+
 ## Departures from the design
 
 - A failover is still refused if the site has never had a whole copy of the rows. It would seal a writer that may be alive, and could then serve nothing.

@@ -69,6 +69,8 @@ class ScriptedDesk:
     async def status(self):
         return self.now
 
+    brief_status = status
+
     async def start(self, id_, order, who, *, only_copy):
         self.only_copies.append(only_copy)
         return self.operations.setdefault(id_, Operation(id_, order, who, time.time(), steps=[Step("drain", 1, 5, 10)]))

@@ -46,11 +46,12 @@ def test_only_a_verified_store_that_answers_with_its_own_mark_passes():
 
 def test_data_that_is_newer_than_the_journal_is_named_at_either_site():
     state = State("east", "s", ("east", "west"), pack(1, 1), "first", {"east": SiteState(), "west": SiteState()})
-    assert [readiness.of_fence(site, state, 1, site == "east") for site in state.sites] == ["", ""]
+    assert [readiness.of_fence(site, 0, state, 1, site == "east") for site in state.sites] == ["", ""]
     assert all(
-        "data of epoch 26, but the journal is at epoch 1" in readiness.of_fence(s, state, 26, True) for s in state.sites
+        "data of epoch 26, but the journal is at epoch 1" in readiness.of_fence(s, 0, state, 26, True)
+        for s in state.sites
     )
-    assert "has not been opened" in readiness.of_fence("east", state, 1, False)
+    assert "has not been opened" in readiness.of_fence("east", 0, state, 1, False)
 
 
 def test_many_guards_with_one_fault_make_one_sentence_and_a_dead_node_is_not_their_fault():

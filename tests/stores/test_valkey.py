@@ -87,6 +87,8 @@ async def test_a_node_that_restarts_from_its_file_serves_nothing_that_was_evicte
         (["--cluster-enabled", "yes"], "8.8", "cluster mode"),
         (["--user", "default", "on", "nopass", "~*", "+@all", "-@scripting"], "8.8", "run scripts"),
         (["--user", "default", "on", "nopass", "~*", "+@all", "-@write"], "8.8", "write every key"),
+        (["--user", "default", "on", "nopass", "~*", "+@all", "-flushdb"], "8.8", "denies FLUSHDB"),
+        (["--rename-command", "FLUSHDB", "FORGET"], "8.8", "denies FLUSHDB"),
         (["--replicaof", "127.0.0.1", "0"], "8.8", "only primaries"),
         ([], "6.2", "Redis 7"),
     ],

@@ -31,7 +31,8 @@ async def session(call: Call, _: Input) -> Session:
 @routes.get("/api/status")
 async def status(call: Call, _: Input) -> views.Status:
     """Who writes, how far each store trails, and what a failover would lose now."""
-    return views.Status.of(await call.desk.status(), call.desk.site)
+    brief = call.request.headers.get("Prefer") == "return=minimal"
+    return views.Status.of(await (call.desk.brief_status() if brief else call.desk.status()), call.desk.site)
 
 
 @routes.get("/api/lagging")

@@ -29,6 +29,7 @@ from siteswitch.runtime.retry import repeat
 from siteswitch.scrub.copy import full_copy
 from siteswitch.scrub.scrubber import Scrubber
 from siteswitch.site import Site
+from siteswitch.site.ownership import claim_stores
 
 log = logging.getLogger(__name__)
 _SILENT_S = 1.5
@@ -67,6 +68,7 @@ def _duties(site: Site, lanes: list[Follower], scrubber: Scrubber) -> list[_Duty
         *(_Duty(f"watching rows {cell.index}", partial(publisher.watch, cell), 0.1) for cell in site.stores.cells),
         _Duty("publishing the floor", publisher.watch_caches, 0.1),
         _Duty("installing the schema", partial(upkeep.install, site), 2, while_fenced=True),
+        _Duty("recording the stores' owner", partial(claim_stores, site), 2, while_fenced=True),
         _Duty("sharing the sealing keys", partial(share_keys, site), 2),
         _Duty("closing the fence", partial(upkeep.close_fence, site), 0.5, while_fenced=True),
         *(

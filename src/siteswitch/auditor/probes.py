@@ -23,6 +23,7 @@ from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.latest import Latest
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
+from siteswitch.site.ownership import expect_owners
 from siteswitch.site.trials import LIMIT_S, Part, attempt, parts_of, try_read, try_write
 from siteswitch.stores.connect import SiteStores
 from siteswitch.stores.sharded import Stores
@@ -51,7 +52,9 @@ class Prober:
         parts = [self._parts[name] for name in call.stores if name in self._parts]
         fresh = self._reconnect() if self._reconnect and call.depth in ("switch", "check") else None
         try:
-            stores = Stores(fresh) if fresh else self._stores
+            stores = self._stores
+            if fresh:
+                expect_owners(self._site, self._of, stores := Stores(fresh))
             found = await together(self._probe(part, call.depth, stores) for part in parts)
         finally:
             if fresh:

@@ -211,6 +211,9 @@ class Controller:
 
     # Looking.
 
+    async def brief_status(self) -> Status:
+        return await self._observer.brief()
+
     async def status(self) -> Status:
         status = await self._observer.status()
         running = [run for run in self._runs.values() if run.claimed and run.operation.outcome is None]

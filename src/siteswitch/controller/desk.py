@@ -17,6 +17,9 @@ class Desk(Protocol):
 
     async def status(self) -> Status: ...
 
+    async def brief_status(self) -> Status:
+        """Only the epoch, the writer, the sites' states and the places that answer."""
+
     async def start(self, id_: str, order: AnyOrder, who: str, *, only_copy: bool) -> Operation:
         """Begin an operation, at whichever site must run it, and return at once. Repeating an id starts nothing.
 

@@ -186,6 +186,8 @@ class State(Struct, frozen=True):
     """How many there have ever been."""
     voids: tuple[tuple[Version, Version], ...] = ()
     """Open ranges of versions that a site may have used alone, unknown to the failover that followed."""
+    deployment: str = ""
+    """A random id, which each store records too. See `owners`."""
 
     @property
     def epoch(self) -> int:

@@ -126,13 +126,15 @@ def of_journal(site: str, state: State | None, places: quorum.Places, tips: Tips
         yield outage(f"{site} has not rejoined since the last failover.", f"Run `rejoin --site {site}` first.")
 
 
-def of_fence(site: str, state: State, epoch: int, writable: bool) -> str:
+def of_fence(site: str, shard: int, state: State, epoch: int, writable: bool) -> str:
     """Why a database whose fence stands there takes no commit in the journal's epoch, if it takes none."""
     if epoch > state.epoch:
         return (
             f"it holds data of epoch {epoch}, but the journal is at epoch {state.epoch}, "
-            "as when the keepers have lost their disks. See the runbook on restoring both sites"
+            'as when the keepers have lost their disks. See "Both sites from backups" in the runbook'
         )
+    if site == state.writer and state.promoted and not state.is_promoted(shard):
+        return "it was down during the failover, and has yet to be promoted"
     if site == state.writer and state.promoted and not (writable and epoch == state.epoch):
         return f"its fence has not been opened for epoch {state.epoch}"
     return ""

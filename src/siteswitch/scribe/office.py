@@ -32,6 +32,7 @@ from siteswitch.scribe.shards import Watermarks, announce
 from siteswitch.scribe.term import Deposed, Term
 from siteswitch.scribe.transactions import carry_on
 from siteswitch.site import Site
+from siteswitch.site.ownership import deployment_id
 
 _SAFE_WAIT_S = 2.0
 _MAX_OPEN = 50_000
@@ -65,6 +66,8 @@ class Office:
     async def _serve(self, failed_caches: set[str]) -> None:
         site, term = self._site, self.term
         taking_up = term.tasks.spawn(persist(lambda: take_up(site, term), math.inf))
+        if not term.state.deployment:
+            term.tasks.spawn(persist(self._name_deployment, math.inf))
         await self.promotions.open_writes()
         await pass_over_caches(site, term, failed_caches)
         for shard in range(len(site.stores.rows)):
@@ -74,6 +77,10 @@ class Office:
         self._changed.notify()
         await taking_up
         await repeat("settling abandoned intents", self._settle_abandoned, 0.25)
+
+    async def _name_deployment(self) -> None:
+        if (deployment := await deployment_id(self._site)) and not (self.yielded or self.term.ended):
+            self.term.amend(deployment=deployment)
 
     def _open_fence(self, shard: int) -> None:
         async def attempt() -> None:

@@ -6,16 +6,18 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from siteswitch.config import ConfigError
+from siteswitch.protocol import readiness
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import SiteState, State, Store
 from siteswitch.protocol.keys import Key
+from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.stores.base import Rows, StoreError
 from siteswitch.stores.sharded import Stores
 
 LIMIT_S = 5.0
 """As long as a guard waits for a commit."""
-_FENCE_S = 4.0
+_FENCE_S = 3.0
 
 
 @dataclass(frozen=True)
@@ -75,19 +77,18 @@ async def try_write(stores: Stores, part: Part, name: str, site: str, state: Cal
     """A site serves without its cache, so that is not tried."""
     if part.store == "rows":
         await (rows := stores.rows[part.indexes[0]]).try_write()
-        await _expect_open(rows, site, state)
+        await _expect_fence(rows, part.indexes[0], site, state)
     elif part.store != "cache":
         await stores.cells[part.indexes[0]].bodies[part.store].try_write(name)
 
 
-async def _expect_open(rows: Rows, site: str, state: Callable[[], State | None]) -> None:
-    """The writer's fence is closed for a moment at each new epoch, which is no problem."""
-    for _ in range(int(_FENCE_S * 10)):
-        known = state()
-        if (
-            not (known and known.writer == site and known.promoted and not known.waiting)
-            or (extent := await rows.extent()).writable
-        ):
+async def _expect_fence(rows: Rows, shard: int, site: str, state: Callable[[], State | None]) -> None:
+    """The fence and the journal disagree for a moment at each new epoch, which is no problem."""
+    deadline = clock.now() + _FENCE_S
+    while known := state():
+        extent = await rows.extent()
+        if not (fault := readiness.of_fence(site, shard, known, extent.epoch, extent.writable)):
             return
+        if clock.now() > deadline:
+            raise StoreError(fault)
         await asyncio.sleep(0.1)
-    raise StoreError(f"its fence is still closed, at epoch {extent.epoch}")

@@ -7,6 +7,7 @@ from siteswitch.config import Config, ConfigError
 from siteswitch.config.exposure import exposures
 from siteswitch.network.caller import TlsNetwork
 from siteswitch.site import Site
+from siteswitch.site.ownership import expect_owners
 from siteswitch.stores.connect import connect
 
 
@@ -17,6 +18,8 @@ async def open_site(config: Config, name: str) -> AsyncIterator[Site]:
     network, own = TlsNetwork(config), connect(config.site(name))
     peer = connect(config.places[config.peer_of(name)], far=True)
     site = Site.assemble(config, name, network, own, peer)
+    expect_owners(site, name, site.stores)
+    expect_owners(site, site.peer_name, site.peer)
     async with AsyncExitStack() as stack:
         for part in (network, own, peer):
             stack.push_async_callback(part.close)

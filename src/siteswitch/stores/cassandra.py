@@ -38,6 +38,7 @@ from siteswitch.stores.cassandra_checks import GRACE_S, has_neighbours
 from siteswitch.stores.cassandra_timestamps import PLAIN, removal_above
 from siteswitch.stores.endpoints import DEADLINE_SECONDS, Connection, Endpoints
 from siteswitch.stores.object_names import name_of, object_of
+from siteswitch.stores.ownership import Ownership
 
 _PART_BYTES = 256 << 10
 _PARTS_AT_ONCE = 8
@@ -55,6 +56,7 @@ _BUSY = (CassErrorServerOverloaded, CassErrorServerReadTimeout, CassErrorServerW
 
 TABLES = {
     "bodies_v1": "name text, part int, parts int, bytes blob, PRIMARY KEY (name, part)",
+    "owners_v1": "datacenter text PRIMARY KEY, owner text",
     "beacons_v1": "datacenter text PRIMARY KEY, version bigint",
 }
 
@@ -192,6 +194,8 @@ class CassandraBodies:
         self._name = f"keyspace {config.keyspace} in {config.datacenter}"
         self._hosts = [_Host(address, config, consistency) for address in config.hosts]
         self._nodes = Endpoints(self._name, self._hosts, (CassException, OSError, StoreError))
+        removal = f"run `TRUNCATE {config.keyspace}.owners_v1`"
+        self.ownership = Ownership(self._name, removal)
         # A request costs far more than the page that it brings, so the gets of one turn of the event loop share one.
         self._gets = Batcher(Tasks(), self._first_parts, at_once=1_000, size=_GETS_PER_READ)
         from_one = partial(self._first_parts, consistency=acsylla.Consistency.LOCAL_ONE)
@@ -294,6 +298,23 @@ class CassandraBodies:
         query = "UPDATE {keyspace}.beacons_v1 USING TIMESTAMP ? SET version = ? WHERE datacenter = ?"
         await self._execute(query, timestamp, version, self._config.datacenter + name)
 
+    async def owner(self) -> str:
+        async def read(host: _Host) -> str:
+            query = "SELECT id FROM system_schema.tables WHERE keyspace_name = ? AND table_name = 'owners_v1'"
+            if not await host.execute(query, [self._config.keyspace]):
+                return ""
+            rows = await host.execute(
+                "SELECT owner FROM {keyspace}.owners_v1 WHERE datacenter = ?", [self._config.datacenter]
+            )
+            return str(rows[0][0]) if rows else ""
+
+        return await self._nodes.call(read)
+
+    async def set_owner(self, record: str) -> None:
+        await self._execute(
+            "UPDATE {keyspace}.owners_v1 SET owner = ? WHERE datacenter = ?", record, self._config.datacenter
+        )
+
     async def close(self) -> None:
         await asyncio.gather(*(host.close() for host in self._hosts))
 
@@ -301,6 +322,7 @@ class CassandraBodies:
         self, query: str, *values: Any, sent_bytes: int = 0, consistency: Any = None
     ) -> list[tuple[Any, ...]]:
         try:
+            await self.ownership.vet(self.owner)
             return await self._nodes.call(lambda host: host.execute(query, values, consistency), sent_bytes)
         except StoreError as error:
             if isinstance(error.__cause__, _BUSY):

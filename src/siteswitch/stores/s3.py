@@ -24,10 +24,12 @@ from siteswitch.stores import s3_checks, s3_listing
 from siteswitch.stores.base import Busy, ObjectId, StoreError, Unreadable
 from siteswitch.stores.endpoints import Endpoints, failed
 from siteswitch.stores.object_names import name_of, object_of
+from siteswitch.stores.ownership import Ownership
 
 Answer = TypeVar("Answer")
 
 _BEACON = s3_checks.RESERVED
+_OWNER = f"{_BEACON}-owner"
 _TRIAL_BYTES = 4096
 """Garage keeps a smaller object with its metadata, which may be on another disk."""
 _PART_BYTES = 8 << 20
@@ -94,6 +96,7 @@ class S3Bodies:
     def __init__(self, config: BlobsConfig) -> None:
         self._config = config
         self._name = f"bucket {config.bucket}"
+        self.ownership = Ownership(self._name, f"remove its object {_OWNER}")
         self._large_digests = asyncio.Semaphore(_LARGE_READS_AT_ONCE)
 
     @cached_property
@@ -210,11 +213,22 @@ class S3Bodies:
     async def set_beacon(self, version: Version, name: str = "") -> None:
         await self._write(_BEACON + name, Payload(b"%d" % version))
 
+    async def owner(self) -> str:
+        async def read(store: S3Store) -> str:
+            response = await _open(store, _OWNER)
+            return bytes(await response.bytes_async()).decode(errors="replace") if response else ""
+
+        return await _patiently(partial(self._nodes.call, read))
+
+    async def set_owner(self, record: str) -> None:
+        await self._write(_OWNER, Payload(record.encode()))
+
     async def close(self) -> None:
         if nodes := self.__dict__.pop("_nodes", None):
             await nodes.close()
 
     async def _call(self, request: Callable[[S3Store], Awaitable[Answer]], sent_bytes: int = 0) -> Answer:
+        await self.ownership.vet(self.owner)
         return await _patiently(partial(self._nodes.call, request, sent_bytes))
 
     async def _write(self, name: str, payload: Payload, headers: dict[str, str] | None = None) -> None:
@@ -234,6 +248,7 @@ class S3Bodies:
                 max_concurrency=_PARTS_AT_ONCE,
             )
 
+        await self.ownership.vet(self.owner)
         await _patiently(partial(self._nodes.call_unbroken, write, lambda store: _open(store, _BEACON), payload.size))
 
     async def _read(self, name: str) -> bytes | AsyncIterator[bytes] | None:

@@ -21,6 +21,7 @@ from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import batches
 from siteswitch.stores.base import ObjectId, StoreError
 from siteswitch.stores.endpoints import Connection, failed
+from siteswitch.stores.ownership import Ownership
 from siteswitch.stores.valkey_pipeline import Pipeline
 
 _TIMEOUT_SECONDS = 0.45
@@ -36,6 +37,7 @@ _SHARED = "INUSE"
 _MARK = b"v1:mark"
 _RUN = b"v1:run"
 _PLACE = b"v1:place"
+_OWNER = b"v1:owner"
 
 _TICKETS = f"""
 local tickets = {{}}
@@ -109,9 +111,14 @@ if mark < ARGV[2] then redis.call('SET', KEYS[1], ARGV[2]) end
 return 1
 """
 
+# With an option that it does not know, the command is refused as bad syntax only if it exists and is allowed.
+_MAY_FLUSH = "return string.find(redis.pcall('FLUSHDB', 'NEVER').err, 'syntax') and 1 or 0"
+
 _RESET = f"""
 {_UNSHARED}
+local owner = redis.call('GET', KEYS[4])
 redis.call('FLUSHDB', 'ASYNC')
+if owner then redis.call('SET', KEYS[4], owner) end
 redis.call('MSET', KEYS[1], ARGV[1], KEYS[2], ARGV[2], KEYS[3], {_THIS_RUN})
 """
 
@@ -144,6 +151,7 @@ class ValkeyCache:
         self._config = config
         self._timeout_s = _FAR_TIMEOUT_SECONDS if far else _TIMEOUT_SECONDS
         self._name = f"cache {address}"
+        self.ownership = Ownership(self._name, f"empty its database {config.database}")
         self._place = b"%d of %d" % (config.nodes.index(address) + 1, len(config.nodes))
         self._place += b" by shard" if config.by_shard else b""
         self._connection = Connection(lambda: Pipeline.open(config, address), Pipeline.close)
@@ -172,6 +180,9 @@ class ValkeyCache:
             await self._run(_UNSHARED, [], [])
             if not found:
                 await self.evict([(("", "check"), 0)])
+            if not found and not await self._run(_MAY_FLUSH, [], []):
+                problem = "It denies FLUSHDB, so after a restart or a gap it can never be trusted again."
+                found.append((problem, "Let the default user run FLUSHDB, under that name."))
         except StoreError as error:
             if _SHARED in str(error):
                 problem = f"Its database {self._config.database} holds keys of another program, so it is not used."
@@ -226,7 +237,14 @@ class ValkeyCache:
         return bool(await self._run(_ADVANCE, [_MARK, _RUN, _PLACE], [_stamp(since), _stamp(to), self._place]))
 
     async def reset(self, mark: Version) -> None:
-        await self._run(_RESET, [_MARK, _PLACE, _RUN], [_stamp(mark), self._place])
+        await self._run(_RESET, [_MARK, _PLACE, _RUN, _OWNER], [_stamp(mark), self._place])
+
+    async def owner(self) -> str:
+        record: bytes | None = await self._send(lambda node: node.call("GET", _OWNER))
+        return (record or b"").decode(errors="replace")
+
+    async def set_owner(self, record: str) -> None:
+        await self._run(f"{_UNSHARED} redis.call('SET', KEYS[1], ARGV[1], 'NX')", [_OWNER], [record.encode()])
 
     async def close(self) -> None:
         await self._connection.close()
@@ -247,6 +265,10 @@ class ValkeyCache:
         return await self._call(lambda node: node.call(b"EVAL", script, len(keys), *keys, *arguments))
 
     async def _call(self, request: Callable[[Pipeline], Awaitable[Any]]) -> Any:
+        await self.ownership.vet(self.owner)
+        return await self._send(request)
+
+    async def _send(self, request: Callable[[Pipeline], Awaitable[Any]]) -> Any:
         try:
             async with asyncio.timeout(self._timeout_s):
                 if (node := await self._connection.get()).broken:

@@ -20,6 +20,7 @@ _decode_finding = msgspec.msgpack.Decoder(Finding).decode
 class PostgresCasebook:
     def __init__(self, config: RowsConfig) -> None:
         self._database = Database(config.primary, config.password, "siteswitch_casebook")
+        self.ownership = self._database.ownership
 
     async def install(self) -> None:
         await self._database.install(script("casebook"), _FORMAT)

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
+from functools import partial
 from typing import Any, Literal
 from urllib.parse import urlsplit
 
@@ -17,6 +18,7 @@ import msgspec
 from siteswitch.config import Secret
 from siteswitch.runtime import clock
 from siteswitch.stores.base import NotSent, StoreError
+from siteswitch.stores.ownership import Ownership
 from siteswitch.stores.postgres.schemas import installer
 from siteswitch.stores.postgres.schemas import script as script
 
@@ -38,6 +40,8 @@ _BLOCKERS = """
 """A prepared transaction has no process, and shows as process 0."""
 _FAILURES = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
 _LIBPQ_ONLY = ("connect_timeout", "keepalives", "tcp_user_timeout", "fallback_application_name", "load_balance_hosts")
+_OWNER = "SELECT coalesce(obj_description(to_regnamespace('siteswitch'), 'pg_namespace'), '')"
+"""The record is the schema's comment, which one statement can read whether the schema is missing, old or current."""
 _SETTINGS = {
     "application_name": "siteswitch",
     "synchronous_commit": "on",
@@ -82,6 +86,7 @@ class Database:
         self.urls = [parts._replace(netloc=user + at + host).geturl() for host in hosts.split(",")]
         self.url = self.urls[0]
         """The URL of the node that last accepted a connection."""
+        self.ownership = Ownership(self.name, "run `COMMENT ON SCHEMA siteswitch IS NULL` in it")
         self._schema, self._vet = schema, vet
         self._role: Any = "any" if role == "standby" and len(self.urls) == 1 else role
         self._turns = asyncio.Semaphore(_CONNECTIONS)
@@ -114,6 +119,13 @@ class Database:
                 "Run the release that wrote it."
             )
 
+    async def owner(self) -> str:
+        async with self.session(TIMEOUT_S, any_owner=True) as connection:
+            return str(await connection.fetchval(_OWNER))
+
+    async def set_owner(self, record: str) -> None:
+        await self.fetch(await self.value("SELECT format('COMMENT ON SCHEMA siteswitch IS %L', $1::text)", record))
+
     def in_background(self, chore: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(chore)
         self._chores.add(task)
@@ -128,7 +140,7 @@ class Database:
         await asyncio.gather(*self._chores, return_exceptions=True)
 
     @contextlib.asynccontextmanager
-    async def session(self, timeout_s: float) -> AsyncIterator[asyncpg.Connection]:
+    async def session(self, timeout_s: float, *, any_owner: bool = False) -> AsyncIterator[asyncpg.Connection]:
         connection = None
         notices: list[Any] = []
         began = clock.now()
@@ -138,7 +150,7 @@ class Database:
 
         try:
             async with asyncio.timeout(timeout_s), self._turns:
-                connection = await self._acquire()
+                connection = await (self._acquire() if any_owner else self._acquire_own())
                 connection.add_log_listener(listen)
                 try:
                     yield connection
@@ -162,6 +174,15 @@ class Database:
         # When its wait for the synchronous replica is cancelled, PostgreSQL reports success with only a warning.
         if any(notice.server_source_filename == "syncrep.c" for notice in notices):
             raise StoreError(f"{self.name}: the change is committed on the primary, but its replica may lack it")
+
+    async def _acquire_own(self) -> asyncpg.Connection:
+        connection = await self._acquire()
+        try:
+            await self.ownership.vet(partial(connection.fetchval, _OWNER))
+        except BaseException:
+            connection.terminate()
+            raise
+        return connection
 
     async def _acquire(self) -> asyncpg.Connection:
         while self._idle:

@@ -15,7 +15,7 @@ _PROBE_EVERY_S = 2.0
 class Replica:
     def __init__(self, database: Database) -> None:
         self._database = database
-        self.urls = database.urls
+        self.urls, self.ownership = database.urls, database.ownership
         self._breaker = Breaker(_PROBE_EVERY_S, _PROBE_EVERY_S)
 
     async def fetch(self, sql: str, *args: object, extra_s: float) -> list[Record]:

@@ -65,6 +65,12 @@ class PostgresRows:
         self._replica = (
             Replica(Database(config.replica, config.password, _SCHEMA, "standby")) if config.replica else None
         )
+        self.ownership, self.owner, self.set_owner = (
+            self._primary.ownership,
+            self._primary.owner,
+            self._primary.set_owner,
+        )
+        self.ownership.others += [self._replica.ownership] if self._replica else []
 
     async def install(self, slices: int) -> None:
         definitions = script(*_SCRIPTS)

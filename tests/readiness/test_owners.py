@@ -1,0 +1,89 @@
+"""A store that belongs to another deployment, site or shard is refused, and comes to no harm."""
+
+import asyncio
+import tomllib
+
+import pytest
+import tomli_w
+from msgspec.structs import replace
+
+from siteswitch.site.wiring import open_site
+from siteswitch.stores.base import StoreError
+from siteswitch.stores.connect import connect
+from siteswitch_lab import configs
+
+
+async def records(lab, site):
+    stores = connect(lab.config().places[site])
+    try:
+        return [await store.owner() for store in (*stores.rows, *stores.bodies.values(), *stores.caches)]
+    finally:
+        await stores.close()
+
+
+def calls(stores):
+    key = ("page", "Page-1")
+    cell = stores.cells[0]
+    return {
+        "rows": lambda: cell.rows.heads([key]),
+        "findings": lambda: cell.findings.operations(1),
+        "content": lambda: cell.bodies["content"].get((key, 1)),
+        "blobs": lambda: cell.bodies["blobs"].try_write("test"),
+        "cache": lambda: stores.caches[0].reset(0),
+    }
+
+
+async def test_each_store_of_the_other_site_is_refused_in_this_ones_place(module_lab, operator_of):
+    await asyncio.to_thread(operator_of(module_lab).until, lambda: all(asyncio.run(records(module_lab, "east"))))
+    config = module_lab.config()
+    east, west = config.places["east"], config.places["west"]
+    swapped = replace(west, rows=east.rows, content=east.content, blobs=east.blobs, cache=east.cache)
+    async with open_site(replace(config, places=config.places | {"west": swapped}), "west") as site:
+        for call in calls(site.stores).values():
+            with pytest.raises(StoreError, match="belongs to east, of the sites east and west, but is listed for west"):
+                await call()
+        assert (await calls(site.peer)["rows"]())[1]
+
+
+async def test_a_bucket_is_refused_for_another_number_of_shards(module_lab):
+    config = module_lab.config()
+    doubled = {name: replace(place, rows=place.rows * 2) for name, place in config.places.items()}
+    async with open_site(replace(config, places=doubled), "east") as site:
+        with pytest.raises(StoreError, match="holds all 1 shards, but is listed for all 2 shards"):
+            await calls(site.stores)["blobs"]()
+
+
+def test_another_deployments_stores_are_refused_though_its_sites_have_the_same_names(module_lab, make_lab, operator_of):
+    other = make_lab(content=False)
+    before, theirs = asyncio.run(records(module_lab, "west")), tomllib.loads(module_lab.config_path.read_text())
+    nodes = [node.name for node in other.nodes("west") if node.role in ("scribe", "auditor", "controller", "web")]
+    for name in nodes:
+        table = tomllib.loads((path := configs.path_of(other.folder, name)).read_text())
+        table["places"]["west"] |= {store: theirs["places"]["west"][store] for store in ("blobs", "cache")}
+        path.write_text(tomli_w.dumps(table))
+    other.restart(*nodes)
+    operator = operator_of(other)
+    operator.sees_west_unfit("belongs to another deployment")
+    assert "west cache 0" in operator.check()
+    assert operator.http("west", "/readable")[0] == 503
+    assert asyncio.run(records(module_lab, "west")) == before
+    assert operator_of(module_lab).check() == ""
+
+
+def test_keepers_that_start_empty_learn_the_deployments_id_from_its_databases(module_lab, operator_of):
+    before = asyncio.run(records(module_lab, "east"))
+    assert module_lab.run("switch", "--to", "west")[0] == module_lab.run("switch", "--to", "east")[0] == 0
+    harness = [node.name for node in module_lab.nodes() if node.role in ("scribe", "auditor", "controller", "web")]
+    keepers = [node.name for node in module_lab.nodes(role="keeper")]
+    module_lab.kill(*harness)
+    module_lab.wipe(*keepers)
+    module_lab.start(*keepers, *harness)
+    operator = operator_of(module_lab)
+    operator.until(lambda: "the journal has been lost" in operator.check())
+    assert not operator.site("east")["ready"]
+    assert module_lab.run("failover", "--to", "east", "--accept-backup")[1]["writer"] == "east"
+    operator.until(lambda: operator.http("east", "/media/After", "PUT", b"bytes")[0] == 201)
+    module_lab.restart("east-web-0")
+    operator.until(lambda: operator.http("east", "/media/After") == (200, "bytes"))
+    assert "another deployment" not in operator.check()
+    assert asyncio.run(records(module_lab, "east")) == before
