@@ -53,6 +53,7 @@ To see why the system has its shape, read the first four.
 | [originals](originals.md) | A file copied from an adopted bucket is marked, and stands for the time before every write. |
 | [cache-sources](cache-sources.md) | The Django cache believes only queries in which it knows every word. |
 | [adoption](adoption.md) | Each row of an application's own table becomes a key. |
+| [whole-transactions](whole-transactions.md) | Each transaction of adopted tables travels whole and sealed in the journal, and none is replayed. |
 | [reaching-controllers](reaching-controllers.md) | A command races TLS handshakes, so a frozen controller is sent no order. |
 | [console](console.md) | How the console signs in, and keeps users' text harmless |
 | [defaults](defaults.md) | Which warnings became safe defaults, and which stayed |

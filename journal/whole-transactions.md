@@ -1,0 +1,64 @@
+# Carrying each transaction in the journal
+
+## The problem
+
+Until 0.3.0 each row of an adopted table was a key like any other. Its name left the site before the commit, its value followed by
+replication, and `rejoin` replayed what a failover had lost. A stock Wagtail site showed that this cannot be made right. With rows stalled and the writer lost:
+
+- The delete of a page's only child was applied, since deletes always are, and its parent's update was lost. Adding a page there then failed.
+- Eight actions of an editor made 23 conflicts, and a lost page could not be put back once it had a new sibling.
+
+[The earlier entry](adoption.md) records five repairs to the grouping and the replay. Each closed one case, and the next check found another.
+A commit already waited for the other site, so the rows now go with it.
+
+## The design
+
+A transaction is one intent. It draws a version for each of its rows and names them all, and its sealed values lie beside it in the entry.
+
+| Question | Options | Chosen |
+| --- | --- | --- |
+| Who keeps the order? | Each reader of the journal stops at the first undecided transaction, as the design has it. Or the scribe holds a commit's record back until all earlier ones have theirs. | The scribe. The guard, the follower, the drain and the promotion then need no rule of their own: they apply what is committed as they read it, and a failover leaves out whatever is open. |
+| Does replication bring the rows too? | Yes, and the higher version wins. Or no. | No. A new subscription starts ahead of the journal, and the stream brings transactions that a failover must leave out. Either shows the standby a part of one. It also sends each byte twice. |
+| Must a refusal be safe before it is told? | | No. That is needed only if something may apply an undecided transaction, and nothing does. A refused one can at worst be listed as `maybe_lost`. |
+| How is a left-out transaction recorded? | A `Loss` for each row, or its fate alone. | Its fate, from which each reader works out the losses. The losses of 200,000 rows would span 100 entries, and a scribe that died among them would leave a transaction half lost. |
+| Where is the key? | In the configuration, or derived from the databases' passwords, or in the databases. | In the databases. The witness reads the same configuration, and passwords change. The writer's auditor makes a random key and gives it to the standby first, so there is no step to forget. |
+| How are values erased? | Collect the journal early, or store the values apart. | Apart, in a table with `secure_delete`, and the write-ahead log is cut after each erasure. The names stay, so a restored database can still fetch those rows from the other site. |
+
+The second and third rows depart from the design's rule 26, and the first moves one of its duties.
+
+## A large transaction
+
+Three things would have let 200,000 rows stall everyone else.
+
+- **The order.** Later commits wait for an earlier one's outcome. So a large one draws its versions, sends its values and adds its revisions first, and takes its place only then.
+  It holds its rows' locks throughout and reads nothing more, so it cannot depend on any transaction that overtakes it.
+- **The keys' locks.** There are 1,024, held to the commit, and it would take them all. Its revisions are added in one statement that takes none. The lock on each
+  head's row orders it, and the other writers of heads now check that the head is still the one that they read.
+- **The readers.** Each delete used to go to every lease holder. Now only the first does, since a reader waits for the whole transaction anyway.
+
+The standby applies it in one statement, and later transactions wait there. If it or a later one deletes, the standby serves no reads meanwhile.
+
+## A request is one transaction, and what follows it
+
+`ATOMIC_REQUESTS` alone was not enough. Wagtail deletes a replaced image's file before its transaction commits, and deletes other files and writes redirects in `on_commit`.
+A fence between those steps left half of a save.
+
+| Option | Verdict |
+| --- | --- |
+| Run `on_commit` work inside the transaction | Mail would go out for a commit that is then refused. |
+| Carry files' deletes in the transaction | It covers files only, and readers would need each one by name. |
+| Send what is left to the other site | The process may have no way there, and a callback cannot be sent. |
+| Delete files after the commit, and let a switch wait | Chosen. A commit with such work tells the scribe first, in a local call. A switch refuses new ones, waits up to 5 s for the others, and only then fences. Other writes go on meanwhile, and a site with no such work waits for nothing. |
+
+## What went wrong
+
+- The simulator's promise merged a transaction's own versions into what it had read, and so passed with the scribe's order removed. Taking out the safeguard showed it.
+- A restart that lost two open transactions had the first refused as absent, and the second, whose guard had already reported its commit, then recorded.
+  The scribe now settles all that are placed together.
+- Rows that trade unique values were retried only 100 at a time, which left the others out of the standby's table for two seconds.
+- An undone row falls back on its earlier revision, and during a table's first copy it may have none. So rows of a table that is still being filled are put back, as the copies are.
+
+## What is left
+
+- A new writer whose database was restored past transactions whose values are already erased cannot apply them. It applies the later ones, lists the missing rows, and says that its report is incomplete.
+- A failover that too few places answer cannot know the last outcomes. The deletes of those transactions stand, and their other rows become conflicts.
