@@ -7,7 +7,7 @@ import pytest
 
 from siteswitch.guard import WrongSite, carrying
 from siteswitch.journal import chain
-from siteswitch.protocol.cases import Failover, Rejoin, Switch
+from siteswitch.protocol.cases import Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Revision, Write
 from siteswitch.replication import follower
@@ -234,5 +234,22 @@ def test_a_switch_lets_a_commit_s_sequel_finish_and_refuses_to_begin_another():
         await world.ask(WEB, journal.end_sequel("under way"), 1)
         await asyncio.sleep(1)
         assert switch.done() and switch.result().outcome == "done"
+
+    run(script)
+
+
+def test_a_site_that_was_given_up_on_can_still_take_over_with_every_transaction():
+    """Seen in seed 5."""
+
+    async def script(world, clients, faults, operator):
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+            await operator.order(Reconcile(give_up_on="east"))
+            earlier = await transact(world, "west-web-0", ["row-0", "row-1"])
+            await asyncio.sleep(5)
+        await asyncio.sleep(3)
+        with faults.stopped("west"):
+            assert (await operator.order(Failover("east"))).complete
+            assert everywhere(world, earlier)
 
     run(script)

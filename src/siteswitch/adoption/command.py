@@ -7,7 +7,9 @@ from functools import partial
 from siteswitch.adoption import buckets, tables
 from siteswitch.adoption.job import Job, Refusal, patiently
 from siteswitch.config import Config
+from siteswitch.guard.errors import Unavailable
 from siteswitch.protocol.transactions import TABLE, table_of
+from siteswitch.protocol.versions import Version
 from siteswitch.recovery.repair.means import repair_writer
 from siteswitch.runtime.tasks import together
 from siteswitch.site.wiring import open_site
@@ -97,7 +99,15 @@ async def remove(job: Job, names: Sequence[str]) -> None:
             await job.await_standby()
         for kind in kinds if await at.installed() else ():
             await patiently(partial(at.call, "let_go", kind))
+    await patiently(partial(_expect_followed, job, job.site.journal.tip.last))
     await together(_forget(job, at, kinds) for at in sites.values())
+
+
+async def _expect_followed(job: Job, version: Version) -> None:
+    """The writer's own auditors would put back the revisions of any transactions that they have not passed."""
+    marks = await job.site.stores.marks()
+    if min(marks["rows"], marks["tombstones"]) < version:
+        raise Unavailable(f"{job.site.name}'s auditors have not verified the last transactions.")
 
 
 async def _forget(job: Job, at: Tables, kinds: list[str]) -> None:

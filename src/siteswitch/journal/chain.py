@@ -94,7 +94,9 @@ class Chain:
         self.notices.forget(min(self._lowest_floor(), self.facts.safe))
         state = (self._log.last(at_most=self.facts.safe, with_state=True) or _NOTHING).state
         if state and not state.failover:
-            self._log.erase(min(state.rows_everywhere(), state.settled))
+            # A site that was given up on may still take over, for as long as the journal reaches back to its marks.
+            marks = (site.marks.get(lane, 0) for site in state.sites.values() for lane in ("rows", "tombstones"))
+            self._log.erase(max(self.start, min(state.settled, *marks)))
             verified = min(state.verified_everywhere(), state.settled)
             spare = min(sequence_of(verified) - keep - sequence_of(self.start), _COLLECT_AT_ONCE)
             if spare > 0:

@@ -146,9 +146,10 @@ class Feed:
         """The ledger has just read the batch. One shard's open intents do not hold back another's watermarks."""
         through = ledger.through_by_shard(self._shards)
         parts = [
-            replace(batch, committed=[], refused=[], losses=[], through=through[part % self._shards])
+            replace(batch, committed=[], refused=[], losses=[], transactions=[], through=through[part % self._shards])
             for part in range(self._parts)
         ]
+        parts[0].transactions = batch.transactions
         for intent in batch.committed:
             parts[key_hash(intent.key) % self._parts].committed.append(intent)
         for intent in batch.refused:
@@ -163,7 +164,10 @@ def _is_near(earlier: Version, later: Version) -> bool:
 
 
 def _is_full(batch: Batch, later: Batch) -> bool:
-    return len(batch.committed) >= _MERGED_WRITES or later.elapsed_ms - batch.elapsed_ms > _MERGED_MS
+    return (
+        len(batch.committed) + sum(one.intent.parts for one in batch.transactions) >= _MERGED_WRITES
+        or later.elapsed_ms - batch.elapsed_ms > _MERGED_MS
+    )
 
 
 def _extend(batch: Batch, later: Batch, mark: Version) -> None:

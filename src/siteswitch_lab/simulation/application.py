@@ -63,6 +63,8 @@ async def transact(
 ) -> Transaction:
     """The first `deletes` of its rows are deleted."""
     site, number = world.nodes[web][0], len(world.transactions)
+    # Until the site writes, only the read check could vouch for rows that are read with no lock.
+    reads = reads if world.storage.sites[site].rows[0].tables.writable else ()
     heads = {(KIND, name): world.storage.sites[site].rows[0].head((KIND, name)) for name in (*names, *reads)}
     rows = [(KIND, name, b"" if index < deletes else b"secret %d" % number) for index, name in enumerate(names)]
     built_on = {key: head.version if head else 0 for key, head in heads.items()}
