@@ -211,11 +211,6 @@ class State(Struct, frozen=True):
     def is_promoted(self, shard: int) -> bool:
         return self.promoted and shard not in self.waiting
 
-    def rows_everywhere(self) -> Version:
-        """As `verified_everywhere`, for the rows alone."""
-        sites = (site for site in self.sites.values() if site.standing != "abandoned")
-        return min(min(site.marks.get("rows", 0), site.marks.get("tombstones", 0)) for site in sites)
-
     def verified_everywhere(self) -> Version:
         """No site that may still return needs anything up to here, from the journal or from the other site."""
         return min(whole_through(site.marks) for site in self.sites.values() if site.standing != "abandoned")

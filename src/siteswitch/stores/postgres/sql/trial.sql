@@ -1,7 +1,8 @@
 -- Stores a row and takes it back, then waits for the disk and the synchronous replica as a commit does.
 DO $$
 DECLARE
-    r revisions := (-1, 'siteswitch trial ' || pg_backend_pid(), false, false, NULL, NULL, NULL, '', '', 'copy', 0);
+    key bytea := 'siteswitch trial\000'::bytea || textsend(pg_backend_pid()::text);
+    r revisions := (-1, key, false, false, NULL, NULL, NULL, '', '', 'copy', 0);
 BEGIN
     BEGIN
         PERFORM allow_changes();
