@@ -56,4 +56,4 @@ The nodes' files need not have `[adopt]`, and in the lab they do not. So `adopt`
 Check constraints are left out of the comparison. A dump and a restore change their text, so equal tables would look different, and a row that breaks one shows as a misfit anyway.
 
 **Two wrong guesses.** Refusing a switch for a flaw at either site trapped a writer that had taken over before its first copy, since the way out is to switch
-back. And reading the other site's database across the link made `stall rows` refuse every switch. Its controller now describes its own tables.
+back. And reading the other site's database across the link made `stall rows` refuse every switch. Its scribe now describes its own tables.

@@ -146,3 +146,19 @@ async def test_no_number_is_issued_twice_after_a_sequence_is_set(app, meddling):
     await app.sql(app.standby, meddling)
     await asyncio.sleep(3)
     await app.until(mended)
+
+
+async def test_a_failover_s_report_is_incomplete_while_a_table_is_forgotten(app):
+    await app.everywhere("CREATE TABLE app_late (id int PRIMARY KEY)")
+    await app.write("INSERT INTO app_late VALUES (1)")
+    assert "never run for app_late" in app.fail_over("needs_attention")["reason"]
+    await app.everywhere("DROP TABLE app_late")
+    app.rejoin()
+
+
+async def test_an_audit_says_that_a_rebuilt_site_has_no_tables(app):
+    nodes = [node.name for node in app.lab.nodes(app.standby, "rows")]
+    app.lab.wipe(*nodes)
+    app.lab.start(*nodes)
+    app.rejoin()
+    assert f"{app.standby} has no table app_notes" in app.must("audit", outcome="needs_attention")["reason"]

@@ -202,6 +202,8 @@ def totals(report: Json) -> str:
         ("By finding", counts(report["counts"])),
         ("By state", counts(report["states"])),
     ]
+    if others := report.get("other_reports"):
+        rows.append(("Also not settled", f"{', '.join(others)}. See `report --operation ID`."))
     return table(rows)
 
 

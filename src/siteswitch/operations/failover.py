@@ -277,4 +277,6 @@ async def _predict_loss(run: Run, observer: Observer) -> str:
         return "How many keys a failover would lose is not known yet."
     lost = status.sites[run.site.name].stores["rows"].behind_keys or 0
     run.operation.counts = {"lost": lost, "dangling": max(0, status.at_risk_keys - lost)}
-    return f"A failover now would leave up to {counted(status.at_risk_keys, 'key')} lost or unavailable."
+    cost = f"A failover now would leave up to {counted(status.at_risk_keys, 'key')} lost or unavailable."
+    writing = status.writer and status.sites[status.writer].takes_writes
+    return f"{cost} {status.writer} is still taking writes, so that can grow." if writing else cost

@@ -46,6 +46,10 @@ class Layout(Struct):
     def matching(self, patterns: Collection[str]) -> set[str]:
         return {name for name in self.tables if any(fnmatchcase(name, pattern) for pattern in patterns)}
 
+    def forgotten(self, patterns: Collection[str]) -> set[str]:
+        """The tables that were meant to be adopted, and are not."""
+        return self.matching([*patterns, *self.patterns]) - self.protected - self.released
+
     def moved(self) -> list[str]:
         """The adopted tables that were dropped, renamed or made anew."""
         oids = {table_of(kind): one.oid for kind, one in self.adopted.items() if one.oid}
@@ -97,6 +101,6 @@ def divergences(layouts: Mapping[str, Layout], patterns: Sequence[str], leaving:
         ]
         for name in sorted(layout.protected & layout.tables.keys()):
             found += obstacles(layout.tables[name], protected, released)
-    if bare := set().union(*(layout.matching(wanted) for layout in layouts.values())) - protected - released:
+    if bare := set().union(*(layout.forgotten(wanted) for layout in layouts.values())) - protected - released:
         found.append(f"Nothing protects {', '.join(sorted(bare))} yet. Run `adopt`, or correct `adopt.tables` first.")
     return list(dict.fromkeys(found))

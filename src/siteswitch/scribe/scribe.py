@@ -15,6 +15,7 @@ from siteswitch.protocol.election import Mandate, Refusal
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Trouble, Troubles
 from siteswitch.protocol.messages.moves import Handoff, Inherit, Inquire, Seize, Yield
+from siteswitch.protocol.messages.readiness import DescribeTables
 from siteswitch.protocol.messages.scribes import Admitted, Amend, Carry, Intend, Settle
 from siteswitch.protocol.messages.sequels import BeginSequel, EndSequel
 from siteswitch.protocol.tips import newest, voting
@@ -83,6 +84,8 @@ class Scribe:
             case Troubles():
                 left = self._office.promotions.obstacles if self._office else {}
                 return [Trouble("rows", f"shard {n + 1}: {why or 'it is being promoted'}") for n, why in left.items()]
+            case DescribeTables():
+                return await tables.layout() if (tables := self._site.stores.tables()) else None
             case Yield():
                 return await self._yield(call)
             case Inherit() | Seize() if call.begun and call.operation not in self._moves:

@@ -1,16 +1,26 @@
 """Compares the application's tables at the two sites."""
 
-from siteswitch.protocol.layouts import divergences
+from siteswitch.network.calls import Unreachable
+from siteswitch.protocol.layouts import Layout, divergences
+from siteswitch.protocol.messages.readiness import DescribeTables
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 
+_ANSWER_S = 10.0
+
 
 async def table_divergences(site: Site, leaving: str = "") -> list[str]:
-    """Sentences, each with its fix. It raises if a database that it must ask does not answer."""
-    here, there, patterns = site.stores.tables(), site.peer.tables(), site.config.adopt.tables
-    if not here or not there:
+    """Sentences, each with its fix. It raises if either site cannot say. Without adoption, it asks only this one."""
+    tables, patterns = site.stores.tables(), site.config.adopt.tables
+    if not tables or not (patterns or await tables.in_use()):
         return []
-    if not patterns and not any(await together([here.in_use(), there.in_use()])):
-        return []
-    layouts = await together([here.layout(), there.layout()])
+    layouts = await together([tables.layout(), _layout_of_peer(site)])
     return divergences(dict(sorted(zip((site.name, site.peer_name), layouts, strict=True))), patterns, leaving)
+
+
+async def _layout_of_peer(site: Site) -> Layout:
+    scribes = list(site.config.places[site.peer_name].scribes)
+    for layout in (await site.journal.ask(DescribeTables(), _ANSWER_S, bool, scribes)).values():
+        if layout:
+            return layout
+    raise Unreachable(f"no scribe at {site.peer_name} could describe its tables")

@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.layouts import Layout
 from siteswitch.protocol.messages import Call
 
 
@@ -65,3 +66,7 @@ class Probe(Call[dict[str, Probed]]):
 
     stores: list[str]
     depth: Depth
+
+
+class DescribeTables(Call[Layout | None]):
+    """Asks a scribe about its site's tables. A switch needs the scribe anyway, and may not need the link for rows."""

@@ -99,5 +99,8 @@ async def _check_tables(site: Site, operation: str) -> str:
             for key, (version, problem) in (await tables.unplaced()).items()
         ]
     )
-    unfinished = (await tables.standing()).unfinished
+    unfinished, patterns = (await tables.standing()).unfinished, site.config.adopt.tables
+    if not unfinished and (patterns or await tables.installed()):
+        forgotten = sorted((await tables.layout()).forgotten(patterns))
+        unfinished = f"`adopt` was never run for {', '.join(forgotten)}" if forgotten else ""
     return unfinished and f"{site.name} may lack older data, since {unfinished}"
