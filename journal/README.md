@@ -100,4 +100,5 @@ To see why the system has its shape, read the first four.
 | [link](link.md) | The link between places is a TCP relay, not `tc netem`. |
 | [cassandra](cassandra.md) | The lab runs real Cassandra, with no stand-in. |
 | [blob-store-fsync](blob-store-fsync.md) | One sync of Garage's index serves all the uploads that wait. |
+| [patroni-last-copy](patroni-last-copy.md) | A former primary keeps its old copy until the new one is whole, and is promoted if that is the last. |
 | [bulk-load](bulk-load.md) | The lab loads its data through the product's own adapters. |

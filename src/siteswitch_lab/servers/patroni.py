@@ -5,12 +5,14 @@ import json
 import shlex
 import sys
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 from siteswitch_lab import processes
 from siteswitch_lab.binaries import prefix, program
 from siteswitch_lab.configs import DATABASE, USER, rows_tls
 from siteswitch_lab.credentials import member_tls
+from siteswitch_lab.folder import draft_of, remove, run
 from siteswitch_lab.http import call
 from siteswitch_lab.servers import etcd
 from siteswitch_lab.servers.postgres import WAL_SEGMENT_MIB, Database, login, slot_of, unprivileged
@@ -18,6 +20,7 @@ from siteswitch_lab.servers.postgres import WAL_SEGMENT_MIB, Database, login, sl
 # A former primary that was not copied afresh keeps its own slots, which then block the copies from the new primary.
 _DROP_OWN_SLOTS = """SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
     WHERE pg_is_in_recovery() AND failover AND NOT synced"""
+_PATRONICTL = "from patroni.ctl import ctl; ctl()"
 
 
 class Patroni(Database):
@@ -26,16 +29,37 @@ class Patroni(Database):
         return f"{self.node.place}-{self.plan.shard_of(self.node)}"
 
     def prepare(self) -> list[str]:
-        if self.is_empty():
-            self.disk.rmdir()  # Patroni makes it again, as the user that PostgreSQL runs as.
+        if not self._has_a_copy():
             self._forget_lost_cluster()
+        if self.is_empty() or (self.disk / "PG_VERSION").exists():
+            self._link_first_copy()
         self.prepare_disk()
         path = self.write_settings("yaml", json.dumps(self._settings(), indent=2))
         return unprivileged(sys.executable, "-m", "patroni", str(path))
 
+    @property
+    def data_dir(self) -> Path:
+        """A symbolic link, for the reason that patroni-clone.sh gives."""
+        return self.disk / "current"
+
+    def _has_a_copy(self) -> bool:
+        return any(self.disk.glob("copy-*/PG_VERSION")) or (self.disk / "PG_VERSION").exists()
+
+    def _link_first_copy(self) -> None:
+        """It is an empty folder, or the disk of a lab of 0.3.0, which was the data directory itself."""
+        draft = draft_of(self.disk)
+        remove(draft)
+        if self.is_empty():
+            run(unprivileged("mkdir", "--mode=700", str(draft)))
+        else:
+            self.disk.rename(draft)
+            self.disk.mkdir(mode=0o700)
+        draft.rename(self.disk / "copy-first")
+        self.data_dir.symlink_to("copy-first")
+
     def roots(self) -> list[int]:
         """Patroni detaches the server that it starts."""
-        return super().roots() + processes.started_as("postgres", "-D", str(self.disk))
+        return super().roots() + processes.started_as("postgres", "-D", str(self.data_dir))
 
     def finish(self) -> None:
         """When PostgreSQL starts is up to Patroni, which may first have to wait for etcd or for a primary."""
@@ -61,7 +85,8 @@ class Patroni(Database):
     def _forget_lost_cluster(self) -> None:
         """Once every disk of the shard is empty, Patroni would wait for good for the old cluster's primary."""
         others = [Patroni(self.folder, node) for node in self.members if node != self.node]
-        if all(other.node in self.plan.local and other.is_empty() and not other.roots() for other in others):
+        first_start = not self.folder.ready.exists() and any(other.roots() for other in others)
+        if not first_start and all(other.node in self.plan.local and not other._has_a_copy() for other in others):
             first, last = (base64.b64encode(f"/service/{self._scope}{end}".encode()).decode() for end in "/0")
             members = self.plan.select(self.node.place, "etcd")
             with suppress(OSError):  # Then etcd is starting too, as a rule on empty disks of its own.
@@ -72,6 +97,7 @@ class Patroni(Database):
         psql = shlex.join([program("psql"), "-X", *login(self.node), "-c", _DROP_OWN_SLOTS, DATABASE])
         tidy = shlex.join(["sh", "-c", f"PGPASSWORD=$(cat {shlex.quote(str(self.folder.secrets / 'rows'))}) {psql}"])
         certificate = {"certfile": str(self.folder.cert_file), "keyfile": str(self.folder.key_file)}
+        own_file = self.folder.conf / f"{self.node.name}.yaml"
         return {
             "scope": self._scope,
             "name": self.node.name,
@@ -109,13 +135,20 @@ class Patroni(Database):
             "postgresql": {
                 "listen": self.node.address,
                 "connect_address": self.node.address,
-                "data_dir": str(self.disk),
+                "data_dir": str(self.data_dir),
                 "bin_dir": str(prefix() / "bin"),
                 "pgpass": str(self.folder.run / f"{self.node.name}.pgpass"),
                 "authentication": {"superuser": account, "replication": account},
                 "callbacks": {"on_start": tidy, "on_role_change": tidy},
                 "pg_hba": self.access_rules(),
-                "basebackup": [{"checkpoint": "fast"}],
+                "create_replica_methods": ["clone"],
+                "clone": {
+                    "command": shlex.join(["sh", str(Path(__file__).with_name("patroni-clone.sh"))]),
+                    "no_leader": True,
+                    "bin_dir": str(prefix() / "bin"),
+                    "patronictl": shlex.join([sys.executable, "-c", _PATRONICTL, "-c", str(own_file)]),
+                    "peer": next((node.name for node in self.members if node != self.node), ""),
+                },
                 "remove_data_directory_on_diverged_timelines": True,
                 "parameters": {
                     "sync_replication_slots": "on",

@@ -4,6 +4,7 @@ import os
 import re
 import shlex
 import subprocess
+from pathlib import Path
 
 from siteswitch_lab import processes
 from siteswitch_lab.binaries import program
@@ -42,6 +43,10 @@ class Database(Server):
     def members(self) -> list[Node]:
         return self.plan.shard(self.node.place, self.plan.shard_of(self.node))
 
+    @property
+    def data_dir(self) -> Path:
+        return self.disk
+
     def access_rules(self) -> list[str]:
         way = "hostssl" if self.plan.options.store_tls else "host"
         return [f"{way} {database} all all scram-sha-256" for database in ("all", "replication")]
@@ -75,7 +80,7 @@ class Database(Server):
 
     def release(self) -> None:
         """A killed server leaves a System V segment, of which a machine has only a few thousand."""
-        lock_file = self.disk / "postmaster.pid"
+        lock_file = self.data_dir / "postmaster.pid"
         segment = re.search(r"^ *\d+ +(\d+)$", lock_file.read_text(), re.MULTILINE) if lock_file.exists() else None
         if segment:  # Another kill may have been first, so a failure is no error.
             subprocess.run(["ipcrm", "--shmem-id", segment[1]], capture_output=True)
@@ -83,7 +88,7 @@ class Database(Server):
     def prepare_disk(self) -> None:
         """The last server's process id may be a zombie's or a stranger's by now, and would stop the next."""
         if not self.roots():
-            (self.disk / "postmaster.pid").unlink(missing_ok=True)
+            (self.data_dir / "postmaster.pid").unlink(missing_ok=True)
 
 
 class Postgres(Database):

@@ -1,0 +1,70 @@
+"""A shard under Patroni gets a database back, with no operator, whichever disks it loses in turn."""
+
+import asyncio
+import contextlib
+
+import asyncpg
+import pytest
+
+from siteswitch_lab.servers.patroni import Patroni
+
+pytestmark = pytest.mark.long
+
+
+async def query(lab, statement, **node):
+    """At east's primary, as soon as there is one."""
+    shard = lab.config().places["east"].rows[0]
+    async with asyncio.timeout(90):
+        while True:
+            with contextlib.suppress(
+                OSError,
+                asyncpg.CannotConnectNowError,
+                asyncpg.InvalidCatalogNameError,
+                asyncpg.TargetServerAttributeNotMatched,
+            ):
+                options = {"password": shard.password.reveal(), "target_session_attrs": "primary", "timeout": 2}
+                connection = await asyncpg.connect(shard.primary, **options, **node)
+                try:
+                    return await connection.fetchval(statement)
+                finally:
+                    connection.terminate()
+            await asyncio.sleep(0.2)
+
+
+async def until(condition):
+    async with asyncio.timeout(60):
+        while not condition():
+            await asyncio.sleep(0.02)
+
+
+def names(lab):
+    """The primary's and its synchronous replica's, once there are both."""
+    patroni = Patroni(lab.folder, lab.nodes("east", "rows")[0])
+    patroni.settle()
+    return sorted((node.name for node in patroni.members), key=lambda name: name != patroni.leader())
+
+
+async def test_a_shard_outlives_the_loss_of_its_new_primary_while_the_old_one_is_copied_afresh(make_lab):
+    lab = make_lab(size="ha", stores_only=True, content=False, cache=False)
+    await query(lab, "CREATE TABLE kept AS SELECT repeat('x', 1000) FROM generate_series(1, 100000)")
+    for moment in ("Removing data directory", "replica has been created"):
+        old, new = names(lab)
+        seen = lab.log(old).stat().st_size
+        lab.pause(new)  # So that the old primary dies with a log that the new one lacks.
+        [node] = lab.folder.plan.targets(old)
+        padding = "SELECT pg_logical_emit_message(false, 'padding', repeat('x', 50000000), true)"
+        await query(lab, padding, host=node.host, port=node.port())
+        lab.kill(old)
+        lab.resume(new)
+        lab.start(old)
+        await until(lambda: moment.encode() in lab.log(old).read_bytes()[seen:])  # noqa: B023
+        lab.wipe(new)
+        lab.start(new)
+        assert await query(lab, "SELECT count(*) FROM kept") == 100000
+
+    primary, replica = names(lab)
+    lab.wipe(replica, primary)
+    lab.start(replica)
+    lab.start(primary)
+    assert await query(lab, "SELECT to_regclass('kept')") is None
+    assert len(names(lab)) == 2
