@@ -1,4 +1,4 @@
-"""Straight into one site's stores, as a careless administrator might go, knowing nothing of how they are laid out."""
+"""Straight into one site's stores, as a careless administrator might go."""
 
 import asyncio
 from collections.abc import AsyncIterator
@@ -23,6 +23,10 @@ class Backdoor:
     def end_log_segment(self) -> None:
         """Ages the log as 16 MB of writes would."""
         self._at_primaries("SELECT pg_switch_wal()")
+
+    def forget_removals(self) -> None:
+        """As if a day had passed, after which a delete's removal is no longer repeated."""
+        self._at_primaries("DELETE FROM siteswitch.garbage")
 
     def _at_primaries(self, statement: LiteralString) -> None:
         for shard in self._stores["rows"]["shards"]:

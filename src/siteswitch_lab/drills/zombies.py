@@ -60,11 +60,12 @@ def careless_copy(trial: Trial) -> None:
         _delete(trial, keys)
         time.sleep(3)
     new = Backdoor(trial.info, trial.writer)
-    trial.wait_until(lambda: not new.writes_in_blobs() & writes, 30)
+    trial.expect(trial.wait_until(lambda: not new.writes_in_blobs() & writes, 30), "the deleted files are removed")
     bucket = new.bucket()
 
     def copy() -> bool:
-        """A delete's removal is repeated, and one repeat can take the files again before they are seen."""
+        """A repeat of the removal must not do the scrubber's work. One that is under way can still take the files."""
+        new.forget_removals()
         for path, blob in old_bucket.items():
             bucket.put(path, blob)
         return bool(new.writes_in_blobs() & writes)
