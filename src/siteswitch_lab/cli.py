@@ -90,6 +90,7 @@ def _show(info: dict[str, Any]) -> None:
     click.option("--rtt-ms", type=float, default=80, show_default=True, help="The round trip between places."),
     click.option("--mbit", type=float, default=1000, show_default=True, help="The cap each way between two places."),
     click.option("--shards", type=int, default=1, help="Databases in each site."),
+    click.option("--pages-list-files", is_flag=True, help="Have four loaded pages in five list a loaded file."),
     click.option("--cells", is_flag=True, help="Give each shard web processes and cache nodes of its own."),
     click.option("--bucket-per-shard", is_flag=True, help="Give each shard a blob cluster of its own."),
     click.option("--web", type=int, help="Web processes in each site. By default 2 to 6, by the number of cores."),

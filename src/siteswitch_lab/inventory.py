@@ -28,6 +28,7 @@ class _Inventory(Struct, forbid_unknown_fields=True):
     cells: bool = False
     pages: Count = 0
     media: Count = 0
+    pages_list_files: bool = False
     store_tls: bool = False
 
 
@@ -48,6 +49,7 @@ def read(path: Path, here: str) -> Plan:
             cells=inventory.cells,
             pages=inventory.pages,
             media=inventory.media,
+            pages_list_files=inventory.pages_list_files,
             store_tls=inventory.store_tls,
         )
         plan = Plan(options=options, nodes=nodes, here=addresses[here])

@@ -18,11 +18,8 @@ from siteswitch_lab.nodes import Nodes
 from siteswitch_lab.plan import PRODUCT_ROLES, SITES, Options, Plan, on_one_machine, with_witness
 from siteswitch_lab.progress import console, step
 from siteswitch_lab.servers.cassandra import Cassandra
-from siteswitch_lab.servers.garage import Garage
+from siteswitch_lab.servers.garage import Garage, loads_offline
 from siteswitch_lab.waiting import in_parallel, wait_for
-
-_BULK_FILES = 2000
-"""Above this, loading without fsync and then restarting Garage is quicker."""
 
 
 def up_on_one_machine(folder: Folder, options: Options, link: Conditions) -> None:
@@ -105,9 +102,9 @@ def free_block() -> tuple[int, int]:
 def _start_new(folder: Folder, link: Conditions | None) -> None:
     plan = folder.plan
     stores = Nodes(folder, [node for node in plan.local if node.role not in PRODUCT_ROLES])
-    unsynced = [s for s in stores.servers if isinstance(s, Garage) and plan.block and plan.options.media > _BULK_FILES]
-    for server in unsynced:
-        server.loading = True
+    for server in stores.servers:
+        if isinstance(server, Garage):
+            server.loading = bool(plan.block) and loads_offline(plan, server.node)
     for content in (server for server in stores.servers if isinstance(server, Cassandra) and plan.here):
         binaries.fetch()
         content.preload()
@@ -116,13 +113,6 @@ def _start_new(folder: Folder, link: Conditions | None) -> None:
         in_parallel(lambda server: server.settle(), stores.servers)
     if not plan.options.stores_only or plan.options.pages or plan.options.media:
         _load(folder)
-    if unsynced:
-        with step("Syncing the files"):
-            in_parallel(Garage.finish_index, unsynced)
-            blobs = Nodes(folder, [server.node for server in unsynced])
-            blobs.kill()
-            os.sync()
-            blobs.start()
     if plan.here:
         # Other hosts may use these disks from now on, so a power cut must not lead to a fresh start.
         os.sync()
@@ -139,13 +129,13 @@ def _start_new(folder: Folder, link: Conditions | None) -> None:
 
 
 def _load(folder: Folder) -> None:
-    """Each web node's host loads a share, and the first controller's finishes. Hosts of whatever repairs wait."""
+    """Hosts of stores and web nodes load their shares, the first controller's finishes, and those that repair wait."""
     from siteswitch_lab import loading  # It imports the stores' drivers, which no other command needs.
 
     plan = folder.plan
     leads = plan.here in (None, plan.select(SITES[0], "controller")[0].host)
     roles = {node.role for node in plan.local}
-    if (leads or "web" in roles) and (plan.block or not loading.is_loaded(folder)):
+    if (leads or roles & {"web", "rows", "blobs"}) and (plan.block or not loading.is_loaded(folder)):
         with step(f"Loading {plan.options.pages:,} pages and {plan.options.media:,} files"):
             loading.load(folder, leads=leads)
     if not leads and roles & {"scribe", "auditor", "controller"}:

@@ -63,6 +63,7 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Each shard then has web processes and cache nodes of its own, and its web processes hold its pages."""
     pages: Count = 0
     media: Count = 0
+    pages_list_files: bool = False
     stores_only: bool = False
     store_tls: bool = False
     """The stores then take clients over TLS alone."""

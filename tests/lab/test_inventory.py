@@ -17,6 +17,7 @@ from siteswitch_lab.waiting import wait_for
 INVENTORY = """
 format = 1
 pages = 5
+media = 2100
 hosts = [
     {{ names = ["{0}"], place = "east", roles = ["rows", "content", "blobs", "cache"] }},
     {{ names = ["{1}"], place = "east", roles = ["keeper", "scribe", "auditor", "controller", "web", "web"] }},
@@ -54,6 +55,7 @@ def test_each_host_starts_its_part_and_reuses_its_disks_or_is_refilled(tmp_path)
             stack.callback(lambda lab=lab: lab.folder.plan_file.exists() and lab.down())
         join_all()
         assert json.loads(ask("west", "Page-4"))["text"] == seed.page_text(4)
+        assert http.get(f"{labs[0].urls('west')[0]}/media/File-2099") == seed.file_bytes(2099)
         ask("east", "Page-0", "before the outage")
         for lab in labs:
             lab.down()

@@ -1,12 +1,12 @@
 """Garage: one separate cluster in each site, with a copy of each object on up to three nodes."""
 
 import hashlib
-import math
 import re
 import sqlite3
 import sys
 import time
 from contextlib import closing
+from pathlib import Path
 from typing import Any
 
 import tomli_w
@@ -17,10 +17,9 @@ from siteswitch_lab.configs import BUCKET, REGION
 from siteswitch_lab.credentials import member_tls
 from siteswitch_lab.folder import remove, run, sync_disk, write_private
 from siteswitch_lab.http import call, put_to_s3
-from siteswitch_lab.plan import Node
+from siteswitch_lab.plan import Node, Plan
 from siteswitch_lab.processes import python_environment
 from siteswitch_lab.servers.base import ClusterMember
-from siteswitch_lab.waiting import wait_for
 
 # With the default of one worker, which rests two thirds of the time, blocks are freed more slowly than they come.
 _FREEING = {"resync-worker-count": "4", "resync-tranquility": "0"}
@@ -35,13 +34,26 @@ _DROP_UNFINISHED_UPLOADS = b"""<LifecycleConfiguration><Rule><Status>Enabled</St
 </Rule></LifecycleConfiguration>"""
 
 
+_BULK_FILES = 2000
+"""Above this, writing its index and then restarting Garage is quicker than uploading."""
+
+
+def cluster_of(plan: Plan, node: Node) -> int:
+    return next(number for number, nodes in enumerate(plan.blob_clusters(node.place)) if node in nodes)
+
+
+def loads_offline(plan: Plan, node: Node) -> bool:
+    """Whether its files are written into its index. In a larger cluster, the bucket's id would pick the nodes."""
+    return node.role == "blobs" and plan.options.media > _BULK_FILES and len(plan.blob_clusters(node.place)[0]) <= 3
+
+
 class Garage(ClusterMember):
     loading = False
-    """It then syncs nothing, and keeps its index in LMDB, which takes small objects faster."""
+    """It then syncs nothing, and keeps its index in LMDB, which is what the loader writes."""
 
     @property
     def _members(self) -> list[Node]:
-        return next(nodes for nodes in self.plan.blob_clusters(self.node.place) if self.node in nodes)
+        return self.plan.blob_clusters(self.node.place)[cluster_of(self.plan, self.node)]
 
     def command(self) -> list[str]:
         metadata = self.disk / "metadata"
@@ -82,6 +94,23 @@ class Garage(ClusterMember):
         garage = [program("garage"), "--config", str(self.write_settings("toml", tomli_w.dumps(settings))), "server"]
         front = [sys.executable, "-m", "siteswitch_lab.garage_front", self.node.address, socket, str(metadata / index)]
         return front + garage if fronted else garage
+
+    @property
+    def loaded_index(self) -> Path:
+        """Where the loader builds one, while the node runs."""
+        return self.disk / "metadata/loaded.lmdb"
+
+    def bucket_id(self) -> bytes:
+        return bytes.fromhex(self._admin("ListBuckets")[0]["id"])
+
+    def take_loaded_index(self) -> None:
+        """While the node is stopped."""
+        from siteswitch_lab.loading import garage_index  # Its package imports the stores' drivers.
+
+        live = self.disk / "metadata/db.lmdb"
+        garage_index.take_in(self.loaded_index, live)
+        remove(live)
+        self.loaded_index.rename(live)
 
     def _convert_loaded_index(self) -> None:
         """A wiped node has one again, since its blank disk was copied while it was loading."""
@@ -126,10 +155,6 @@ class Garage(ClusterMember):
         self.wait("to have its peers' tables", has_tables)
         time.sleep(3 * _RPC_TIMEOUT_MS / 1000)  # It asks for a block two timeouts after hearing of it.
         self.wait("to have its peers' blocks", lambda: self._is_idle("resync"))
-
-    def finish_index(self) -> None:
-        """Its Merkle trees trail a large load, and would take a processor from whatever is measured next."""
-        wait_for(self.folder, "its index", lambda: self._is_idle("Merkle"), needs=[self.node.name], seconds=math.inf)
 
     def _is_idle(self, job: str) -> bool:
         [workers] = self._admin("ListWorkers?node=self", {})["success"].values()

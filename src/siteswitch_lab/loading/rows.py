@@ -1,0 +1,52 @@
+"""Loads one shard's rows by binary COPY, and builds the indexes afterwards. It is one transaction."""
+
+import asyncpg
+
+from siteswitch import config
+from siteswitch.stores.postgres import columns
+from siteswitch_lab.folder import Folder
+from siteswitch_lab.loading import items, shares
+
+_STAGED_ROWS = 20_000
+_INDEXES = """
+    SELECT coalesce(altering || ' DROP CONSTRAINT ' || conname, 'DROP INDEX ' || indexrelid::regclass),
+           coalesce(altering || ' ADD CONSTRAINT ' || conname || ' ' || pg_get_constraintdef(c.oid),
+                    pg_get_indexdef(indexrelid))
+    FROM pg_index LEFT JOIN pg_constraint c ON conindid = indexrelid,
+         concat('ALTER TABLE ', indrelid::regclass) altering
+    WHERE indrelid IN ('revisions'::regclass, 'heads'::regclass)"""
+# The database works out the checksums, so the rows pass through a table in its memory.
+_TAKE_STAGED = """
+    INSERT INTO revisions
+    SELECT version, key, deleted, conditional, store, size, digest, links, data, source, checksum(row(s.*)::revisions)
+    FROM staged s;
+    INSERT INTO heads SELECT key, version, false, 0, store, size, digest, links FROM staged;
+    TRUNCATE staged"""
+
+
+async def load(folder: Folder, site: str, shard: int) -> None:
+    plan, settings = folder.plan, config.load(folder.config).places[site].rows[shard]
+    connection = await asyncpg.connect(
+        settings.primary,
+        password=settings.password.reveal(),
+        server_settings={"search_path": "siteswitch", "temp_buffers": "128MB", "maintenance_work_mem": "256MB"},
+    )
+    try:
+        async with connection.transaction():
+            await connection.execute("SELECT allow_changes(); LOCK revisions, heads")
+            if await connection.fetchval("SELECT EXISTS (TABLE heads)"):
+                return
+            indexes = await connection.fetch(_INDEXES)
+            await connection.execute(";".join(drop for drop, _ in indexes))
+            await connection.execute("CREATE TEMPORARY TABLE staged ON COMMIT DROP AS TABLE revisions WITH NO DATA")
+            await connection.execute("ALTER TABLE staged ALTER data SET STORAGE PLAIN")
+            for kind in (items.files(plan), items.pages(plan)):
+                numbers = shares.owned(kind.prefix, kind.count, shard, plan.options.shards)
+                for start in range(0, len(numbers), _STAGED_ROWS):
+                    staged = numbers[start : start + _STAGED_ROWS].tolist()
+                    records = (columns.from_revision(kind.make(number)[0], "copy") for number in staged)
+                    await connection.copy_records_to_table("staged", records=records)
+                    await connection.execute(_TAKE_STAGED)
+            await connection.execute(";".join(create for _, create in indexes))
+    finally:
+        connection.terminate()
