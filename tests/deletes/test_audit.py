@@ -69,10 +69,10 @@ def test_missing_and_corrupt_bodies_are_restored(east, west, written, audit):
     assert audit() == {}
 
 
-def test_a_read_that_misses_a_body_has_it_fetched_and_a_second_loss_is_reported_too(
-    module_lab, west, written, wait_for
-):
-    [write] = written("media/missed").values()
+def test_a_read_that_misses_a_body_has_it_fetched_and_a_second_loss_is_reported_too(east, west, audit, wait_for):
+    good = random.randbytes(300_000)  # Too large for a cache or a guard to hold.
+    assert east.ask("PUT", "media/missed", good)[0] == 201
+    assert audit() == {}
 
     def line():
         lines = west.behind(lambda stores: stores.casebook.findings(DAMAGE, keys=[key_of("media/missed")]))
@@ -80,9 +80,8 @@ def test_a_read_that_misses_a_body_has_it_fetched_and_a_second_loss_is_reported_
 
     for losses in range(2):
         west.spoil("media/missed")
-        west.behind(lambda stores: stores.evict([(key_of("media/missed"), NEWER_THAN_ANY)]))
-        wait_for(lambda: west.get("media/missed") == write, 10)  # Unread, it would wait for a minute.
-        wait_for(lambda losses=losses: line() == [("dangling", "restored", losses)])
+        wait_for(lambda: west.ask("GET", "media/missed") == (200, good), 10)  # Unread, it would wait for a minute.
+        wait_for(lambda losses=losses: line() == [("dangling", "restored", losses)], 10)
 
 
 @pytest.mark.parametrize("found_by", ["the page's read", "the file's read", "an audit"])

@@ -7,6 +7,7 @@ import pytest
 
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import DAMAGE, Audit, Failover, Reconcile, Rejoin, Switch
+from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.messages.scrubbing import Suspect
 from siteswitch.scrub import listing, scrubber
 from siteswitch.scrub.scrubber import Scrubber
@@ -408,6 +409,25 @@ async def fail_over_with_a_silent_store(world, clients, faults, operator):
 
 def test_a_store_that_does_not_answer_is_not_verified():
     assert offences(fail_over_with_a_silent_store) == []
+
+
+async def lose_files_and_a_shard(world, clients, faults, operator):
+    faults.loses_data = True
+    objects, west = await written(clients, many("blobs", 900)), world.storage.sites["west"]
+    lost = [object_ for object_ in objects if key_hash(object_[0]) % 3 != 2][100::100]
+    with faults.stopped("east"):
+        west.bodies["blobs"].lose(lost)
+        with faults.hung([west.servers["rows"][2], *west.servers["casebook"][2:]]):
+            failover = await operator.order(Failover("west"), 60)
+            assert not await is_verified(world, failover, 10)
+            assert lines(world, "west", failover.id).keys() == {key for key, _ in lost}
+        assert await is_verified(world, failover, 20)
+        assert lines(world, "west", failover.id).keys() == {key for key, _ in lost}
+
+
+def test_a_shard_that_is_down_does_not_keep_the_others_from_being_compared(monkeypatch):
+    monkeypatch.setattr(Scrubber, "read_slowly", no_walk)
+    assert offences(lose_files_and_a_shard, Layout(shards=3, auditors=2)) == []
 
 
 async def rest(world, clients, faults, operator):

@@ -130,7 +130,7 @@ async def _report(run: Run, reporting: Reporting, written: asyncio.Task[str | No
         await run.save()
         await persist(lambda: site.journal.amend(Reported(site.name, operation.id)), 60)
     lines = sum((await run.count([operation.id], by="finding")).values())
-    next_step = _after_the_report(site)
+    next_step = f"Comparing the stores with the rows may add more. {_after_the_report(site)}"
     earlier_open = [
         f for f in await site.stores.casebook.findings(None, ["open"], limit=1000) if f.operation != operation.id
     ]

@@ -59,7 +59,8 @@ class Walks:
         name = " ".join(filter(None, ["scrub", place, call.walk, str(call.part), call.store]))
         while (stored := self.cursors.get(name, "at ")) != _FINISHED:
             step = replace(call, cursor=stored.removeprefix("at "))
-            coverage = await persist(partial(ask_auditor, self.site, place, call.part, step, _STEP_S), _RETRY_S)
+            turn = call.part + (call.store == "content")  # So a lone cell's two stores get a core each.
+            coverage = await persist(partial(ask_auditor, self.site, place, turn, step, _STEP_S), _RETRY_S)
             self.cursors[name] = _FINISHED if coverage.cursor is None else f"at {coverage.cursor}"
             self.keys += coverage.keys
             self.unread += coverage.unread

@@ -30,7 +30,7 @@ from siteswitch.scrub.links import check_links
 from siteswitch.scrub.listing import Listings
 from siteswitch.scrub.mend import Mended, can_fetch, mend
 from siteswitch.scrub.rows import compare_rows
-from siteswitch.scrub.strays import clear_strays
+from siteswitch.scrub.strays import clear_strays, may_clear
 from siteswitch.scrub.walk import (
     Job,
     Unsettled,
@@ -146,7 +146,7 @@ class Scrubber:
                     compared.keys = coverage.keys
                     await cell.rows.set_bookmark(f"compared {store}", json.encode(compared).decode())
                     self._rests_until[cell.index, store] = clock.now() + 2 * (clock.now() - began)
-            elif (cursor := cursor_in(bookmarks, name := "strays", store)) is not None:
+            elif (cursor := cursor_in(bookmarks, name := "strays", store)) is not None and may_clear(job):
                 job.keys_per_s = _KEYS_PER_S
                 coverage = await job.step(clear_strays(job, store, cursor))
             else:
@@ -159,10 +159,16 @@ class Scrubber:
 
     # What they share.
 
+    def _may_scrub(self, cell: int) -> bool:
+        """A failover may wait long for a shard that is down. The other cells do not wait with it."""
+        state = self._site.journal.state
+        reporting = state.failover and not (state.waiting and state.is_promoted(cell))
+        return not reporting and state.sites[self._site.name].standing == "member"
+
     async def _job(self, cell: Cell, store: BodyStore) -> Job | None:
         """None while a report, a rejoin or a full copy is accounting for what is missing."""
-        site, state = self._site, self._site.journal.state
-        if state.failover or state.sites[site.name].standing != "member":
+        site = self._site
+        if not self._may_scrub(cell.index):
             return None
         record, start = await cell.rows.record(), site.journal.tip.start
         horizon = min(recorded_through(record.state(name, start)) for name in ("rows", store))
@@ -179,8 +185,8 @@ class Scrubber:
         bookmarks = await rows.bookmarks()
         stored = bookmarks.get(f"compared {store}")
         last = json.decode(stored, type=_Compared) if stored else _Compared(state.operation, tip.elapsed_ms)
-        # Until the old site is back, the failover's own comparison stands for this one.
-        moved = last.move != state.operation and job.with_peer
+        # Until the old site is back, the failover's own comparison stands for this one, unless a shard holds it up.
+        moved = last.move != state.operation and (job.with_peer or bool(state.waiting))
         period_ms = 1000 * period_s(last.keys)
         alarmed = bookmarks.get(f"alarm {store}") and clock.now() >= self._rests_until.get((job.cell.index, store), 0)
         prompted = alarmed or last.elapsed_ms // period_ms != tip.elapsed_ms // period_ms
@@ -222,18 +228,16 @@ class Scrubber:
 
     async def _mend(self, keys: list[Key], *, missed: bool = False) -> list[Key]:
         """Returns those that are back."""
-        site, state = self._site, self._site.journal.state
+        site = self._site
         # In case this try fails.
         for key in keys:
             if key in self._waiting or len(self._waiting) < _MOST_WAITING:
                 self._waiting[key] = clock.now() + _AGAIN_S
-        if state.failover or state.sites[site.name].standing != "member":
-            return []
 
         by_cell: dict[int, list[Key]] = {}
         for key in keys:
             by_cell.setdefault(site.stores.shard_index(key), []).append(key)
-        cells = [site.stores.cells[index].at(Priority.RECOVERY) for index in by_cell]
+        cells = [site.stores.cells[index].at(Priority.RECOVERY) for index in by_cell if self._may_scrub(index)]
         jobs = [Job(site, cell, operation_in_force(site), site.journal.tip.last) for cell in cells]
         whole = await regardless(self._mend_cell(job, by_cell[job.cell.index], missed=missed) for job in jobs)
         return [key for part in whole for key in part]

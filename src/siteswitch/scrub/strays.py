@@ -19,6 +19,11 @@ from siteswitch.stores.sharded import Stores
 log = logging.getLogger(__name__)
 
 
+def may_clear(job: Job) -> bool:
+    """While the other site is fenced or rejoining, a stray may yet turn out to be a stranded write's."""
+    return job.site.journal.state.sites[job.site.peer_name].standing in ("member", "abandoned")
+
+
 async def clear_strays(job: Job, store: BodyStore, cursor: str) -> Walk:
     async for reached, page in own_part(job.site, job.cell, store, cursor):
         objects = [item for item in page if not isinstance(item, str)]
@@ -57,8 +62,8 @@ async def _clear_replaced(job: Job, store: BodyStore, objects: list[ObjectId]) -
     objects = [o for o in objects if o[0] in heads and o[1] < heads[o[0]].version]
     if job.with_peer:
         objects = await _unnamed_at_peer(job, store, objects)
-    elif state.sites[job.site.peer_name].standing != "abandoned":
-        return  # It may yet turn out to be a stranded write's.
+    elif not may_clear(job):
+        raise Unsettled(f"{job.site.peer_name} has not rejoined")
     if strays := [o for o in objects if is_replaced(o[1], heads[o[0]], superseded_through)]:
         await job.confirm(*(stores.cells[index] for index in sorted({stores.shard_index(key) for key, _ in strays})))
         log.info("removing %d stray bodies from %s", len(strays), store)

@@ -86,11 +86,11 @@ class Job:
 
         Rows that have gone backwards name bodies that were rightly removed, and fail to name others.
         """
-        if self.site.journal.state.failover:
+        if (state := self.site.journal.state).failover and (self.audit or not state.waiting):
             raise Unsettled("a failover is under way")
         for cell, record in zip(cells, await together(watch.admitted(self.site, cell) for cell in cells), strict=True):
-            state = record.state("rows", self.site.journal.tip.start)
-            if not isinstance(state, Verified) or state.through < through:
+            rows = record.state("rows", self.site.journal.tip.start)
+            if not (state.is_promoted(cell.index) and isinstance(rows, Verified) and rows.through >= through):
                 raise Unsettled(f"a database of shard {cell.index + 1} is behind, or has gone backwards")
 
     async def unreported(self, heads: Sequence[Head]) -> list[Head]:
