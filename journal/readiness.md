@@ -46,6 +46,8 @@ the shards are compared, and again at every call: refusing then would keep `chec
 ## What we got wrong
 
 - Replacing one object is no trial of a bucket. Garage counts only growth against a quota, so the trial writes a new object and removes it.
+- The write after a move was at first an ordinary open intent until its guard said that it was refused. When its shard was dead, or its scribe died,
+  reports listed it as maybe lost. The scribe now records it as refused in the same entry as its intent.
 - We first made a site with no auditor unfit to take over. It is not: the scribe drains by itself, and refusing would keep an operator from moving
   off a failing site.
 - We first meant to tell versioning and expiry from the answers to ordinary requests. Those show neither a suspended bucket's old versions nor

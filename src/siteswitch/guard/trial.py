@@ -5,7 +5,6 @@ satisfy, so it ends like any refused write: it is never seen, and the sweeper re
 leave a key, or a tombstone for good, among the application's own.
 """
 
-import asyncio
 import contextlib
 from dataclasses import replace
 
@@ -13,7 +12,7 @@ from siteswitch.guard.errors import ConditionFailed, GuardError
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.writes import Writer
 from siteswitch.payload import Payload
-from siteswitch.protocol.keys import Body, Condition, Revision, Write
+from siteswitch.protocol.keys import TRIAL, Body, Condition, Revision, Write
 from siteswitch.runtime.tasks import Tasks, together
 from siteswitch.site import Site
 from siteswitch.site.trials import trial_key
@@ -33,7 +32,7 @@ async def write_each_kind(site: Site, cell: int) -> None:
         revision = Revision(trial_key(site.stores, kind, cell), 0, body=store and Body(store, _BODY.size, _BODY.digest))
         try:
             with contextlib.suppress(ConditionFailed):
-                await writer.write(Write(revision, _NEVER), _BODY if store else None)
+                await writer.write(Write(revision, _NEVER, TRIAL), _BODY if store else None)
         except GuardError as error:
             raise StoreError(f"one of kind `{kind}` failed: {error.__cause__ or error}") from error
 
@@ -42,12 +41,4 @@ async def write_each_kind(site: Site, cell: int) -> None:
         # Kinds that keep their bodies in the same store take the same path.
         await together(map(write, {kind.body: name for name, kind in site.config.kinds.items()}.values()))
     finally:
-        # The scribe has yet to be told that they were refused.
-        site.tasks.spawn(_end_soon(scoped.tasks))
-
-
-async def _end_soon(tasks: Tasks) -> None:
-    try:
-        await asyncio.sleep(1)
-    finally:
-        tasks.cancel()
+        scoped.tasks.cancel()

@@ -15,7 +15,7 @@ from siteswitch.guard.lease import Lease
 from siteswitch.network.calls import Unreachable
 from siteswitch.payload import Payload
 from siteswitch.protocol.journal import STORES, UNCONFIRMED, Fate, Intent
-from siteswitch.protocol.keys import Condition, Key, Link, Result, Verdict, Write
+from siteswitch.protocol.keys import TRIAL, Condition, Key, Link, Result, Verdict, Write
 from siteswitch.protocol.messages.scribes import Confirm, Distrust
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
@@ -178,8 +178,9 @@ class Writer:
         return replace(write, revision=revision)
 
     async def _is_bound_to_fail(self, write: Write) -> bool:
-        """A repair's writes are not asked about, since they come by the thousand and seldom fail."""
-        if write.condition is None or write.origin:
+        """A repair's writes are not asked about, since they come by the thousand and seldom fail. Nor is a trial,
+        which must go the whole way."""
+        if write.condition is None or write.origin or write.request == TRIAL:
             return False
         cell = self._stores.cell(write.revision.key)
         with cell.limiters["rows"].live():

@@ -82,6 +82,10 @@ class Write(Struct, frozen=True, gc=False):
     """For a replay, the version that the client was told. A resend of `request` is answered with it."""
 
 
+TRIAL = bytes(16)
+"""The `request` of a write whose condition can never hold. The journal records it as refused from the start."""
+
+
 class Result(IntEnum):
     CREATED = 1
     REPLACED = 2

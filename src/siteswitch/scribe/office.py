@@ -3,7 +3,7 @@
 import math
 
 from siteswitch.protocol.journal import Fate, Intent
-from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
+from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S, TRIAL
 from siteswitch.protocol.leases import LEASE_S
 from siteswitch.protocol.messages.scribes import (
     Admitted,
@@ -127,6 +127,8 @@ class Office:
             if clock.now() < self._deletes_from:
                 return Admitted("soon")
         first = term.intend(intents)
+        if trials := [(first + n, Fate.REFUSED) for n, intent in enumerate(intents) if intent.request == TRIAL]:
+            term.decide(trials)
         if isinstance(call, Carry) and call.sealed:
             term.carry(first, 0, call.sealed, last=True)
         try:

@@ -170,7 +170,10 @@ class Promises:
         order, operation, held = command.order, command.operation, command.inventory
         if not operation:
             return
-        if operation.id in self._world.moved_by and (order.dry_run or operation.outcome in ("refused", "aborted")):
+        # A switch that has gone back by a switch of its own is aborted, though it moved the writer for a while.
+        went_back = operation.outcome == "aborted" and f"{operation.id}-back" in self._world.moves()
+        unmoved = order.dry_run or (operation.outcome in ("refused", "aborted") and not went_back)
+        if operation.id in self._world.moved_by and unmoved:
             yield "outcomes_are_true", f"{operation.id} moved the writer, yet said: {operation.reason}"
         if isinstance(order, cases.Switch) and not (command.disturbed or order.dry_run):
             if operation.outcome not in ("done", "refused", "aborted"):

@@ -75,6 +75,11 @@ class World:
         entries = [entry for disk in self.disks.values() if (entry := disk.last(with_state=True))]
         return max(entries, key=lambda entry: entry.version).state if entries else None
 
+    def moves(self) -> set[str]:
+        """The operations that have opened an epoch, as far as the keepers and the clients remember."""
+        states = (entry.state for disk in self.disks.values() for entry in disk.entries(0))
+        return self.moved_by | {state.operation for state in states if state}
+
     def note_write(self, version: Version) -> None:
         if (state := self.state()) and state.epoch == epoch_of(version):
             self.moved_by.add(state.operation)
