@@ -50,7 +50,8 @@ async def report(call: Call, query: ReportQuery) -> Report:
     """The totals of the latest failover or audit, or of the one named."""
     found = await call.desk.report(query.operation)
     # A shard that is down must not hide the report that lists its keys.
-    lines = [] if found and found[0].unchecked else await call.desk.findings(None, ["open", "conflict"], limit=BATCH)
+    partial = found and found[0].unchecked
+    lines = [] if partial else await call.desk.findings(None, ["open", "conflict"], after=None, limit=BATCH)
     unsettled = {line.operation for line in lines}
     others = sorted(id_ for id_ in unsettled if "/" not in id_ and not (found and id_ == found[0].id))
     if found is None:

@@ -12,7 +12,7 @@ from siteswitch.controller.check import check
 from siteswitch.controller.dispatch import perform
 from siteswitch.controller.lagging import lagging
 from siteswitch.controller.orphans import Orphans
-from siteswitch.controller.release import release_settled
+from siteswitch.controller.release import Releaser
 from siteswitch.controller.roll import Roll
 from siteswitch.network.calls import NotDelivered, Unreachable
 from siteswitch.operations import conflicts
@@ -47,6 +47,7 @@ class Controller:
         self._colleagues = Colleagues(site, name)
         self._survey, self._roll = Survey(site, name), Roll()
         self._observer = Observer(site, self._colleagues, self._survey)
+        self._releaser = Releaser(site, self._colleagues.exchange)
         self._reports = Reports(site)
         self._runs: dict[str, Run] = {}
         self._repairing = asyncio.Lock()
@@ -203,7 +204,7 @@ class Controller:
 
     async def _release_if_leading(self) -> None:
         if self._colleagues.leads() and not self._repairing.locked():
-            await release_settled(self._site, self._colleagues.exchange)
+            await self._releaser.release()
 
     async def _verify_if_leading(self) -> None:
         if self._colleagues.leads():

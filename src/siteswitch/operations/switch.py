@@ -51,7 +51,7 @@ async def _how_it_ended(run: Run, progress: Progress | None, epoch: int | None) 
     if progress and progress.outcome == "done":
         operation.write_pause_seconds = progress.pause_s or 0
         await site.journal.survey()
-        return _moved(run, "Writes have moved, and none was lost.")
+        return _moved(run, f"Writes have moved, and none was lost.{progress.reason and f' {progress.reason}.'}")
     # A scribe that was told to end a switch before it began may have carried it out in an earlier life.
     lost = not (progress and progress.outcome and progress.step != cases.CHECK)
     if fenced or lost:

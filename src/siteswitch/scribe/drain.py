@@ -42,6 +42,10 @@ async def clear_the_way(site: Site, tasks: Tasks, *, keep_copying: bool) -> None
         await asyncio.sleep(_ASIDE_S)
 
 
+def _amount(writes: list[Intent]) -> tuple[int, int]:
+    return len(writes), sum(write.body.size for write in writes if write.body)
+
+
 class Drain:
     def __init__(self, site: Site, looks: list[dict[Store, Trust]], marks: dict[Lane, Version], tasks: Tasks) -> None:
         self._site, self._marks, self._tasks = site, marks, tasks
@@ -54,6 +58,8 @@ class Drain:
         self._wanted: Version = 0
         self._backlogs = Backlogs(site, tasks, _POLL_S)
         self._slowest_s: dict[str, float] = {}
+        self.verified = 0, 0
+        """The keys so far, and their bodies' bytes."""
         self.failed_caches: set[str] = set()
         self.waiting_for: dict[str, int] = {}
         """How many batches each store is holding up."""
@@ -65,6 +71,10 @@ class Drain:
     @property
     def behind(self) -> int:
         return sum(len(batch.committed) + len(batch.transactions) for batch in self._pending.values())
+
+    def left(self) -> tuple[int, int]:
+        """The keys that are not known to be here, open writes included, and their bodies' bytes."""
+        return _amount([*self._ledger.open.values(), *(i for b in self._pending.values() for i in b.committed)])
 
     async def reach(self, version: Version, timeout_s: float) -> bool:
         """Wait until every write that was known to be committed at this entry is here."""
@@ -116,6 +126,8 @@ class Drain:
             ]
         )
         del self._pending[id(batch)]
+        keys, size = _amount(batch.committed)
+        self.verified = self.verified[0] + keys, self.verified[1] + size
         self._changed.notify()
 
     async def _wait_for(self, store: str, work: Callable[[], Awaitable[None]]) -> None:

@@ -17,11 +17,13 @@ from siteswitch.protocol.cases import Switch
 from siteswitch.protocol.election import opening_version
 from siteswitch.protocol.journal import State, whole_through
 from siteswitch.protocol.messages.moves import Handoff, Inquire, Yield
+from siteswitch.protocol.moves import Approach, Round
 from siteswitch.protocol.versions import sequence_of
 from siteswitch.replication import watch
+from siteswitch.replication.progress import what_is_left
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
-from siteswitch.runtime.tasks import Tasks
+from siteswitch.runtime.tasks import Tasks, together
 from siteswitch.scribe.drain import Drain, clear_the_way
 from siteswitch.scribe.move import Move
 from siteswitch.scribe.settling import settle
@@ -34,8 +36,8 @@ _HEIR_SILENT_S = 2.0
 _GRACE_S = 1.0
 """How long a failover may wait for a switch that has fenced, which would lose nothing."""
 _HUNG_S = 20.0
-_QUICK_ROUND_S = 0.3
-_AUDITORS_BACKLOG = 8_000
+_ASK_S = 0.2
+_AUDITORS_BACKLOG, _AUDITORS_BYTES = 8_000, 16 << 20
 
 
 class GaveUp(Exception):
@@ -104,7 +106,11 @@ async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[T
                 raise GaveUp("a failover was ordered")
         if not drain.whole_at(final.version):
             raise GaveUp(f"{_laggards(drain)} did not catch up within the allowed pause")
-        flaw, doubt = await asyncio.gather(site.stores.flaw(), drain.doubt(max(deadline - clock.now(), _GRACE_S)))
+        try:
+            async with asyncio.timeout(deadline - clock.now()):
+                flaw, doubt = await together([site.stores.flaw(), drain.doubt(call.budget_s)])
+        except TimeoutError:
+            raise GaveUp(f"{site.name}'s stores did not answer within the allowed pause") from None
         if doubt:
             raise GaveUp(doubt)
         if flaw:
@@ -134,8 +140,8 @@ def _unchanged(site: Site, order: Switch) -> State:
 
 
 async def _drain_while_writing(site: Site, order: Switch, move: Move, tasks: Tasks, until: float) -> Drain:
-    """Go round until a round is quick, or has stopped getting quicker and fits the pause."""
-    began, drain, last_round_s = clock.now(), None, None
+    """Go round until it is time to fence. `protocol/moves.py` says when that is."""
+    began, drain, approach = clock.now(), None, Approach(order.drain_timeout_s)
 
     def check() -> None:
         if move.cancelled:
@@ -160,29 +166,35 @@ async def _drain_while_writing(site: Site, order: Switch, move: Move, tasks: Tas
                 best, moved_at = mark, clock.now()
             move.progress.behind = sequence_of(site.journal.tip.last) - sequence_of(mark)
             silent = site.journal.tip.elapsed_ms - site.journal.state.sites[site.name].reported_ms > 2000
-            few = move.progress.behind < _AUDITORS_BACKLOG or clock.now() - moved_at > (4 if silent else _HUNG_S)
+            left = {} if silent else await what_is_left(site, site.name, _ASK_S)
+            few = move.progress.behind < _AUDITORS_BACKLOG and sum(one.bytes for one in left.values()) < _AUDITORS_BYTES
+            few |= clock.now() - moved_at > (4 if silent else _HUNG_S)
             if few and mark >= site.journal.tip.start:
                 drain = Drain(site, looks, marks, tasks)
                 break
         await asyncio.sleep(0.05)
     hopeless_rounds = 0
     while True:
-        started = clock.now()
+        started, before = clock.now(), drain.verified
         target = max((tip.last for tip in (await site.journal.survey()).values()), default=site.journal.tip.last)
         while not await drain.reach(target, 0.1):
             move.progress.behind = drain.behind
             check()
         round_s = clock.now() - started
         log.info("drained a round in %.3f s; slowest batch by store: %s", round_s, drain.take_slowest())
-        quick = round_s < _QUICK_ROUND_S + site.journal.round_trip_s
         budget_s, handoff_s = _budget_s(site, order), 2 * site.journal.round_trip_s
         if (hopeless_rounds := hopeless_rounds + 1 if budget_s < handoff_s else 0) == 3:
             raise GaveUp(f"a pause of {order.max_pause_s:g} s is too short to cross the link and, if need be, go back")
-        fits = max(1.5 * round_s, handoff_s) <= budget_s
-        if fits and not move.cancelled and (quick or (last_round_s is not None and round_s > 0.8 * last_round_s)):
+        last = Round(round_s, drain.verified[0] - before[0], drain.verified[1] - before[1], *drain.left())
+        waited_s = order.drain_timeout_s - (until - clock.now())
+        if approach.may_fence(last, waited_s, budget_s, site.journal.round_trip_s) and not move.cancelled:
+            if approach.is_long:
+                move.progress.reason = (
+                    f"{site.name} came no closer than {approach.predicted_s:.1f} s in {waited_s:.0f} s of draining, "
+                    "so the switch accepted a longer pause"
+                )
             return drain
         check()
-        last_round_s = round_s
 
 
 def _laggards(drain: Drain | None) -> str:

@@ -21,7 +21,8 @@ class Move:
         self._changed.notify()
 
     def end(self, outcome: Literal["done", "refused", "aborted"], reason: str = "") -> None:
-        self.progress.outcome, self.progress.reason = outcome, reason
+        """One that is done keeps what it has noted, such as why its pause was long."""
+        self.progress.outcome, self.progress.reason = outcome, self.progress.reason if outcome == "done" else reason
         self._changed.notify()
 
     async def follow(self, seen_step: str) -> Progress:

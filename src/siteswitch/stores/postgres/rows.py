@@ -253,8 +253,9 @@ class PostgresRows:
         await self._primary.fetch("SELECT void_range($1, $2)", above, below, timeout_s=24 * TIMEOUT_S)
 
     async def losses(self, after: Version, limit: int, *, unreleased: bool = False) -> list[Loss]:
-        sql = "SELECT * FROM losses WHERE version > $2 AND NOT ($3 AND released) ORDER BY version LIMIT $1"
-        return [columns.to_loss(row) for row in await self._page(sql, limit, after, unreleased)]
+        which = "AND NOT released" if unreleased else ""  # Spelled out, so that the plan can use their own index.
+        sql = f"SELECT * FROM losses WHERE version > $2 {which} ORDER BY version LIMIT $1"
+        return [columns.to_loss(row) for row in await self._page(sql, limit, after)]
 
     async def lost(self, versions: Sequence[Version]) -> list[Loss]:
         rows = await self._batch("SELECT * FROM losses WHERE version = ANY ($1) ORDER BY version", versions)

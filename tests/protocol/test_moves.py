@@ -1,0 +1,39 @@
+"""When a planned switch fences."""
+
+import pytest
+
+from siteswitch.protocol.moves import Approach, Round
+
+TRIP_S, BUDGET_S, TIMEOUT_S = 0.08, 57, 300
+
+
+def fenced_after(rounds, budget_s=BUDGET_S):
+    """The seconds of draining, or None if it never fences."""
+    approach, waited_s = Approach(TIMEOUT_S), 0
+    for one in rounds:
+        if approach.may_fence(one, waited_s := waited_s + one.seconds, budget_s, TRIP_S):
+            return waited_s
+    return None
+
+
+def steady(seconds, bytes_left=0):
+    return [Round(seconds, 100, 100_000, 100, bytes_left)] * int(TIMEOUT_S / seconds)
+
+
+def test_a_quick_round_with_little_left_fences_at_once():
+    assert fenced_after(steady(0.2)) == 0.2
+
+
+def test_a_quick_round_does_not_hide_a_large_file_that_is_left():
+    assert fenced_after([*steady(0.2, 60 << 20)[:10], *steady(0.2)]) == pytest.approx(2.2)
+
+
+def test_it_goes_on_while_rounds_shrink():
+    assert fenced_after([Round(seconds, 0, 0, 0, 0) for seconds in (8, 4, 2, 1, 0.5, 0.25)]) == 15.75
+
+
+def test_the_longer_the_pause_the_later_it_is_accepted_and_never_above_what_is_allowed():
+    waits = [fenced_after(steady(seconds)) for seconds in (0.8, 3, 9, 30)]
+    assert waits == sorted(waits)
+    assert waits[0] < 2 < 100 < waits[2]
+    assert fenced_after(steady(9), budget_s=10) is None
