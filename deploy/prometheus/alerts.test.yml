@@ -63,3 +63,17 @@ tests:
         exp_samples:
           - { labels: '{alertname="SiteswitchSiteNotReady", site="west"}', value: 1 }
           - { labels: '{alertname="SiteswitchWarnings", site="west"}', value: 1 }
+
+  - name: writes that fail page, and keys that are not found do not
+    interval: 10s
+    input_series:
+      - { series: 'siteswitch_guard_requests_total{place="east", operation="put", outcome="ok"}', values: 0+70x60 }
+      - { series: 'siteswitch_guard_requests_total{place="east", operation="put", outcome="unavailable"}', values: 0+30x60 }
+      - { series: 'siteswitch_guard_requests_total{place="east", operation="read", outcome="declined"}', values: 0+30x60 }
+      - { series: 'siteswitch_guard_requests_total{place="east", operation="read", outcome="unavailable"}', values: 0x60 }
+      - { series: siteswitch_places_answering, values: 3x60 }
+    promql_expr_test:
+      - expr: count by (alertname, operation) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="SiteswitchRequestsFailing", operation="put"}', value: 1 }

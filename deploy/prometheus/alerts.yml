@@ -26,6 +26,16 @@ groups:
           summary: "{{ $labels.site }} has a dead node or an unsafe setting."
           action: Run `siteswitch check`, which names it and its fix.
 
+      - alert: SiteswitchRequestsFailing
+        expr: >-
+          sum by (place, operation) (rate(siteswitch_guard_requests_total{outcome=~"unavailable|unknown"}[2m]))
+          / sum by (place, operation) (rate(siteswitch_guard_requests_total[2m])) > 0.01
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "Over 1% of the guards' {{ $labels.operation }} requests fail at {{ $labels.place }}."
+          action: Run `siteswitch status`, then `siteswitch check`.
+
       - alert: SiteswitchNoController
         expr: absent(siteswitch_places_answering)
         for: 1m
@@ -91,7 +101,7 @@ groups:
           action: Run `siteswitch conflicts list`.
 
       - alert: SiteswitchNodeDown
-        expr: up{job="siteswitch"} == 0
+        expr: up{job=~"siteswitch|lorewiki"} == 0
         for: 5m
         labels: { severity: ticket }
         annotations:

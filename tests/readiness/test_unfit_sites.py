@@ -109,6 +109,8 @@ def test_the_writers_dead_blob_store_fails_its_health(lab, operator):
         assert "east blobs" in operator.http("east", "/writable")[1]
         operator.until(lambda: not operator.site("east")["takes_writes"])
         assert operator.http("west", "/readable")[0] == 200
+        assert operator.http("east", "/media/Refused", "PUT", b"bytes")[0] == 503
+        assert 'guard_requests_total{operation="put",outcome="unavailable"} 1.0' in operator.http("east", "/metrics")[1]
 
 
 def test_readable_fails_with_the_standbys_database(lab, operator):

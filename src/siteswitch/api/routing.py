@@ -15,6 +15,7 @@ from aiohttp.typedefs import Handler
 from siteswitch.config import Config
 from siteswitch.controller.desk import Desk
 from siteswitch.network.https import Stranger, Tokens
+from siteswitch.network.rotation import ON_HANGUP
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Key
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, parse
@@ -94,6 +95,13 @@ class Gate:
         self._config = config
         self._desk = desk
         self._tokens = Tokens("tokens", {who: token.secret for who, token in config.tokens.items()})
+        ON_HANGUP.append(self._take_tokens)
+
+    def _take_tokens(self, edited: Config) -> None:
+        tokens = dict(edited.tokens)
+        self._tokens.replace({who: token.secret for who, token in tokens.items()})
+        self._config.tokens.clear()  # In place, so that `check` sees which are loaded.
+        self._config.tokens.update(tokens)
 
     def handler(self, route: Route) -> Handler:
         async def handle(request: web.Request) -> web.StreamResponse:

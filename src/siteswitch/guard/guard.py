@@ -11,6 +11,7 @@ import msgspec
 from siteswitch.config import Config
 from siteswitch.guard import transactions
 from siteswitch.guard.carrying import Transactions
+from siteswitch.guard.counting import counted
 from siteswitch.guard.errors import InvalidRequest, asking_the_database
 from siteswitch.guard.filling import Filler, drop_unheard_deletes
 from siteswitch.guard.found import Found
@@ -92,11 +93,12 @@ class Guard:
         await self._writer.admission.expect()
 
     async def get(self, kind: str, name: str) -> Found:
-        return await self.reader.read(await self._brought(kind, name), AS_FOUND)
+        return await self.get_as(kind, name, AS_FOUND)
 
     async def get_as(self, kind: str, name: str, form: Form[T]) -> T:
         """As `get`, but it returns what `form` makes of the key, and holds that for as long as its version lasts."""
-        return await self.reader.read(await self._brought(kind, name), form)
+        with counted("read"):
+            return await self.reader.read(await self._brought(kind, name), form)
 
     def keep_filled(self, kind: str, form: Form[Any], share: Share) -> None:
         """Hold these keys whether or not they are read. Until it first has them all, this process has a problem."""
@@ -139,7 +141,8 @@ class Guard:
 
     async def commit(self, connection: Any) -> Version:
         """In place of the connection's own commit. The transaction has ended when this does, however it does."""
-        return await transactions.commit(connection, lambda step: step(self.transactions))
+        with counted("commit"):
+            return await transactions.commit(connection, lambda step: step(self.transactions))
 
     async def put(
         self,
@@ -165,7 +168,8 @@ class Guard:
             raise InvalidRequest("The row's data begins with the mark that siteswitch gives an adopted file.")
         revision = Revision(key, 0, data=data, body=Body(store, body.size, body.digest) if body and store else None)
         write = Write(revision, condition, _request("put", key, idempotency_key))
-        return await self._writer.write(write, body, [self._key(*link) for link in links])
+        with counted("put"):
+            return await self._writer.write(write, body, [self._key(*link) for link in links])
 
     async def delete(
         self, kind: str, name: str, *, condition: Condition | None = None, idempotency_key: str | None = None
@@ -173,7 +177,8 @@ class Guard:
         """Once this returns, no read at either site returns the deleted data."""
         key = await self._brought(kind, name)
         write = Write(Revision(key, 0, deleted=True), condition, _request("delete", key, idempotency_key))
-        return await self._writer.write(write)
+        with counted("delete"):
+            return await self._writer.write(write)
 
     async def _brought(self, kind: str, name: str) -> Key:
         key = self._key(kind, name)

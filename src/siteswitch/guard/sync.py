@@ -15,6 +15,7 @@ import uvloop
 from siteswitch.config import Config
 from siteswitch.guard import transactions
 from siteswitch.guard.carrying import Transactions
+from siteswitch.guard.counting import counted
 from siteswitch.guard.errors import OutcomeUnknown, Unavailable
 from siteswitch.guard.guard import Guard, connect
 from siteswitch.guard.transactions import Transaction, blocking
@@ -161,7 +162,8 @@ class SyncGuard:
         async def on_loop(step: Callable[[Transactions], Awaitable[R]]) -> R:
             return self.run(lambda guard: step(guard.transactions))
 
-        return blocking(transactions.commit(connection, on_loop, migration=migration, sequel=sequel))
+        with counted("commit"):
+            return blocking(transactions.commit(connection, on_loop, migration=migration, sequel=sequel))
 
     def end_sequel(self, name: str) -> None:
         self.run(lambda guard: guard.transactions.end_sequel(name))

@@ -26,6 +26,7 @@ from siteswitch.network.frames import (
     encode,
     tls_context,
 )
+from siteswitch.network.rotation import Renewed
 from siteswitch.protocol.messages.catalog import CALLS
 from siteswitch.runtime.faults import Fault
 
@@ -114,7 +115,7 @@ async def serve(config: Config, node: Node, handler: Handler) -> AsyncIterator[C
     server = await asyncio.get_running_loop().create_server(
         lambda: _Answerer(handler, peers, tasks, lambda: serving),
         *split_address(node.address),
-        ssl=tls_context(config.tls, ssl.Purpose.CLIENT_AUTH),
+        ssl=Renewed(config.tls, lambda: tls_context(config.tls, ssl.Purpose.CLIENT_AUTH)).for_server(),
         ssl_handshake_timeout=10,
         backlog=2048,
     )

@@ -27,6 +27,7 @@ from siteswitch.network.frames import (
     encode,
     tls_context,
 )
+from siteswitch.network.rotation import Renewed
 from siteswitch.protocol.messages import Call, reply_type
 
 RECONNECT_S = 0.05
@@ -141,7 +142,7 @@ class _Caller(Framed):
 class TlsNetwork:
     def __init__(self, config: Config) -> None:
         self._config = config
-        self._context = functools.cache(functools.partial(tls_context, config.tls, ssl.Purpose.SERVER_AUTH))
+        self._contexts: dict[str, Renewed] = {}
         self._context("")  # Files that cannot be used are refused at the start.
         self._peers: dict[str, _Caller] = {}
         self._closed = False
@@ -161,6 +162,12 @@ class TlsNetwork:
                 peer.channels[name].dead_ticks = CHANNEL_DEAD_TICKS
             peer = peer.channels[name]
         return await peer.call(message, timeout_s)
+
+    def _context(self, channel: str) -> ssl.SSLContext:
+        if channel not in self._contexts:
+            tls = self._config.tls
+            self._contexts[channel] = Renewed(tls, lambda: tls_context(tls, ssl.Purpose.SERVER_AUTH, channel))
+        return self._contexts[channel].get()
 
     async def close(self) -> None:
         self._closed = True

@@ -2,15 +2,21 @@
 
 import hmac
 import ssl
+from functools import partial
 from http import HTTPStatus
 
 import msgspec
 from aiohttp import web
 
 from siteswitch.config import ConfigError, Secret, Tls
+from siteswitch.network.rotation import Renewed
 
 
 def server_tls(tls: Tls) -> ssl.SSLContext:
+    return Renewed(tls, partial(_context, tls)).for_server()
+
+
+def _context(tls: Tls) -> ssl.SSLContext:
     if tls.cert_file is None:
         raise ConfigError("A node needs `tls.cert_file` and `tls.key_file`.")
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
@@ -35,10 +41,15 @@ class Stranger(Exception):
 class Tokens:
     def __init__(self, table: str, secrets: dict[str, Secret]) -> None:
         self._table = table
-        self._secrets = {who: secret.reveal().encode() for who, secret in secrets.items()}
-        for who, secret in self._secrets.items():
-            if not secret or list(self._secrets.values()).count(secret) > 1:
-                raise ConfigError(f"The secret of `{table}.{who}` is empty or shared. Give each one of its own.")
+        self.replace(secrets)
+
+    def replace(self, secrets: dict[str, Secret]) -> None:
+        """All of them, or none if it raises."""
+        revealed = {who: secret.reveal().encode() for who, secret in secrets.items()}
+        for who, secret in revealed.items():
+            if not secret or list(revealed.values()).count(secret) > 1:
+                raise ConfigError(f"The secret of `{self._table}.{who}` is empty or shared. Give each one of its own.")
+        self._secrets = revealed
 
     def identify(self, authorization: str) -> str:
         scheme, _, offered = authorization.partition(" ")

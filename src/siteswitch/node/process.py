@@ -22,6 +22,7 @@ from siteswitch.journal.mending import Mender
 from siteswitch.network import answerer
 from siteswitch.network.caller import TlsNetwork
 from siteswitch.network.calls import Handler
+from siteswitch.network.rotation import reload_on_hangup
 from siteswitch.node.answering import describing, probing
 from siteswitch.node.services import SERVICES, Service
 from siteswitch.runtime import metrics
@@ -56,6 +57,7 @@ async def _serve(config: Config, name: str, data_dir: Path) -> None:
     main = asyncio.current_task()
     assert main
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, main.cancel)
+    reload_on_hangup(config)
     if role != "keeper":
         async with open_site(config, place) as site:
             service = SERVICES[role](site, name)

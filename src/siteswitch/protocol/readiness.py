@@ -24,6 +24,7 @@ CONFIGURATION = "configuration"
 """The `where` of the problems that end once every process has been restarted with the same file."""
 NO_SCRIBE_S = 2.0
 
+_EXPIRY_DAYS = 30
 _NAMED = 3
 _RESTART = "Give every machine the same file, and restart the processes one at a time."
 _WITHOUT = {
@@ -186,6 +187,10 @@ def of_processes(processes: Sequence[Process], reference: Process, silent: Colle
                 found[words, "Correct that address, and restart them.", True].append(process.name)
     for (words, fix, blocks), names in found.items():
         yield Problem(CONFIGURATION, f"{words} {_some(names)}.", fix, "blocker" if blocks else "warning")
+    days = {each.name: each.days_left for each in processes if each.days_left is not None}
+    if expiring := [name for name in days if days[name] < _EXPIRY_DAYS]:
+        problem = f"That of {_some(expiring)}, or its authority, expires in {max(0, min(days.values()))} days."
+        yield Problem("certificate", problem, "Replace the files that `tls` names. No restart is needed.")
 
 
 def of_file(file: Process, processes: Sequence[Process], nodes: Collection[str]) -> Iterator[Problem]:

@@ -1,6 +1,11 @@
 """What a process says of itself: its release, the configuration that it has loaded, and the nodes out of its reach."""
 
+import contextlib
+from datetime import UTC, datetime
 from importlib import metadata
+from pathlib import Path
+
+from cryptography import x509
 
 from siteswitch.config import Config, ConfigError, load
 from siteswitch.config.fingerprint import Digests, local_settings, nodes_key, shared_settings
@@ -12,6 +17,7 @@ from siteswitch.runtime.tasks import Tasks, together
 VERSION = metadata.version("siteswitch")
 ANSWER_S = 2.5
 _AGAIN_S = 1.0
+_EXPIRY_S = 10.0
 
 
 async def describe(network: Network, config: Config, node: str, local: Digests) -> Process | str:
@@ -32,7 +38,9 @@ class Introspection:
         self._config, self._network = config, network
         self._name, self._place, self._role = name, place, role
         self._shared, self.local = shared_settings(config), self._local_settings(config)
-        self._stamp, self._not_loaded = (0, 0), ""
+        self._tokens = dict(config.tokens)
+        self._stamp, self._in_file = (0, 0), Digests()
+        self._expiry = Latest(tasks, self._read_expiry)
         self._doubted: list[str] = []
         self._unreachable = Latest(tasks, self._try_doubted)
 
@@ -48,8 +56,27 @@ class Introspection:
                 for node in nodes
             ]
         unreachable = await self._unreachable.get(_AGAIN_S) if self._doubted else None
+        if self._tokens != self._config.tokens:  # SIGHUP has replaced them.
+            self._tokens, self.local = dict(self._config.tokens), self._local_settings(self._config)
         identity = self._name, self._place, self._role, VERSION
-        return Process(*identity, self._shared, self.local, self._changes(), unreachable or {})
+        process = Process(*identity, self._shared, self.local, self._changes(), unreachable or {})
+        process.days_left = await self._expiry.get(_EXPIRY_S, _AGAIN_S) if self._config.tls.cert_file else None
+        return process
+
+    async def _read_expiry(self) -> int | None:
+        """Of its certificate, or of the authority if that comes first. Of several authorities, the newest counts."""
+
+        def ends(path: Path | None) -> list[datetime]:
+            return (
+                [each.not_valid_after_utc for each in x509.load_pem_x509_certificates(path.read_bytes())]
+                if path
+                else []
+            )
+
+        with contextlib.suppress(OSError, ValueError):  # The files may be in mid-copy.
+            tls = self._config.tls
+            return (min(*ends(tls.cert_file), max(ends(tls.ca_file))) - datetime.now(UTC)).days
+        return None
 
     async def _try_doubted(self) -> dict[str, str]:
         doubted, config = self._doubted, self._config
@@ -65,10 +92,9 @@ class Introspection:
         try:
             if (stamp := ((found := path.stat()).st_mtime_ns, found.st_size)) != self._stamp:
                 self._stamp, edited = stamp, load(path)
-                now, then = shared_settings(edited) | self._local_settings(edited), self._shared | self.local
-                self._not_loaded = ", ".join(
-                    f"`{key}`" for key in sorted({*now, *then}) if now.get(key) != then.get(key)
-                )
+                self._in_file = shared_settings(edited) | self._local_settings(edited)
         except (OSError, ConfigError):
-            self._stamp, self._not_loaded = (0, 0), "it no longer loads"
-        return self._not_loaded
+            self._stamp = 0, 0
+            return "it no longer loads"
+        now, then = self._in_file, self._shared | self.local
+        return ", ".join(f"`{key}`" for key in sorted({*now, *then}) if now.get(key) != then.get(key))

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any, cast
 import httptools
 from aiohttp import web
 
+from siteswitch.guard.counting import COUNTS
 from siteswitch.guard.held import Copy
 from siteswitch.guard.http import plain
 from siteswitch.guard.http.bodies import STALL_TIMEOUT_S
@@ -27,6 +28,8 @@ _IDLE_S = 3630
 _LINGER_S = 120
 _SPOOLED_BYTES = 256 << 10
 """What a request still takes once it is large enough to be in a file."""
+
+_count_read = COUNTS["read", "ok"].inc
 
 
 class Connections:
@@ -139,6 +142,7 @@ class Connection(asyncio.Protocol):
         status, response = plain.response(copy.value, copy.version, if_none_match)
         self._at_rest = True
         self._transport.write(response)
+        _count_read()
         self._front.answered("GET", status, time.perf_counter() - began)
 
     def _pass_on(self, data: bytes) -> None:

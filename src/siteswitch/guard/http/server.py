@@ -24,6 +24,7 @@ from siteswitch.guard.http.connection import TICK_S, Connections
 from siteswitch.guard.http.finished import Finished, Show, Wanted, finishing, respond
 from siteswitch.guard.http.overload import Overload
 from siteswitch.guard.http.problems import Problem, problem_of
+from siteswitch.network.rotation import reload_on_hangup
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import Tasks
 
@@ -137,6 +138,7 @@ def run(
         stop = asyncio.Event()
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
+        reload_on_hangup(config)
         async with connect(config, site, held_bytes=held_bytes) as guard, _listen(front(guard, site), address, tls):
             guard.health.watch()
             log.info("listening on %s, at %s", address, site)

@@ -20,6 +20,7 @@ from siteswitch.guard.http.headers import etag, parse_name, write_terms
 from siteswitch.guard.http.problems import Problem
 from siteswitch.guard.http.server import READS, WRITES, Front, allow, run
 from siteswitch.network.https import Stranger, Tokens, server_tls
+from siteswitch.network.rotation import ON_HANGUP
 
 _DATA_LENGTH, _LINKS_LENGTH = "Siteswitch-Data-Length", "Siteswitch-Links-Length"
 _MAX_LINKS_BYTES = 2 << 20
@@ -32,7 +33,9 @@ def serve(config: Config, site: str, address: str, *, plain: bool) -> None:
         raise ConfigError('Nobody could use the guard: add `[clients]`, with a line such as shop = "file:shop.token".')
     if plain and not _is_loopback(split_address(address)[0]):
         raise ConfigError("--plain would send tokens unencrypted. Listen on 127.0.0.1, or leave it out.")
-    front = partial(_Service, config, Tokens("clients", config.clients))
+    tokens = Tokens("clients", config.clients)
+    ON_HANGUP.append(lambda edited: tokens.replace(edited.clients))
+    front = partial(_Service, config, tokens)
     run(config, site, front, address, None if plain else server_tls(config.tls))
 
 

@@ -25,6 +25,8 @@ class Process(Struct):
     """The nodes that it knows by other addresses than its controller does, and cannot reach there."""
     problems: list[Problem] = []
     """What a guard has found in its stores, with its own credentials."""
+    days_left: int | None = None
+    """Until its certificate expires."""
 
 
 class Describe(Call[Process]):
