@@ -70,7 +70,7 @@ def test_missing_and_corrupt_bodies_are_restored(east, west, written, audit):
 
 
 def test_a_read_that_misses_a_body_has_it_fetched_and_a_second_loss_is_reported_too(east, west, audit, wait_for):
-    good = random.randbytes(300_000)  # Too large for a cache or a guard to hold.
+    good = random.randbytes(600_000)  # Too large for a cache or a guard to hold.
     assert east.ask("PUT", "media/missed", good)[0] == 201
     assert audit() == {}
 
