@@ -1,8 +1,6 @@
 """Reaching the auditor that works for a cell."""
 
-import contextlib
-
-from siteswitch.network.calls import Unreachable
+from siteswitch.network.calls import Failed, Unreachable
 from siteswitch.protocol.messages import Call, Reply
 from siteswitch.site import Site
 
@@ -13,6 +11,10 @@ async def ask_auditor(site: Site, place: str, cell: int, call: Call[Reply], time
     turn = cell % len(auditors)
     *first, last = auditors[turn:] + auditors[:turn]
     for auditor in first:
-        with contextlib.suppress(Unreachable):
+        try:
             return await site.network.call(auditor, call, timeout_s)
+        except Failed:
+            raise  # It tried, and the next would only meet the same stores.
+        except Unreachable:
+            continue
     return await site.network.call(last, call, timeout_s)
