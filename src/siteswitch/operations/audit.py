@@ -34,8 +34,8 @@ async def audit(run: Run, order: cases.Audit) -> Ended:
         run.step(cases.CHECK)
     state = await _caught_up(run)
     members = _members(state)
-    horizon = min(whole_through(state.sites[name].marks) for name in members)
-    if horizon < ORIGIN or state.failover:
+    horizon = min((whole_through(state.sites[name].marks) for name in members), default=0)
+    if horizon < ORIGIN or state.failover or site.name not in members:
         outcome: cases.Outcome = "needs_attention" if run.resumed else "refused"
         return Ended(outcome, "A failover or a full copy is under way.", "Run it again when `status` shows none.")
     both = len(members) == 2
