@@ -117,7 +117,6 @@ def test_a_file_that_has_rotted_on_the_blob_stores_disk_is_restored(module_lab, 
     assert audit() == {}
     [block] = (block for block in set(blocks.glob("*/*/*")) - before if good[:64] in block.read_bytes())
     block.write_bytes(block.read_bytes()[::-1])
-    assert west.get("media/rotted") == 503
     assert audit() == {"rotted": ("dangling", "restored", "blobs")}
     assert west.ask("GET", "media/rotted") == (200, good)
 

@@ -10,7 +10,7 @@ FILES = 20_000
 
 @pytest.fixture
 def module_lab(make_lab):
-    return make_lab(pages=100, media=FILES)
+    return make_lab(pages=100, media=FILES, shards=2)
 
 
 def remove(site, count):

@@ -239,6 +239,25 @@ def test_a_listing_too_large_for_memory_takes_several_rounds(monkeypatch):
     assert offences(lose_a_few_of_many, Layout(shards=2, auditors=2), store="blobs", move=Failover) == []
 
 
+async def count_what_is_listed(world, clients, faults, operator):
+    objects, west, listed = await written(clients, many("content", 600)), world.storage.sites["west"].content, []
+    scan_part = west.scan_part
+
+    async def counting(*part):
+        async for cursor, page in scan_part(*part):
+            listed.extend(page)
+            yield cursor, page
+
+    with faults.stopped("east"):
+        west.scan_part = counting
+        assert await is_verified(world, await operator.order(Failover("west")))
+        assert sorted(item for item in listed if item[0][1].startswith("many")) == sorted(objects)
+
+
+def test_cells_that_share_a_store_list_each_name_once_between_them():
+    assert offences(count_what_is_listed, Layout(shards=5, auditors=3)) == []
+
+
 async def spoil_what_is_still_listed(world, clients, faults, operator):
     faults.loses_data = True
     objects, west = await written(clients, many("blobs", 900)), world.storage.sites["west"].bodies["blobs"]
