@@ -1,0 +1,109 @@
+"""deploy/haproxy-cells.cfg: where it sends each key, and a lab of cells behind it."""
+
+import asyncio
+import itertools
+from collections import Counter
+from contextlib import AsyncExitStack
+from functools import partial
+from urllib.parse import quote
+
+import aiohttp
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+from yarl import URL
+
+from siteswitch.protocol.shares import homes
+
+CELLS, MEMBERS = 2, 3
+SERVERS = list(itertools.product(("east", "west"), range(CELLS), range(MEMBERS)))
+NAMES = [*(f"Page-{number}" for number in range(60)), "a b", "a+b", "a%20b", "a/b", "Émile", "日本", "a?b", "x" * 255]
+
+
+def placed(addresses):
+    def edit(text):
+        for (site, cell, member), address in addresses.items():
+            text = text.replace(f"web-{cell}-{member}.{site}.example.org:8000", address)
+        return text
+
+    return edit
+
+
+def url_of(balancer, kind, name):
+    return URL(f"{balancer}/{'pages' if kind == 'page' else kind}/{quote(name, safe='+')}", encoded=True)
+
+
+@pytest.fixture
+async def routed(haproxy):
+    """A way to ask which stand-in server gets a request, and those servers. Only east's are writable."""
+
+    async def answer(server, request):
+        return web.json_response(server, status=503 if request.path == "/writable" and server[0] == "west" else 200)
+
+    async def goes_to(method, kind, name):
+        async with session.request(method, url_of(balancer, kind, name)) as response:
+            return tuple(await response.json())
+
+    async with AsyncExitStack() as stack:
+        servers = {name: await stack.enter_async_context(RawTestServer(partial(answer, name))) for name in SERVERS}
+        balancer = haproxy("haproxy-cells.cfg", placed({name: f"127.0.0.1:{s.port}" for name, s in servers.items()}))
+        session = await stack.enter_async_context(aiohttp.ClientSession())
+        yield goes_to, servers
+
+
+async def test_each_key_goes_to_its_first_home(routed):
+    goes_to, _ = routed
+    for method, kind, name in itertools.product(("GET", "PUT"), ("page", "media"), NAMES):
+        assert await goes_to(method, kind, name) == ("east", *homes((kind, name), CELLS, MEMBERS)[:2]), name
+
+
+async def test_a_dead_servers_keys_go_to_their_second_home_and_then_to_the_other_site(routed):
+    goes_to, servers = routed
+    cell, first, second = homes(("page", "a"), CELLS, MEMBERS)
+    for dead, heir in ((first, ("east", cell, second)), (second, ("west", cell, first))):
+        await servers["east", cell, dead].close()
+        async with asyncio.timeout(30):  # Until it notices, each read is answered by any other server.
+            while [await goes_to("GET", "page", "a") for _ in range(5)] != [heir] * 5:
+                await asyncio.sleep(0.1)
+
+
+async def test_a_hot_key_is_spread_over_every_server_of_the_site(routed):
+    goes_to, _ = routed
+    seen = Counter()
+
+    async def read():
+        while len(seen) < CELLS * MEMBERS:
+            seen[await goes_to("GET", "page", "Main")] += 1
+
+    async with asyncio.timeout(60):
+        await asyncio.gather(*(read() for _ in range(32)))
+    assert {site for site, _, _ in seen} == {"east"}
+    assert await goes_to("GET", "page", "Other") == ("east", *homes(("page", "Other"), CELLS, MEMBERS)[:2])
+
+
+async def test_held_pages_outlive_a_web_process_a_switch_and_every_database_and_content_store(haproxy, make_lab):
+    lab = await asyncio.to_thread(make_lab, cells=True, shards=CELLS, web=CELLS * MEMBERS, pages=300, media=10)
+    webs = {(site, *divmod(node.index, MEMBERS)): node for site in ("east", "west") for node in lab.nodes(site, "web")}
+    balancer = haproxy("haproxy-cells.cfg", placed({name: node.address for name, node in webs.items()}))
+
+    async def read_all(site):
+        for number in range(300):
+            async with session.get(f"{balancer}/pages/Page-{number}") as response:
+                assert (response.status, response.headers["Lorewiki-Site"]) == (200, site)
+                assert f"<h1>Page {number}</h1>" in await response.text()
+
+    async def until_down(*names):
+        """Reads that come sooner go to any server, which would need the stores."""
+        lab.kill(*names)
+        await asyncio.sleep(2)
+
+    async with aiohttp.ClientSession() as session:
+        assert (await asyncio.to_thread(lab.run, "switch", "--to", "west"))[0] == 0
+        async with session.put(f"{balancer}/pages/New", json={"text": "new"}) as response:
+            assert (response.status, response.headers["Lorewiki-Site"]) == (201, "west")
+        # Nobody has read any page yet, at either site.
+        stores = [node.name for node in lab.nodes() if node.role in ("rows", "content")]
+        await until_down(*stores, webs["east", 0, 1].name)
+        await read_all("east")
+        await until_down(*(node.name for node in lab.nodes("east", "web")))
+        await read_all("west")
