@@ -42,7 +42,8 @@ async def receive(request: web.BaseRequest, limit_bytes: int, guard: Guard) -> A
             yield chunk
     except TimeoutError:
         raise Problem(408, f"The upload stalled for {STALL_TIMEOUT_S} s.") from None
-    except (OSError, HttpProcessingError, web.RequestPayloadError):
+    except (OSError, HttpProcessingError, web.RequestPayloadError) as error:
+        error.__traceback__ = None  # The request keeps the error, and in that cycle the body would stay in memory.
         raise Problem(400, f"The upload broke off after {size} bytes.") from None
 
 

@@ -110,7 +110,7 @@ class Connection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._shared.open.discard(self)
-        self._shared.room.claim(self._transport, 0)
+        self._shared.room.claim(self, 0)
         self._checking = self._follower = None
         self._ordinary.connection_lost(exc)
 
@@ -191,14 +191,21 @@ class Connection(asyncio.Protocol):
     def _take_stock(self) -> None:
         busy = self._checking or self._in_request or self._unanswered or self._unsent
         self._at_rest = bool(self._follower) and not busy
-        spooled = self._unanswered == 1 and self._follower and self._received > CHUNK_BYTES
+        if self._follower and self._unanswered == 1:
+            received = self._received if self._received <= CHUNK_BYTES else _SPOOLED_BYTES
+        else:
+            received = 2 * min(self._received, CHUNK_BYTES)  # aiohttp keeps each header as bytes and as text.
         if self in self._shared.open:
-            received = _SPOOLED_BYTES if spooled else min(self._received, 2 * CHUNK_BYTES)
-            self._shared.room.claim(self._transport, self._unsent + received)
+            self._shared.room.claim(self, self._unsent + received)
 
     def tick(self) -> None:
         """A request's own handler watches over its body. This watches over its head, and over the response."""
         self._still_s += TICK_S
         waiting_for_client = self._unsent or (self._follower and self._in_request and not self._unanswered)
         if self._still_s > (STALL_TIMEOUT_S if waiting_for_client else _IDLE_S):
-            self._transport.abort()
+            self.drop()
+
+    def drop(self) -> None:
+        """It lets go of the request at once. By the loop's next turn, thousands of others could have been read."""
+        self._transport.abort()
+        self.connection_lost(None)

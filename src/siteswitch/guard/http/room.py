@@ -1,7 +1,7 @@
 """Bounds the memory that clients can tie up by being slow: requests half sent, and responses not yet taken."""
 
-import asyncio
 from collections import OrderedDict
+from typing import Protocol
 
 from siteswitch.runtime import clock
 
@@ -11,24 +11,28 @@ _CRAMMED = 1.5
 """With this many times the room claimed, even a client that has only just moved is cut off."""
 
 
+class Claimant(Protocol):
+    def drop(self) -> None: ...
+
+
 class Room:
     """When it is full, the connections that have stood still for longest are dropped."""
 
     def __init__(self) -> None:
-        self._claims: OrderedDict[asyncio.Transport, tuple[int, float]] = OrderedDict()
+        self._claims: OrderedDict[Claimant, tuple[int, float]] = OrderedDict()
         """The bytes of each, and when it last moved. The stillest comes first."""
         self._claimed = 0
 
-    def claim(self, transport: asyncio.Transport, size: int) -> None:
+    def claim(self, connection: Claimant, size: int) -> None:
         """The connection has moved, and now ties up so many bytes."""
         now = clock.now()
-        self._claimed += size - self._claims.pop(transport, (0, 0))[0]
+        self._claimed += size - self._claims.pop(connection, (0, 0))[0]
         if size:
-            self._claims[transport] = size, now
+            self._claims[connection] = size, now
         while self._claimed > ROOM_BYTES:
             stillest, (taken, moved_at) = next(iter(self._claims.items()))
             if now - moved_at < _STALLED_S and self._claimed < _CRAMMED * ROOM_BYTES:
                 return
             del self._claims[stillest]
             self._claimed -= taken
-            stillest.abort()
+            stillest.drop()
