@@ -16,9 +16,9 @@ def bench(judged, module_lab):
     return lambda *words: judged("bench", *words, "--dir", str(module_lab.folder.path))
 
 
-def test_reads_counts_cached_and_uncached_pages(bench):
+def test_reads_counts_misses_and_held_pages(bench):
     result = bench("reads", "--pages", "100", "--rounds", "20")
-    assert all(result[part]["per_web_core_second"] > 0 for part in ("cached", "uncached"))
+    assert all(result[part]["per_web_core_second"] > 0 for part in ("misses", "held_zipf_0.8", "steady_zipf_1.0"))
 
 
 def test_commands_times_every_command(bench):

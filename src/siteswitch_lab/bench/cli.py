@@ -6,6 +6,7 @@ from siteswitch_lab.bench.adopt import adopt
 from siteswitch_lab.bench.away import away
 from siteswitch_lab.bench.behind import behind
 from siteswitch_lab.bench.blobs import blobs
+from siteswitch_lab.bench.cells import cells
 from siteswitch_lab.bench.commands import commands
 from siteswitch_lab.bench.death import death
 from siteswitch_lab.bench.emergency import emergency
@@ -25,6 +26,7 @@ _ALL = [
     away,
     behind,
     blobs,
+    cells,
     commands,
     death,
     emergency,

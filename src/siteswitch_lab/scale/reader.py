@@ -1,7 +1,8 @@
 """One process of the read load. It is open-loop, checks every body, and keeps counts by the second.
 
 It speaks HTTP itself, since a client library would cost several times what the rest does. Like a load balancer, it
-takes the less busy of two web processes, passes over one that does not answer, and then asks another once.
+takes the less busy of two web processes, passes over one that does not answer, and then asks another once. In a lab
+with cells it routes by key, as deploy/haproxy-cells.cfg does.
 """
 
 import asyncio
@@ -14,6 +15,8 @@ import zlib
 from collections import Counter, defaultdict, deque
 from typing import Any, NamedTuple, cast
 
+from siteswitch.protocol.shares import homes
+from siteswitch_lab import seed
 from siteswitch_lab.folder import Folder
 from siteswitch_lab.judge import bodies
 from siteswitch_lab.plan import SITES, Node
@@ -21,6 +24,18 @@ from siteswitch_lab.scale.service import serve
 
 STEPS_PER_DOUBLING = 8
 """Of the latency histogram, so a percentile is at most 9% too high."""
+BROWSER = (
+    b"Host: lorewiki\r\nConnection: keep-alive\r\n"
+    b'sec-ch-ua: "Chromium";v="140", "Not=A?Brand";v="24"\r\nsec-ch-ua-mobile: ?0\r\nsec-ch-ua-platform: "Linux"\r\n'
+    b"Upgrade-Insecure-Requests: 1\r\n"
+    b"User-Agent: Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0.0.0\r\n"
+    b"Accept: text/html,application/xhtml+xml,application/xml;q=0.9,image/avif,image/webp,image/apng,*/*;q=0.8\r\n"
+    b"Sec-Fetch-Site: none\r\nSec-Fetch-Mode: navigate\r\nSec-Fetch-User: ?1\r\nSec-Fetch-Dest: document\r\n"
+    b"Accept-Encoding: gzip, deflate, br, zstd\r\nAccept-Language: en-GB,en;q=0.9\r\n\r\n"
+)
+"""All of a request but its first line."""
+_HOT_PER_S = 500
+"""A key that is read more often is spread over all the web processes."""
 _TICK_S = 0.002
 _TIMEOUT_S = 2.0
 _SHUN_S = 3.0
@@ -37,6 +52,7 @@ class _Read(NamedTuple):
     due: float
     is_file: bool
     number: int
+    hot: bool
     retried: bool = False
 
 
@@ -52,7 +68,7 @@ class _Connection(asyncio.Protocol):
     def send(self, read: _Read) -> None:
         self.read, self.sent_at = read, time.time()
         path = b"media/File" if read.is_file else b"pages/Page"
-        self.transport.write(b"GET /%b-%d HTTP/1.1\r\nHost: lorewiki\r\n\r\n" % (path, read.number))
+        self.transport.write(b"GET /%b-%d HTTP/1.1\r\n%b" % (path, read.number, BROWSER))
 
     def data_received(self, data: bytes) -> None:
         self._held = data = self._held + data
@@ -132,15 +148,18 @@ class Reader:
     def __init__(self, folder: Folder, node: Node) -> None:
         plan, readers = folder.plan, folder.plan.select(role="reader")
         self._counts = plan.options.pages, plan.options.media
+        self._cells = plan.options.shards if plan.options.cells else 0
         self._webs: dict[str, list[_Web]] = {}
         self._shares: dict[str, float] = {}
         for site in SITES:
             # Each web process has three readers, so that a reader has somewhere else to turn.
-            webs, turn, stride = plan.select(site, "web"), readers.index(node), max(1, len(readers) // 3)
+            webs, turn = plan.select(site, "web"), readers.index(node)
+            stride = 1 if self._cells else max(1, len(readers) // 3)
             self._webs[site] = [_Web(self, web) for web in webs[turn % stride :: stride]]
             self._shares[site] = len(self._webs[site]) / len(webs) / len(readers[turn % stride :: stride])
         self._rates: dict[str, float] = {}
         self._zipf, self._edited = 1.0, (0, 0)
+        self._site_rate = 0.0
         self._checked: set[int] = set()
         self._seconds: defaultdict[tuple[int, str], Counter[int | str]] = defaultdict(Counter)
         self._task = asyncio.create_task(self._run())
@@ -151,6 +170,7 @@ class Reader:
         if "rates" in order:
             self._rates = {site: rate * self._shares[site] for site, rate in order["rates"].items()}
             self._zipf, self._edited = order["zipf"], order["edited"]
+            self._site_rate = max(order["rates"].values(), default=0)
             return None
         return [(*at, counts) for at, counts in self._seconds.items() if order["since"] <= at[0] < order["until"]]
 
@@ -163,7 +183,7 @@ class Reader:
                 if rate := self._rates.get(site):
                     webs = self._answering(site, now)
                     while due <= now:
-                        min(random.choices(webs, k=2), key=_Web.backlog).send(self._draw(due))
+                        self._route(site, read := self._draw(due), webs, now).send(read)
                         due += 1 / rate
                 dues[site] = max(due, now)
             if now - expired_at > 0.2:
@@ -174,18 +194,30 @@ class Reader:
     def _answering(self, site: str, now: float) -> list[_Web]:
         return [web for web in self._webs[site] if web.shunned_until < now] or self._webs[site]
 
+    def _route(self, site: str, read: _Read, answering: list[_Web], now: float) -> _Web:
+        if self._cells and not read.hot:
+            webs, key = self._webs[site], (seed.file_name if read.is_file else seed.page_name)(read.number)[0]
+            cell, *members = homes(key, self._cells, count := len(webs) // self._cells)
+            for member in members:
+                if (web := webs[cell * count + member]).shunned_until < now:
+                    return web
+        return min(random.choices(answering, k=2), key=_Web.backlog)
+
     def _draw(self, due: float) -> _Read:
         is_file = random.random() < _FILE_SHARE
         count, power, luck = self._counts[is_file], 1 - self._zipf, random.random()
         rank = (1 + luck * ((count + 1) ** power - 1)) ** (1 / power) if power else (count + 1) ** luck
-        return _Read(due, is_file, int(rank) * _SCATTER % count)
+        whole = ((count + 1) ** power - 1) / power if power else math.log(count + 1)
+        per_s = self._site_rate * (_FILE_SHARE if is_file else 1 - _FILE_SHARE) * int(rank) ** -self._zipf / whole
+        return _Read(due, is_file, int(rank) * _SCATTER % count, per_s > _HOT_PER_S)
 
     def retry(self, site: str, read: _Read) -> None:
         if read.retried:
             self.count(site, read, "unanswered")
         else:
             self._seconds[int(read.due), site]["retried"] += 1
-            random.choice(self._answering(site, time.time())).send(read._replace(retried=True))
+            now = time.time()
+            self._route(site, read, self._answering(site, now), now).send(read._replace(retried=True))
 
     def judge(self, site: str, read: _Read, status: int, body: bytes) -> None:
         if status == 200:
