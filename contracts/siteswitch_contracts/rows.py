@@ -408,3 +408,11 @@ async def test_a_trial_write_passes_a_closed_fence_and_leaves_nothing(rows):
     for _ in range(2):
         await rows.try_write()
     assert (await rows.scan(None, 10), await rows.extent()) == ([], Extent(0, False, 0))
+
+
+async def test_a_read_gives_the_heads_with_their_data_if_it_is_small(writer):
+    for written in (revision(A, 1), revision(A, 2), revision(B, 1000)):
+        await commit(writer, written)
+    floors, heads = await writer.heads([A, B, C])
+    assert await writer.read([A, B, C], len(b"text 2")) == (floors, heads, {A: b"text 2"})
+    assert await writer.read([], 100) == (floors, {}, {})

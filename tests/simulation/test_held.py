@@ -5,6 +5,7 @@ import copy
 from collections import Counter
 from dataclasses import replace
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
@@ -12,7 +13,7 @@ from siteswitch.guard import Share
 from siteswitch.guard.freshness import Freshness, _CacheNode
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.reads import AS_FOUND
-from siteswitch.protocol.cases import Failover, Switch
+from siteswitch.protocol.cases import Failover, Rejoin, Switch
 from siteswitch.protocol.leases import Holder
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -20,6 +21,7 @@ from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.stores.cache import MemoryCache
 
 PAGE, FILE = PAGES[0], FILES[0]
+CELLS = Layout(shards=2, caches=2)
 
 
 async def write(clients, key=PAGE, site="east", **fields):
@@ -117,6 +119,20 @@ def no_ticket(patch):
     patch(MemoryCache, "fill", fill)
 
 
+def no_lease_after_the_query(patch):
+    look_up = Freshness.look_up
+
+    async def heedless(self, key, **options):
+        self._lease = SimpleNamespace(valid=True)
+        return await look_up(self, key, **options)
+
+    patch(Freshness, "look_up", heedless)
+
+
+def no_new_era(patch):
+    patch(Holder, "_turns_era", lambda *_: False)
+
+
 # What each is for.
 
 
@@ -198,6 +214,69 @@ async def edit_while_a_held_version_is_put_back_in_the_cache(world, clients, fau
     world.start("east-auditor-0")
 
 
+async def ask_a_deposed_primary_after_the_lease_has_run_out(world, clients, faults, operator):
+    await write(clients)
+    await asyncio.sleep(1)
+    [rows], guard, send = world.storage.sites["east"].rows, world.services["east-web-0"], world.links.send
+    before = await rows.read([PAGE], 100)
+
+    async def deposed(*_):
+        return before
+
+    def deaf(source, target, *rest):
+        if not (target.name == "east-web-0" and "keeper" in source.name):
+            send(source, target, *rest)
+
+    release, web = asyncio.Event(), world.nodes.pop("east-web-0")  # The clients use the other process.
+
+    async def wait(label):
+        while world.loop.current.name == "east-web-0" and label.startswith("cache") and not release.is_set():
+            await asyncio.sleep(0.01)
+
+    world.storage.weather.hold, guard._site.stores.rows[0].read = wait, deposed
+    slow = asyncio.create_task(world.ask("east-web-0", guard.get(*PAGE), 30))
+    world.links.send = deaf
+    await asyncio.sleep(4)
+    await write(clients)
+    await asyncio.sleep(2)
+    release.set()
+    await slow
+    await asyncio.sleep(0.2)
+    await clients.read(PAGE, "east")
+    world.links.send, world.nodes["east-web-0"] = send, web
+    del guard._site.stores.rows[0].read
+
+
+async def lose_a_held_pages_file_in_a_failover(world, clients, faults, operator):
+    """The page reaches the other site and its file does not, so the file is undone at the old site too."""
+    faults.loses_data = True
+    east, west = world.storage.sites.values()
+    with faults.lagging("rows", 300), faults.lagging("blobs", 300):
+        lost = await write(clients, FILE)
+        await hold(clients, "east", links=(FILE,))
+        await west.shard(PAGE).copy_in(await east.shard(PAGE).history(PAGE))
+        [(cache, pointer)] = [(cache, cache.entries[PAGE]) for cache in east.caches if PAGE in cache.entries]
+        with faults.isolated("east"):
+            await operator.order(Failover("west"))
+        del east.bodies["blobs"].objects[FILE, lost]  # So that no repair can bring it back.
+        world.storage.weather.lag_seconds.clear()
+        rejoin = asyncio.create_task(operator.order(Rejoin("east")))
+        until = world.loop.now + 6
+        while world.loop.now < until:
+            cache.entries[PAGE] = pointer  # It is still true, and only the scrubber has a reason to evict it.
+            if (await clients.read(PAGE, "east")).found and (await clients.read(FILE, "east")).outcome != "found":
+                world.events.offend("no_wrong_data", "the page is served without its file")
+            await asyncio.sleep(0.05)
+        await rejoin
+
+
+LAYOUTS = {
+    edit_what_is_held: Layout(web_processes=2),
+    ask_a_deposed_primary_after_the_lease_has_run_out: Layout(web_processes=2),
+    lose_a_held_pages_file_in_a_failover: CELLS,
+}
+
+
 @pytest.mark.parametrize(
     ("remove", "script", "promise"),
     [
@@ -209,10 +288,12 @@ async def edit_while_a_held_version_is_put_back_in_the_cache(world, clients, fau
         (no_cache_floor, edit_while_the_cache_is_away, "fresh_reads"),
         (no_primary_floor, restore_the_database_to_before_a_delete, "deletes_last"),
         (no_ticket, edit_while_a_held_version_is_put_back_in_the_cache, "fresh_reads"),
+        (no_lease_after_the_query, ask_a_deposed_primary_after_the_lease_has_run_out, "fresh_reads"),
+        (no_new_era, lose_a_held_pages_file_in_a_failover, "no_wrong_data"),
     ],
 )
 def test_a_promise_holds_with_its_safeguard_and_breaks_without(monkeypatch, remove, script, promise):
-    layout = Layout(web_processes=2 if script is edit_what_is_held else 1)
+    layout = LAYOUTS.get(script, Layout())
     assert run_script(script, layout).offences == []
     remove(monkeypatch.setattr)
     assert promise in dict(run_script(script, layout).offences)
@@ -228,8 +309,7 @@ async def count_the_calls(world, clients, faults, operator):
     assert calls == {
         "cache.get": 2,
         "cache.tickets": 2,
-        "rows.heads": 1,
-        "rows.revisions": 1,
+        "rows.read": 1,
         "content.get": 1,
         "cache.fill": 1,
     }
@@ -263,7 +343,6 @@ def test_held_keys_are_served_while_their_primary_is_down_and_edited_ones_are_no
 async def delete_what_is_held(unheard, world, clients, faults, operator):
     for key in PAGES[:2]:
         await hold(clients, "west", key)
-    await asyncio.sleep(61)
     if unheard:
         world.loop.pause(world.process("west-web-0"))
     await write(clients, deleted=True)
@@ -322,5 +401,6 @@ async def fill_and_move(world, clients, faults, operator):
         assert not calls.keys() & {"rows.read", "rows.revisions", "cache.get"}
 
 
-def test_a_standby_that_gets_no_reads_stays_filled_and_asks_no_store_after_a_move():
-    assert run_script(fill_and_move, Layout(shards=2)).offences == []
+@pytest.mark.parametrize("layout", [Layout(shards=2), CELLS])
+def test_a_standby_that_gets_no_reads_stays_filled_and_asks_no_store_after_a_move(layout):
+    assert run_script(fill_and_move, layout).offences == []

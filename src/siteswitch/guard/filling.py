@@ -1,10 +1,9 @@
 """Keeps a process's held copies in step with its keys while nobody reads them."""
 
 import asyncio
-from contextlib import suppress
 from typing import Any
 
-from siteswitch.guard.errors import GuardError
+from siteswitch.guard.errors import GuardError, Missing, NotFound
 from siteswitch.guard.held import Form
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.reads import Reader
@@ -20,6 +19,9 @@ _PAGE = 1000
 _FIRST_AT_ONCE = 500
 _LATER_AT_ONCE = 50
 """Clients are being served by then, and each key in hand lengthens a turn of the event loop."""
+_PATIENCE_S = 30.0
+"""How long the first pass waits for stores, in all."""
+_AGAIN_S = 0.25
 _KEYS_PER_S = 1000
 _BETWEEN_PASSES_S = 10.0
 _BETWEEN_SWEEPS_S = 60.0
@@ -36,7 +38,9 @@ class Filler:
         self._lease, self._reader, self._kind, self._form, self._share = lease, reader, kind, form, share
         self._cells, self._rows = len(site.stores.cells), site.stores.cells[share.cell].rows
         self._after: Key = kind, ""
+        self._patience_s = _PATIENCE_S
         self.filled = False
+        reader.freshness.favour(share.cell)
         site.tasks.spawn(repeat(f"filling with keys of kind {kind}", self._pass, _BETWEEN_PASSES_S))
 
     async def _pass(self) -> None:
@@ -46,7 +50,7 @@ class Filler:
             began, heads = clock.now(), await persist(lambda: self._rows.scan(self._after, _PAGE), 60)
             live = [head.key for head in heads if head.key[0] == self._kind and not head.deleted]
             keys = [key for key in live if self._share.has(key, self._cells)]
-            await each(keys, self._read, _LATER_AT_ONCE if self.filled else _FIRST_AT_ONCE)
+            await (each(keys, self._read, _LATER_AT_ONCE) if self.filled else self._insist(keys))
             full = not self.filled and not self._reader.held.has_room(self._form)
             if full or not heads or heads[-1].key[0] != self._kind:
                 self._after, self.filled = (self._kind, ""), True
@@ -55,12 +59,26 @@ class Filler:
             if self.filled:
                 await asyncio.sleep(len(heads) / _KEYS_PER_S - (clock.now() - began))
 
-    async def _read(self, key: Key) -> None:
-        """A key that cannot be read now, perhaps for a file in a cell that is down, is left to the next pass."""
+    async def _insist(self, keys: list[Key]) -> None:
+        """Stores that start with this process need a moment. One that stays down must not keep it from serving."""
+        while keys:
+            began = clock.now()
+            if self._patience_s <= 0 or await self._reader.freshness.can_fill(keys[0]):
+                answered = await each(keys, self._read, _FIRST_AT_ONCE)
+                keys = [key for key, done in zip(keys, answered, strict=True) if not done and self._patience_s > 0]
+            if keys:
+                await asyncio.sleep(_AGAIN_S)
+                self._patience_s -= clock.now() - began
+
+    async def _read(self, key: Key) -> bool:
+        """False if a store did not answer. A key that cannot be read is left to the next pass."""
         held = self._reader.held
-        if held.has_room(self._form) or held.peek(key, self._form):
-            with suppress(GuardError):
+        try:
+            if held.has_room(self._form) or held.peek(key, self._form):
                 await self._reader.read(key, self._form, filling=True)
+        except GuardError as error:
+            return isinstance(error, Missing | NotFound)
+        return True
 
 
 async def drop_unheard_deletes(site: Site, lease: Lease, reader: Reader) -> None:

@@ -42,6 +42,8 @@ _FEW_READERS = 20
 """More processes than this could swamp the node of a very hot key, so they ask it more rarely, unless it is their
 cell's own."""
 _MOST_IN_A_ROUND = 1000
+_JOINED_BYTES = 64 << 10
+"""A row's data comes with its head if it is no larger, which bounds a batch."""
 _ATTEMPTS = 4
 
 log = logging.getLogger(__name__)
@@ -104,7 +106,7 @@ class _CacheNode:
         if self.breaker.is_open:
             return {}
         try:
-            mark, versions = await self._cache.versions(keys)  # type: ignore[attr-defined]
+            mark, versions = await self._cache.versions(keys)
         except Exception as error:  # Whatever it is, these reads must go on.
             if not isinstance(error, StoreError):
                 log.exception("%s failed", self._name)
@@ -160,8 +162,7 @@ class _All:
 
 
 async def _rows(rows: Rows, keys: list[Key]) -> list[tuple[Floors, Head, bytes | None]]:
-    floors, heads = await rows.heads(list(dict.fromkeys(keys)))
-    data: dict[Key, bytes] = {}
+    floors, heads, data = await rows.read(list(dict.fromkeys(keys)), _JOINED_BYTES)
     return [(floors, heads.get(key) or Head(key, 0, True, 0, None, ()), data.get(key)) for key in keys]
 
 
@@ -170,7 +171,13 @@ class Freshness:
         self._stores, self._lease, self._holder = site.stores, lease, lease.holder
         self._nodes = [_CacheNode(site, lease, index) for index in range(len(site.stores.caches))]
         self._rows = [Batcher(site.tasks, partial(_rows, rows), at_once=2, size=200) for rows in site.stores.rows]
-        self._asks_for_links = True
+        # A page's files are nearly always in other cells, and to ask for each would multiply the packets.
+        self._asks_for_links = not site.stores.caches_by_shard
+
+    def favour(self, cell: int) -> None:
+        """Most of this process's reads are of that cell's keys."""
+        for index in self._stores.caches_of(cell):
+            self._nodes[index].own = True
 
     def confirm(self, copy: Copy[Any], then: Then) -> None:
         """Tell `then` whether the cache vouches for the copy. If it does not, only `look_up` can say more.
@@ -187,15 +194,21 @@ class Freshness:
         return self._ask((copy.key, copy.version, True, then))
 
     def _ask(self, ask: _Ask) -> None:
-        for index in self._stores.cache_homes(ask[0]):
+        for index in self._homes(ask[0]):
             if (node := self._nodes[index]).trusted:
                 return node.ask(ask)
         return ask[3](False)
 
+    def _homes(self, key: Key) -> tuple[int, ...]:
+        """None for a shard that a failover has left behind, since it has evicted nothing of that shard's."""
+        if (closed := self._holder.closed_shards) and self._stores.shard_index(key) in closed:
+            return ()
+        return self._stores.cache_homes(key)
+
     async def look_up(self, key: Key, *, use_cache: bool = True) -> Pointer:
         """As of a store that is up to the holder's floor at the moment of returning. Judge it before any wait."""
         ticket = None
-        for index in self._stores.cache_homes(key) if use_cache else ():
+        for index in self._homes(key) if use_cache else ():
             if (node := self._nodes[index]).breaker.allows():
                 with contextlib.suppress(StoreError):
                     mark, entry, number = await node.get.submit(key)
@@ -210,6 +223,14 @@ class Freshness:
             if self._believes(shard, floors):
                 return Pointer(CachedRow(head, data), ticket=ticket if self._lease.valid else None)
         raise Unavailable("This site's database is still catching up.")
+
+    async def can_fill(self, key: Key) -> bool:
+        """Whether the key's pointer is in the cache or could be put there, if the site has a cache."""
+        try:
+            pointer = await self.look_up(key)
+        except (StoreError, Unavailable):
+            return False
+        return pointer.cached or pointer.ticket is not None or not self._nodes
 
     def _believes(self, shard: int, floors: Floors) -> bool:
         return floors.rows >= self._holder.rows_floor(shard) and floors.tombstones >= self._holder.floor

@@ -36,7 +36,7 @@ class Loader:
     def __init__(self, site: Site, lease: Lease) -> None:
         self._site, self._stores, self._holder = site, site.stores, lease.holder
         self._data = [Batcher(site.tasks, partial(_revisions, rows), at_once=2, size=50) for rows in site.stores.rows]
-        self._findings = Batcher(site.tasks, self._have_findings, at_once=2)
+        self._findings = [Batcher(site.tasks, self._have_findings, at_once=2) for _ in site.stores.rows]
         self._loading: dict[tuple[Key, Version], asyncio.Task[Parts | None]] = {}
         self._large = asyncio.Semaphore(_LARGE_AT_ONCE)
 
@@ -62,7 +62,7 @@ class Loader:
         if state and head.version <= state.sites[self._site.name].marks.get(body.store, 0):
             doubted = True
             with suppress(StoreError):
-                doubted = await self._findings.submit(head.key)
+                doubted = await self._findings[self._stores.shard_index(head.key)].submit(head.key)
             if not doubted:
                 return not ask_store or await self._stores.bodies[body.store].size(object_) == body.size
         return await is_whole(self._stores, object_, body)

@@ -148,6 +148,8 @@ class Holder:
         self.required: dict[str, Version] = {}
         self._incarnations: dict[int, Version] = {}
         self.serves_until = 0.0
+        self.closed_shards: tuple[int, ...] = ()
+        """Those that are yet to be promoted, though a failover has opened the others."""
         self.gaps = 0
         """How many times it may have missed deletes, which its site's stores had applied before it asked."""
         self.era = 0
@@ -185,6 +187,8 @@ class Holder:
             self.state, self.seen = lease.state, lease.through
         for grantor, seconds in ({keeper: HELD_S} if lease.granted else lease.passed_on).items():
             self._leases[grantor] = max(self._leases.get(grantor, 0), asked_at + seconds)
+        opened = self.state.writer == self._site and self.state.promoted
+        self.closed_shards = tuple(self.state.waiting) if opened else ()
         member = self.state.sites[self._site].standing == "member"
         self.serves_until = quorum.agreed(self._places, self.state.voters, self._leases) if member else 0
         return Entry(self.seen, 0, 0, 0, b"", tuple(deletes), tuple(fates), urgent=bool(deletes))

@@ -107,6 +107,9 @@ class Rows(Protocol):
     async def heads(self, keys: Sequence[Key]) -> tuple[Floors, dict[Key, Head]]:
         """From the primary, in one snapshot."""
 
+    async def read(self, keys: Sequence[Key], most_bytes: int) -> tuple[Floors, dict[Key, Head], dict[Key, bytes]]:
+        """`heads`, and in the same call the data of those whose revision is intact and has at most so many bytes."""
+
     async def revisions(self, versions: Sequence[Version]) -> list[Revision]:
         """Those that are here. Revisions never change, so it asks the replica first, then the primary."""
 
@@ -281,6 +284,9 @@ class Cache(Protocol):
 
     async def get(self, keys: Sequence[Key]) -> tuple[Version, list[bytes | None]]:
         """The node's mark, or 0 if it has none, and the entries, as of one instant."""
+
+    async def versions(self, keys: Sequence[Key]) -> tuple[Version, list[Version | None]]:
+        """As `get`, but with only the version of each entry. Nearly every read makes this call and no other."""
 
     async def keys(self, cursor: str) -> tuple[str, list[Key]]:
         """One page of the keys that have entries, and the next cursor. It starts and ends as an empty string."""

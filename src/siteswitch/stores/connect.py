@@ -20,6 +20,7 @@ class SiteStores:
     bodies: dict[BodyStore, Bodies]
     caches: list[Cache]
     casebook: Casebook
+    caches_by_shard: bool = False
 
     async def install(self, slices: int) -> None:
         """Create whatever schema is missing."""
@@ -51,6 +52,7 @@ def connect(place: Place, *, far: bool = False) -> SiteStores:
         bodies,
         [_cache(cache, node, far) for node in cache.nodes] if cache else [],
         as_one([_adapter("casebook", shard, "postgres:PostgresCasebook")(shard) for shard in place.rows]),
+        bool(cache and cache.by_shard),
     )
 
 

@@ -39,6 +39,7 @@ def _split(items: Iterable[T], part_of: Callable[[T], int]) -> dict[int, list[T]
 class Stores:
     def __init__(self, stores: SiteStores) -> None:
         self.rows, self.caches, self.casebook = stores.rows, stores.caches, stores.casebook
+        self.caches_by_shard = stores.caches_by_shard
         self.bodies = dict(stores.bodies)
         self._limiters: dict[int, Limiter] = {}
         self.cells = [self._cell(index) for index in range(len(self.rows))]
@@ -59,8 +60,17 @@ class Stores:
         nodes = len(self.caches)
         if nodes < 2:
             return (0,)[:nodes]
+        if self.caches_by_shard:
+            own = self.caches_of((hashed := key_hash(key)) % len(self.rows))
+            turn = (hashed >> 16) % len(own)
+            return own[turn], own[turn - 1] if len(own) > 1 else own.stop % nodes
         turn, first = divmod(key_hash(key) >> 16, nodes)
         return (first, (first + 1 + turn % (nodes - 1)) % nodes) if nodes > 2 else (first,)
+
+    def caches_of(self, shard: int) -> range:
+        """The nodes that are the shard's own, if it has any."""
+        each = len(self.caches) // len(self.rows) if self.caches_by_shard else 0
+        return range(shard * each, (shard + 1) * each)
 
     def shard(self, key: Key) -> Rows:
         return self.rows[self.shard_index(key)]

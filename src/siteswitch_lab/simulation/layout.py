@@ -32,6 +32,10 @@ class Layout:
     journal_records: int = 1_000_000
     relays: int = 0
 
+    @property
+    def caches_by_shard(self) -> bool:
+        return self.caches == self.shards > 1
+
     @classmethod
     def draw(cls, dice: random.Random) -> Self:
         return cls(

@@ -97,6 +97,7 @@ class SiteStorage:
 class Storage:
     def __init__(self, layout: Layout, loop: VirtualLoop, links: Links, events: Events, dice: random.Random) -> None:
         self._config, self._loop, self._links, self._events, self._dice = layout.config(), loop, links, events, dice
+        self._caches_by_shard = layout.caches_by_shard
         self.weather = Weather()
         self.committed: dict[Version, Write] = {}
         self.committed_at: dict[Version, str] = {}
@@ -114,7 +115,8 @@ class Storage:
             for role, servers in self.sites[name].servers.items()
         }
         [content], [blobs], casebook = remotes["content"], remotes["blobs"], as_one(remotes["casebook"])
-        return SiteStores(remotes["rows"], {"content": content, "blobs": blobs}, remotes["cache"], casebook)
+        bodies: dict[BodyStore, Any] = {"content": content, "blobs": blobs}
+        return SiteStores(remotes["rows"], bodies, remotes["cache"], casebook, self._caches_by_shard)
 
     def note_delete(self, key: Key, version: Version, request: bytes | None) -> None:
         self.tombstones.add((key, version))

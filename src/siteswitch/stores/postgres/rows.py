@@ -144,13 +144,25 @@ class PostgresRows:
         return {row[0] for row in await self._batch("SELECT unnest(settle($1))", versions)}
 
     async def heads(self, keys: Sequence[Key]) -> tuple[Floors, dict[Key, Head]]:
+        floors, rows = await self._heads(keys, "NULL")
+        return floors, {head.key: head for head in map(columns.to_head, rows)}
+
+    async def read(self, keys: Sequence[Key], most_bytes: int) -> tuple[Floors, dict[Key, Head], dict[Key, bytes]]:
+        data = """(SELECT data FROM revisions r WHERE r.version = h.version
+                   AND CASE WHEN octet_length(data) <= $2 THEN intact(r) END LIMIT 1)"""
+        floors, rows = await self._heads(keys, data, most_bytes)
+        heads = [(columns.to_head(row), row["data"]) for row in rows]
+        return floors, {h.key: h for h, _ in heads}, {h.key: data for h, data in heads if data is not None}
+
+    async def _heads(self, keys: Sequence[Key], data: str, *args: object) -> tuple[Floors, list[asyncpg.Record]]:
         rows = await self._primary.fetch(
-            "WITH f AS MATERIALIZED (TABLE floors) SELECT h.*, f.* FROM f LEFT JOIN heads h ON h.key = ANY ($1)",
+            f"""WITH f AS MATERIALIZED (TABLE floors)
+                SELECT h.*, f.*, {data} AS data FROM f LEFT JOIN heads h ON h.key = ANY ($1)""",
             [columns.from_key(key) for key in keys],
+            *args,
             timeout_s=TIMEOUT_S + allowance(len(keys)),
         )
-        heads = (columns.to_head(row) for row in rows if row["key"] is not None)
-        return Floors(rows[0]["tombstones"], rows[0]["rows"]), {head.key: head for head in heads}
+        return Floors(rows[0]["tombstones"], rows[0]["rows"]), [row for row in rows if row["key"] is not None]
 
     async def revisions(self, versions: Sequence[Version]) -> list[Revision]:
         source, rows = "revisions WHERE version", []

@@ -138,6 +138,11 @@ class MemoryRows:
     async def heads(self, keys: Sequence[Key]) -> tuple[Floors, dict[Key, Head]]:
         return self._floors(), {key: head for key in keys if (head := self.head(key))}
 
+    async def read(self, keys: Sequence[Key], most_bytes: int) -> tuple[Floors, dict[Key, Head], dict[Key, bytes]]:
+        floors, heads = await self.heads(keys)
+        found = await self.revisions([head.version for head in heads.values()])
+        return floors, heads, {revision.key: revision.data for revision in found if len(revision.data) <= most_bytes}
+
     async def revisions(self, versions: Sequence[Version]) -> list[Revision]:
         return [self.tables.revisions[version] for version in versions if version in self.tables.revisions]
 
