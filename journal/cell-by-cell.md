@@ -59,6 +59,11 @@ A cell that has not been given its findings from the first shard refuses to be r
 PostgreSQL cannot say who blocked a call once it has been cancelled. So a slow call is cancelled only after another connection has asked
 `pg_blocking_pids`, and the next call that fails quotes the answer. We end no prepared transaction: only its coordinator knows which way it should go.
 
+## A forced failover
+
+It asks the databases whether they know more than the keepers, and with no witness every failover is forced. It builds on the shards that answer within 2 s.
+If the silent one knew more, those versions lie in the voided range, and are set aside and listed like any that only one site knew of.
+
 ## Not done
 
-A forced failover asks every shard for its highest epoch, so it still needs them all. A repair needs them all too.
+A repair needs every shard of both sites.

@@ -84,6 +84,24 @@ def test_a_shard_that_is_down_holds_up_no_other_and_is_reported_when_it_is_back(
     assert run_script(script, Layout(shards=SHARDS, scribes=2, auditors=2)).offences == []
 
 
+async def force_a_failover_without_a_shard(world, clients, faults, operator):
+    down, up = keys_of(1), keys_of(0)
+    with faults.lagging("rows", 30):
+        await clients.write(clients.new_put(down[0]), "east")
+        await asyncio.sleep(1)
+        with faults.stopped("east"):
+            with faults.hung(database(world, 1)):
+                failover = await operator.order(Failover("west", confirm_down=("east",)), 60)
+                assert (failover.writer, failover.counts) == ("west", {"maybe_lost": 1})
+                assert (await clients.write(clients.new_put(up[0]), "west")).outcome == "acknowledged"
+            await asyncio.sleep(10)
+            assert (await lines(world, failover.id))[1] == {down[0]: "lost"}
+
+
+def test_a_site_with_no_witness_fails_over_without_a_shard_too():
+    assert run_script(force_a_failover_without_a_shard, Layout(shards=SHARDS, witness=False)).offences == []
+
+
 async def fail_over_with_a_call_that_never_ends(label, named, world, clients, faults, operator):
     """No time limit of an adapter ends it, as with a store that is slow on each of a great many calls."""
     freed = asyncio.Event()

@@ -160,6 +160,8 @@ def test_a_failover_that_was_overtaken_does_not_say_that_nothing_changed():
 
 
 async def time_the_pause_of_a_switch_whose_heir_freezes(max_pause_s, world, clients, faults, operator):
+    while (await world.ask("east-web-0", world.network.call("east-scribe-0", Intend([]), 2), 3)).answer != "yes":
+        await asyncio.sleep(0.1)  # The first epoch is not open yet, which is no part of the pause.
     heir = world.process("west-scribe-0")
     world.events.tripwires["Yield"] = lambda: world.loop.pause(heir)
     switch = asyncio.create_task(operator.order(Switch("west", max_pause_s, drain_timeout_s=10)))

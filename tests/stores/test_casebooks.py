@@ -39,6 +39,14 @@ async def test_findings_that_were_all_in_the_first_shard_move_to_their_cells_bef
     assert await site.operations(9) == []
 
 
+async def test_a_record_that_one_copy_has_already_is_saved_and_a_rivals_is_not():
+    site = Casebooks(books := [MemoryCasebook() for _ in range(3)])
+    await books[2].save(RUNNING)
+    assert await site.save(RUNNING)
+    await books[0].save(replace(RUNNING, revision=1, controller="a rival"))
+    assert not await site.save(replace(RUNNING, revision=1))
+
+
 async def test_a_shard_that_is_down_hides_no_operation_and_no_other_cells_findings():
     site = Casebooks(books := [Stoppable() for _ in range(3)])
     await site.install()

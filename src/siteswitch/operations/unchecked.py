@@ -55,7 +55,9 @@ class Reports:
         if pending.operation != operation.id:
             return stores.casebook, []
         if self._read[0] != (name := (pending.opened, pending.since, operation.unchecked)):
-            newest = await self._newest(pending.since, pending.opened, operation.unchecked)
+            state = self._site.journal.state  # A write may have arrived and yet be hidden by a stale cache entry.
+            since = min(pending.since, state.sites[state.writer].marks.get("cache", 0))
+            newest = await self._newest(since, pending.opened, operation.unchecked)
             lines = [Finding(operation.id, k, v, "maybe_lost", DURABLE, note=_NOTE) for k, v in sorted(newest.items())]
             self._read = name, lines
         checked = set(range(len(stores.cells))) - operation.unchecked

@@ -7,31 +7,41 @@ above them, so any store that has not got that far is copied in full.
 
 import asyncio
 import contextlib
+from collections.abc import Sequence
 
-from siteswitch.protocol.journal import State
+from siteswitch.protocol.journal import Lane, State
 from siteswitch.protocol.versions import ORIGIN, Version, epoch_of, show
 from siteswitch.runtime.faults import FAULTS
-from siteswitch.runtime.tasks import together
+from siteswitch.runtime.tasks import regardless, together
 from siteswitch.site import Site
-from siteswitch.stores.base import Extent
-from siteswitch.stores.sharded import Stores
+from siteswitch.stores.base import Extent, Rows
 
 _PEER_S = 2.0
+_SHARD_S = 2.0
+_LANES: tuple[Lane, ...] = ("tombstones", "rows")
 
 
 async def newest_safe(site: Site) -> Version:
     """The database knows only of versions that were safe, so keepers that lack this one have forgotten it."""
-    return await _newest_in(site.stores)
+    return await _newest_in(site.stores.rows)
 
 
-async def _newest_in(stores: Stores) -> Version:
-    extents = await together(rows.extent() for rows in stores.rows)
-    return max(*(extent.newest for extent in extents), *(await stores.marks()).values())
+async def _newest_in(shards: Sequence[Rows]) -> Version:
+    marks = [min(slices) for one in await together(rows.marks() for rows in shards) for slices in one.values()]
+    return max(*marks, *(extent.newest for extent in await _extents(shards)))
 
 
-async def highest_epoch(site: Site) -> int:
-    """That the database has heard of."""
-    return max(epoch_of(await newest_safe(site)), *(extent.epoch for extent in await _extents(site)))
+async def answering(site: Site) -> list[Rows]:
+    """The shards that a forced failover builds on. What another knows beyond them is set aside when it is promoted."""
+    asked = [site.tasks.spawn(rows.extent()) for rows in site.stores.rows]
+    await asyncio.wait(asked, timeout=_SHARD_S)
+    found = [rows for rows, task in zip(site.stores.rows, asked, strict=True) if task.done() and not task.exception()]
+    return found or site.stores.rows
+
+
+async def highest_epoch(shards: Sequence[Rows]) -> int:
+    """That these have heard of."""
+    return max(epoch_of(await _newest_in(shards)), *(extent.epoch for extent in await _extents(shards)))
 
 
 async def without_journal(site: Site) -> str:
@@ -39,29 +49,30 @@ async def without_journal(site: Site) -> str:
     newest = await newest_safe(site)
     with contextlib.suppress(*FAULTS):
         async with asyncio.timeout(_PEER_S):
-            newest = max(newest, await _newest_in(site.peer))
+            newest = max(newest, await _newest_in(site.peer.rows))
     if newest <= ORIGIN:
         return ""
     return f"The keepers are empty, but the databases hold writes up to {show(newest)}, so the journal has been lost."
 
 
-async def bridge(site: Site, state: State, last: Version) -> Version:
-    """Ends the site's commits. Returns what the next epoch must build on: `last`, unless the database is ahead."""
-    stores, published = site.stores, state.sites[site.name]
-    lives, before = await stores.lives(), await _extents(site)
-    await stores.fence(epoch := max(extent.epoch for extent in before), writable=False)
-    marks = await stores.marks()
-    whole = min(marks["rows"], marks["tombstones"])
-    intact = marks["rows"] >= published.rows_floor
+async def bridge(site: Site, shards: Sequence[Rows], state: State, last: Version) -> Version:
+    """Ends these shards' commits. Returns what the next epoch must build on: `last`, unless they are ahead."""
+    records, before = await together(rows.record() for rows in shards), await _extents(shards)
+    epoch = max(extent.epoch for extent in before)
+    await regardless(rows.fence(epoch, writable=False) for rows in shards)
+    after = await together(rows.marks() for rows in shards)
+    marks = {lane: min(min(one[lane]) for one in after) for lane in _LANES}
+    whole = min(marks.values())
+    intact = marks["rows"] >= state.sites[site.name].rows_floor
     if intact and all(extent.writable and extent.epoch == epoch for extent in before):
         # A writer's database holds every commit, however far its auditors trail.
-        whole = max(whole, *(extent.newest for extent in await _extents(site)))
+        whole = max(whole, *(extent.newest for extent in await _extents(shards)))
     if whole <= last:
         return last
-    for lane in ("tombstones", "rows"):
-        await stores.advance(lane, marks[lane], whole, lives)
+    for lane, mark in marks.items():
+        await together(rows.advance(lane, None, mark, whole, r.life) for rows, r in zip(shards, records, strict=True))
     return whole
 
 
-async def _extents(site: Site) -> list[Extent]:
-    return await together(rows.extent() for rows in site.stores.rows)
+async def _extents(shards: Sequence[Rows]) -> list[Extent]:
+    return await together(rows.extent() for rows in shards)

@@ -9,7 +9,7 @@ from siteswitch.protocol.tips import newest
 from siteswitch.protocol.versions import Version
 from siteswitch.replication import watch
 from siteswitch.runtime.tasks import together
-from siteswitch.scribe.bridging import bridge, highest_epoch, newest_safe, without_journal
+from siteswitch.scribe.bridging import answering, bridge, highest_epoch, newest_safe, without_journal
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 
@@ -21,11 +21,12 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
         ballot = await look(site, mandate)
         await _check_first(site, ballot)
         await _check_kept(site, ballot)
-        epoch = ballot.epoch(await highest_epoch(site) if ballot.doubt else 0)
+        shards = await answering(site) if ballot.doubt and ballot.seen.opened else site.stores.rows
+        epoch = ballot.epoch(await highest_epoch(shards) if ballot.doubt else 0)
         tip, before = ballot.count(await site.journal.ask(Promise(epoch, ballot.forced), _TIMEOUT_S, ballot.is_won))
     except Undecided as error:
         raise Unreachable(str(error)) from error
-    base = await bridge(site, before, tip.last) if ballot.doubt else tip.last
+    base = await bridge(site, shards, before, tip.last) if ballot.doubt else tip.last
     state = ballot.opening_state(before, scribe, epoch, tip.last, base)
     silent_ms = int(1000 * min(tip.silent_s for tip in ballot.tips.values()))
     term = Term(site, Entry(base, 0, tip.intents, tip.elapsed_ms + silent_ms), state)

@@ -44,6 +44,7 @@ class Office:
     def __init__(self, site: Site, term: Term, changed: Signal, failed_caches: set[str]) -> None:
         self._site, self.term, self._changed = site, term, changed
         self._ready = False
+        self._opened: set[int] = set()
         self.yielded = False
         self._watermarks = Watermarks(site, term)
         self.promotions = Promotions(site, term, self._open_fence)
@@ -57,6 +58,10 @@ class Office:
     @property
     def preparing(self) -> bool:
         return not self._ready and not self.term.ended
+
+    @property
+    def takes_writes(self) -> bool:
+        return self._ready and len(self._opened) == len(self._site.stores.rows)
 
     def may_yield(self, epoch: int) -> bool:
         term = self.term
@@ -86,6 +91,8 @@ class Office:
         async def attempt() -> None:
             if not self.yielded and self.term.state.is_promoted(shard):
                 await self._site.stores.rows[shard].fence(self.term.state.epoch, writable=True)
+                self._opened.add(shard)
+                self._changed.notify()
 
         self.term.tasks.spawn(persist(attempt, math.inf))
 

@@ -36,6 +36,8 @@ log = logging.getLogger(__name__)
 _SILENT_S = 1.2
 _STAGGER_S = 0.3
 _RESIGN_S = 4.0
+_OPENING_S = 4.0
+"""After this the controller's own trial of the new site takes over the counting."""
 _MOVES_KEPT = 32
 _ATTEMPTS_KEPT = 5_000
 
@@ -244,8 +246,10 @@ class Scribe:
             finally:
                 self._heir = None
                 asyncio.get_running_loop().call_soon(self._changed.notify)
-            self._enter(term, failed_caches)
-            move.progress.pause_s = clock.now() - (move.fenced_at or 0)
+            office = self._enter(term, failed_caches)
+        # Writes wait for the databases' fences too, and for readers to pass over a cache node that has failed.
+        await self._changed.until(lambda: office.takes_writes or term.ended, _OPENING_S)
+        move.progress.pause_s = clock.now() - (move.fenced_at or 0)
         while not await term.changed.until(lambda: term.safe, 0.1):
             # Our opening counts if a later epoch was built on it.
             tip = self._journal.tip

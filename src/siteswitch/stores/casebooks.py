@@ -72,7 +72,13 @@ class Casebooks:
     # Operations.
 
     async def save(self, operation: Operation) -> bool:
-        return all((await self._from_any(_OPERATION_COPIES, lambda _, book: book.save(operation))).values())
+        """A copy may refuse because it has this very record already, by way of the other site."""
+        operation = copy.deepcopy(operation)  # Its run goes on changing it.
+        taken = (await self._from_any(_OPERATION_COPIES, lambda _, book: book.save(operation))).values()
+        if all(taken) or not any(taken):
+            return all(taken)
+        mine, stored = (operation.revision, operation.controller), await self.operation(operation.id)
+        return stored is not None and (stored.revision, stored.controller) == mine
 
     async def operation(self, id_: str) -> Operation | None:
         copies = await self._from_any(_OPERATION_COPIES, lambda _, book: book.operation(id_))

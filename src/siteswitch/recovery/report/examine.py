@@ -10,9 +10,10 @@ from siteswitch.protocol.transactions import transaction_of
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch.recovery.report.window import Window
 from siteswitch.replication.bodies import intents_of, missing_bodies
+from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
-from siteswitch.stores.wholeness import verified, with_broken_links
+from siteswitch.stores.wholeness import flaws, verified, with_broken_links
 
 
 def finding_of(loss: Loss, operation: str) -> Finding:
@@ -57,7 +58,7 @@ async def _vanished_among(site: Site, operation: str, keys: set[Key]) -> list[Fi
 
 
 async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -> list[Finding]:
-    """These keys' lines. The losses that turn out not to matter are added to the window's `moot`."""
+    """The lines of these keys of one cell. Losses that turn out not to matter are added to the window's `moot`."""
     stores = site.stores
     heads = await stores.heads(key for key in keys if key not in window.written)
     known = await stores.findings_of(keys)
@@ -82,8 +83,10 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
 
     async def check_bodies(store: BodyStore) -> None:
         intents = [intent for intent in newest.values() if intent.body and intent.body.store == store]
-        for intent in await missing_bodies(stores, store, intents):
-            faults.setdefault(intent.key, set()).add(store)
+        flawed = await flaws(stores.cell(keys[0]).at(Priority.RECOVERY).bodies[store], intents)
+        for intent in intents:
+            if intent.version in flawed:
+                faults.setdefault(intent.key, set()).add(store)
 
     await together(check_bodies(store) for store in stores.bodies)
     whole = await stores.heads(key for key, intent in newest.items() if key not in faults and not intent.deleted)
