@@ -69,6 +69,8 @@ To see why the system has its shape, read the first four.
 | [first-working](first-working.md) | The version that later ones are measured against |
 | [figures](figures.md) | The runs behind the published figures, the failed ones, and earlier comparisons |
 | [first-switch](first-switch.md) | Why the first switches pause longest, and why warming the guards was dropped |
+| [transfer](transfer.md) | Every copy takes one path, under a window in bytes, and only if the store's own stream will not bring it. |
+| [limiter](limiter.md) | One limiter for each store of each shard, and a download that breaks off proves nothing. |
 | [catching-up](catching-up.md) | How catching up, failing over and repairing were made quicker |
 | [repairing](repairing.md) | The auditors share reports and repairs, and a repair does not wait for the old site to catch up. |
 | [finding-lag](finding-lag.md) | `lagging` asks the store about each file, and a million files are loaded through LMDB. |
@@ -77,7 +79,7 @@ To see why the system has its shape, read the first four.
 | [standby-reads](standby-reads.md) | A read at the standby waits for a body that is on its way. |
 | [write-gaps](write-gaps.md) | What one failed node costs the writers, and what shortened it |
 | [congestion](congestion.md) | Auditors back off from a slow store and keep their progress, and their lanes share one reader. |
-| [saturated-link](saturated-link.md) | Copies grow in number only while they are quick, and not until the journal suffers. |
+| [saturated-link](saturated-link.md) | Replaced by the transfer: copies grew in number only while they were quick, and not until the journal suffered. |
 | [scale](scale.md) | Relays, hot keys, and what 162 machines showed |
 
 ## Evidence
