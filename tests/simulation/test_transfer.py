@@ -83,6 +83,23 @@ def test_a_large_file_does_not_hold_up_those_behind_it(run):
     run(main())
 
 
+def test_a_large_file_is_read_once_however_long_that_takes_and_then_let_go(run):
+    async def main():
+        link, reads = Link(200), []
+        wanted, blobs = await link.plant([5_000_000]), link.cell.bodies["blobs"]
+        get = blobs.get
+
+        async def slowly(object_):
+            reads.append(object_)
+            return await asyncio.sleep(100, await get(object_))
+
+        blobs.get = slowly
+        assert (await copy(link, new_cell(), wanted)).copied == wanted
+        assert (len(reads), link.source._held) == (1, {})
+
+    run(main())
+
+
 def test_wide_rows_are_copied_a_few_megabytes_at_a_time(run):
     async def main():
         source, target, wide = new_cell(), new_cell(), bytes(1 << 20)

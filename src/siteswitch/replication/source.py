@@ -7,6 +7,7 @@ reply. When no auditor answers, the stores are read directly, so a repair needs 
 import asyncio
 import contextlib
 from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import Protocol
 
 import zstandard
@@ -42,11 +43,18 @@ class Source(Protocol):
         """
 
 
+@dataclass
+class _Held:
+    loading: asyncio.Task[Payload | Absent]
+    readers: int = 0
+    expiry: asyncio.TimerHandle | None = None
+
+
 class CellSource:
     def __init__(self, cell: Cell, *, far: bool = False) -> None:
         self._cell = cell.at(Priority.RECOVERY)
         self._reading = {store: asyncio.Semaphore(limit) for store, limit in _READS_ACROSS_THE_LINK.items() if far}
-        self._held: dict[ObjectId, tuple[asyncio.Task[Payload | Absent], asyncio.TimerHandle]] = {}
+        self._held: dict[ObjectId, _Held] = {}
 
     async def read(self, wanted: Sequence[Wanted], max_bytes: int) -> list[Part | Absent]:
         if wanted[0].store == "rows":
@@ -79,24 +87,23 @@ class CellSource:
     async def _hold(self, item: Wanted) -> Payload | Absent:
         """A large body is read and checked once for all its pieces, and waits for the last in a temporary file."""
         assert item.span
-        object_ = item.key, item.version
-        if object_ in self._held:
-            loading, expiry = self._held[object_]
-            expiry.cancel()
-        else:
-            loading = asyncio.create_task(self._load(item))
-            loading.add_done_callback(lambda task: self._forget_unless_whole(object_, task))
-        held_s = 0 if sum(item.span) >= item.size else _HELD_S
-        self._held[object_] = loading, asyncio.get_running_loop().call_later(held_s, self._forget, object_)
-        return await asyncio.shield(loading)
+        object_, body = (item.key, item.version), None
+        if (held := self._held.get(object_)) is None:
+            held = self._held[object_] = _Held(asyncio.create_task(self._load(item)))
+        held.readers += 1
+        try:
+            body = await asyncio.shield(held.loading)
+            return body
+        finally:
+            held.readers -= 1
+            more = isinstance(body, Payload) and sum(item.span) < item.size
+            if held.expiry:
+                held.expiry.cancel()
+            held.expiry = asyncio.get_running_loop().call_later(_HELD_S if more else 0, self._let_go, object_)
 
-    def _forget_unless_whole(self, object_: ObjectId, loading: asyncio.Task[Payload | Absent]) -> None:
-        if loading.cancelled() or loading.exception() or isinstance(loading.result(), Absent):
-            self._forget(object_)
-
-    def _forget(self, object_: ObjectId) -> None:
-        with contextlib.suppress(KeyError):
-            self._held.pop(object_)[1].cancel()
+    def _let_go(self, object_: ObjectId) -> None:
+        if object_ in self._held and not self._held[object_].readers:
+            self._held.pop(object_).loading.cancel()
 
 
 class Sender:

@@ -38,7 +38,8 @@ _OVERHEAD_BYTES = {"rows": 1 << 10, "content": 4 << 10, "blobs": 16 << 10}
 _FIRST_WINDOW_BYTES = 2 << 20
 _MOST_WINDOW_BYTES = 64 << 20
 _QUEUED_S = 1.0
-_LARGE_AT_ONCE = 32
+_LARGE_BYTES = 1 << 30
+"""Large bodies wait in temporary files at both ends. From 2 to 32 of them share so many bytes."""
 _ROW_BATCHES_AT_ONCE = 2
 """More would wait for each other's locks, and take all of the process's connections."""
 
@@ -99,6 +100,10 @@ def _weight(item: Wanted) -> int:
     return item.size + _OVERHEAD_BYTES[item.store]
 
 
+def _room(item: Wanted) -> int:
+    return min(max(item.size, _LARGE_BYTES // 32), _LARGE_BYTES // 2)
+
+
 class _Transfer:
     def __init__(self, source: Source, target: Cell, on_failure: OnFailure | None) -> None:
         self._source, self._target, self._on_failure = (
@@ -112,7 +117,7 @@ class _Transfer:
         self._window = Window(_FIRST_WINDOW_BYTES)
         self._lately: deque[tuple[float, int]] = deque()
         self._lately_bytes = 0
-        self._large = asyncio.Semaphore(_LARGE_AT_ONCE)
+        self._large = Window(_LARGE_BYTES)
         self._writing = asyncio.Semaphore(_ROW_BATCHES_AT_ONCE)
 
     def start(self, work: Coroutine[Any, Any, None]) -> None:
@@ -133,7 +138,7 @@ class _Transfer:
             place = {id(item): index for index, item in enumerate(page)}
             for run in sorted(runs, key=lambda run: place[id(run[0])]):
                 if run[0].store != "rows" and run[0].size > _PIECE_BYTES:
-                    await self._large.acquire()
+                    await self._large.acquire(_room(run[0]))
                     self.start(self._copy_large(run[0]))
                 else:
                     await self._window.acquire(sum(map(_weight, run)))
@@ -185,7 +190,7 @@ class _Transfer:
         else:
             await self._put(item, payload, progress)
         finally:
-            self._large.release()
+            self._large.release(_room(item))
         self._report(progress)
 
     async def _pieces(self, item: Wanted) -> AsyncGenerator[bytes]:
