@@ -254,6 +254,7 @@ async def test_a_void_range_is_lost_now_and_later(rows):
     await rows.void(v(1), v(4))
     await rows.copy_in([revision(B, 3), revision(B, 4)])
     assert (await versions(rows, A), await versions(rows, B)) == ([v(1)], [v(4)])
+    assert await rows.voids() == [(v(1), v(4))]
     assert await rows.losses(0, 10) == [loss(A, 2), loss(B, 3)]
     assert set(await rows.stranded([A, B])) == {revision(A, 2), revision(B, 3)}
 
@@ -331,6 +332,15 @@ async def test_a_revision_that_arrives_late_under_a_tombstone_is_retired_too(row
     await rows.copy_in([revision(A, 1)])
     await rows.retire(v(9), v(9), keep=3, limit=100)
     assert await versions(rows, A) == [v(2)]
+
+
+async def test_a_spared_key_keeps_its_superseded_revisions_for_as_long_as_it_is_spared(rows):
+    await rows.copy_in([revision(A, 1), tombstone(A, 2), revision(A, 3), revision(A, 4)])
+    await rows.copy_in([revision(B, 5), revision(B, 6)])
+    await rows.retire(v(9), v(9), keep=1, limit=100, spared=[A])
+    assert (sorted(await versions(rows, A)), await versions(rows, B)) == ([v(2), v(3), v(4)], [v(6)])
+    await rows.retire(v(9), v(9), keep=1, limit=100)
+    assert sorted(await versions(rows, A)) == [v(2), v(4)]
 
 
 async def test_the_last_delete_outlives_any_number_of_later_revisions(rows):

@@ -1,13 +1,14 @@
 """A database restarts or is restored, and nothing in it says which."""
 
 import asyncio
+import contextlib
 import copy
 from functools import partial
 
 import pytest
 
 from siteswitch.guard.admission import Admission
-from siteswitch.protocol.cases import DAMAGE, Reconcile, Switch
+from siteswitch.protocol.cases import DAMAGE, Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.journal import Intent
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import KEYS, PAGES
@@ -169,3 +170,34 @@ async def restore_within_a_moment_of_the_opening(world, clients, faults, operato
 
 def test_a_backup_from_just_before_a_new_writers_fence_opened_serves_no_older_row():
     assert run_script(restore_within_a_moment_of_the_opening, Layout(caches=0)).offences == []
+
+
+async def fail_over_as_a_put_in_flight_is_settled(delivered, world, clients, faults, operator):
+    east = world.storage.sites["east"]
+    await asyncio.sleep(1)
+    with faults.hung(east.servers["blobs"]):
+        writing = asyncio.create_task(clients.write(clients.new_put(FILES[0]), "east"))
+        await asyncio.sleep(0.5)
+        with faults.stopped("east"):
+            await asyncio.sleep(1)
+    await writing
+    cut_off, settle = contextlib.ExitStack(), east.rows[0].settle
+
+    async def cut_off_and_settle(versions):
+        if not delivered:
+            cut_off.enter_context(faults.isolated("east"))
+        return await settle(versions)
+
+    east.rows[0].settle = cut_off_and_settle
+    while not any("were in flight" in path for path in world.events.reached):
+        await asyncio.sleep(0.001)
+    del east.rows[0].settle
+    with cut_off, faults.isolated("east"):
+        assert (await operator.order(Failover("west"))).outcome == "done"
+    assert (await operator.order(Rejoin("east"))).outcome == "done"
+    assert [(f.finding, f.state) for f in world.storage.sites["west"].findings()] == [("maybe_lost", "removed")]
+
+
+@pytest.mark.parametrize("delivered", [False, True])
+def test_a_put_in_flight_at_a_restart_is_listed_once_though_a_failover_follows(delivered):
+    assert run_script(partial(fail_over_as_a_put_in_flight_is_settled, delivered), Layout()).offences == []

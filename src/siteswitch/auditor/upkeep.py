@@ -20,6 +20,8 @@ log = logging.getLogger(__name__)
 _CACHE_GRACE = 200_000
 """How many versions a cache node may trail before readers go past it, so as to forget older deletes."""
 _BATCH = 2_000
+_MOST_SPARED = 2_000
+"""With more open findings than this, a shard keeps all its superseded revisions until they have been repaired."""
 _QUIET_S = 0.3
 
 
@@ -82,11 +84,15 @@ async def retire(site: Site, shard: int) -> None:
     """Remove deleted and superseded revisions."""
     rows, state = site.stores.rows[shard], site.journal.state
     deleted_through = min((await rows.marks())["tombstones"])
-    # A repair may have to fall back on an older revision.
-    repairing = state.failover or any(s == "open" for _, s in await site.stores.cells[shard].findings.counts())
+    # A repair may have to fall back on an older revision of a key that has an open finding.
+    book = site.stores.cells[shard].findings
+    open_lines = sum(lines for (_, of_state), lines in (await book.counts()).items() if of_state == "open")
+    findings = await book.findings(None, ["open"], limit=_MOST_SPARED + 1) if 0 < open_lines <= _MOST_SPARED else []
+    repairing = state.failover or max(open_lines, len(findings)) > _MOST_SPARED
     # Until a site has rejoined, what supersedes a revision here may be a lost write that it has yet to set aside.
     # And the other site may turn out to have declared one lost, in a failover that has been voided.
     rejoining = state.sites[site.name].standing != "member" or state.sites[site.peer_name].standing == "rejoining"
     superseded_through = 0 if repairing or rejoining else state.verified_everywhere()
-    while await rows.retire(deleted_through, superseded_through, site.config.retention.revisions, _BATCH) >= _BATCH:
+    keep, spared = site.config.retention.revisions, [finding.key for finding in findings]
+    while await rows.retire(deleted_through, superseded_through, keep, _BATCH, spared) >= _BATCH:
         pass

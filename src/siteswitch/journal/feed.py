@@ -175,5 +175,6 @@ def _extend(batch: Batch, later: Batch, mark: Version) -> None:
     batch.refused += [intent for intent in later.refused if intent.version > mark]
     batch.losses += later.losses
     batch.transactions += [one for one in later.transactions if one.intent.version > mark]
-    batch.through, batch.state = later.through, later.state or batch.state
+    batch.through = later.through
+    batch.note(later.state)
     batch.elapsed_ms = batch.elapsed_ms or later.elapsed_ms

@@ -15,11 +15,14 @@ _WAY_OUT = (
 
 async def lost_journal(site: Site) -> Problem | None:
     """It costs nothing while any keeper has an epoch."""
-    journal = site.journal
-    if not any(tip.state for tip in journal.tips.values()):
-        tips = await journal.survey()
+
+    async def keepers_are_empty() -> bool:
+        tips = await site.journal.survey()
+        return site.journal.decisive(tips) and not any(tip.state for tip in tips.values())
+
+    if not any(tip.state for tip in site.journal.tips.values()):
         with contextlib.suppress(*FAULTS):
-            empty = journal.decisive(tips) and not any(tip.state for tip in tips.values())
-            if empty and (why := await without_journal(site)):
+            # The keepers are asked again, since the first epoch may have opened while the databases answered.
+            if await keepers_are_empty() and (why := await without_journal(site)) and await keepers_are_empty():
                 return Problem("journal", why, _WAY_OUT, "outage")
     return None

@@ -82,6 +82,8 @@ class Loss(Struct, frozen=True, array_like=True, gc=False):
     """The journal counts it as committed."""
     moot: bool = False
     """It is recorded a second time, because a report found that a later write had replaced it. Nobody need keep it."""
+    at_restart: bool = False
+    """It was in flight when its database restarted. No report is due, so whoever sets it aside lists it."""
 
     @property
     def presumed(self) -> bool:
@@ -185,7 +187,8 @@ class State(Struct, frozen=True):
     intents: int = 0
     """How many there have ever been."""
     voids: tuple[tuple[Version, Version], ...] = ()
-    """Open ranges of versions that a site may have used alone, unknown to the failover that followed."""
+    """Open ranges of versions that a site may have used alone, unknown to the failover that followed. Once both
+    sites have undone one, only their databases remember it."""
     deployment: str = ""
     """A random id, which each store records too. See `owners`."""
 

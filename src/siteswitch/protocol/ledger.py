@@ -31,6 +31,12 @@ class Batch:
     transactions: list[Carried] = field(default_factory=list)
     """Those of adopted tables that committed, in the order in which to apply them. They are not in `committed`."""
 
+    def note(self, later: State | None) -> None:
+        """A database that was restored must still undo a range that the journal has since forgotten."""
+        if later and self.state and self.state.voids not in ((), later.voids):
+            later = replace(later, voids=tuple(sorted({*self.state.voids, *later.voids})))
+        self.state = later or self.state
+
 
 class Ledger:
     def __init__(self, mark: Version) -> None:
@@ -75,7 +81,7 @@ class Ledger:
                     (batch.refused if fate == Fate.REFUSED else batch.committed).append(settled)
             batch.elapsed_ms = batch.elapsed_ms or entry.elapsed_ms
             batch.losses += records.losses
-            batch.state = entry.state or batch.state
+            batch.note(entry.state)
         batch.through = next(iter(self.open)) - 1 if self.open else self.read
         return batch
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from siteswitch.protocol.cases import DAMAGE, Finding
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.ledger import Batch
 from siteswitch.protocol.messages.scribes import Lose
@@ -33,10 +34,20 @@ async def apply_tombstones(stores: Stores, batch: Batch, cells: Sequence[Cell] =
                 await cell.rows.void(above, below)
     remembered = [intent for intent in batch.committed if intent.deleted or intent.request]
     await stores.by_shard(remembered, lambda intent: intent.key, lambda rows, part: rows.apply(part))
+    await list_in_flight(stores, batch.losses)
     await stores.by_shard(batch.losses, lambda loss: loss.intent.key, lambda rows, part: rows.strand(part))
     moot = [loss.intent for loss in batch.losses if loss.moot]
     await stores.by_shard(moot, lambda intent: intent.key, lambda rows, part: rows.release([i.version for i in part]))
     await discard_bodies(stores, batch.refused)
+
+
+async def list_in_flight(stores: Stores, losses: Sequence[Loss]) -> None:
+    """Before they are set aside, since a loss that has no open finding is let go."""
+    if puts := [loss.intent for loss in losses if loss.at_restart and not loss.moot]:
+        note = "it was in flight when its database restarted"
+        await stores.casebook.record(
+            [Finding(DAMAGE, i.key, i.version, "maybe_lost", ("rows",), note=note) for i in puts]
+        )
 
 
 async def discard_bodies(stores: Stores, intents: Sequence[Intent]) -> None:

@@ -10,11 +10,11 @@ import logging
 from collections.abc import Sequence
 from functools import partial
 
-from siteswitch.protocol.cases import DAMAGE, Finding
 from siteswitch.protocol.journal import Fate, Intent, Loss
 from siteswitch.protocol.messages.scribes import Announce
 from siteswitch.protocol.trust import has_fallen, is_admitted
 from siteswitch.protocol.versions import Version
+from siteswitch.replication.tombstones import list_in_flight
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
 from siteswitch.scribe.shards import announce
@@ -28,7 +28,6 @@ log = logging.getLogger(__name__)
 _BRIEF_S = 1.0
 _PEER_S = 5.0
 """A scribe that has just started must first connect across the link, which takes many round trips."""
-IN_FLIGHT = "it was in flight when its database restarted"
 
 
 async def settle(site: Site, term: Term, intents: Sequence[Intent]) -> None:
@@ -49,24 +48,27 @@ async def _settle_in(site: Site, term: Term, cell: Cell, intents: list[Intent]) 
     fates = dict.fromkeys(committed, Fate.COMMITTED)
     if absent := [intent for intent in intents if intent.version not in committed]:
         fates |= await _judge_absent(site, term, cell, absent)
-    if maybe_lost := [i for i in absent if fates[i.version] == Fate.UNKNOWN and i.version in term.open]:
-        await _list_maybe_lost(site, term, cell, maybe_lost)
+    losses = await _lose(term, cell, [intent for intent in absent if fates[intent.version] == Fate.UNKNOWN])
     transactions, before = [intent for intent, _ in term.open.values() if intent.names], term.order.left_out_through
     term.decide((intent.version, fates[intent.version]) for intent in intents)
     if term.order.left_out_through > before and term.state.promoted:
         await list_left_out(site, transactions)
+    if losses:  # The followers list them too, but may be down. Until they are safe, a failover may decide otherwise.
+        await term.make_all_safe()
+        await list_in_flight(site.stores, losses)
 
 
-async def _list_maybe_lost(site: Site, term: Term, cell: Cell, puts: list[Intent]) -> None:
-    """One that a later write has replaced needs no finding."""
+async def _lose(term: Term, cell: Cell, puts: list[Intent]) -> list[Loss]:
+    """One that a later write has replaced needs no finding, and a failover that is under way lists the others."""
+    if not puts:
+        return []
     _, heads = await cell.rows.heads([put.key for put in puts])
-    moot = {put.version for put in puts if put.key in heads and heads[put.key].version > put.version}
-    listed = [put for put in puts if put.version not in moot]
     log.warning("%d puts were in flight when the database of shard %d restarted", len(puts), cell.index + 1)
-    await site.stores.casebook.record(
-        [Finding(DAMAGE, put.key, put.version, "maybe_lost", ("rows",), note=IN_FLIGHT) for put in listed]
-    )
-    term.lose([Loss(put, certain=False, moot=put.version in moot) for put in puts if put.version in term.open])
+    replaced = {put.version for put in puts if put.key in heads and heads[put.key].version > put.version}
+    promoted = term.state.is_promoted(cell.index)
+    losses = [Loss(put, False, put.version in replaced, promoted) for put in puts if put.version in term.open]
+    term.lose(losses)
+    return losses
 
 
 async def _judge_absent(site: Site, term: Term, cell: Cell, absent: list[Intent]) -> dict[Version, Fate]:

@@ -104,7 +104,7 @@ async def _copy_rows(site: Site, cell: Cell, tally: Tally) -> Version:
     if mark < site.journal.tip.start or state.sites[site.peer_name].standing != "member":
         raise Unreachable(f"{site.peer_name} has no whole copy of the rows to give")
     log.warning("copying shard %d from %s", cell.index, site.peer_name)
-    for above, below in state.voids:
+    for above, below in sorted({*state.voids, *await source.voids()}):
         await rows.void(above, below)
     async for losses in pages_of_losses(source, _PAGE):
         await rows.strand(losses)

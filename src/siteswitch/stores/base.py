@@ -149,6 +149,9 @@ class Rows(Protocol):
         Tombstones stand: a client may have been told of the delete.
         """
 
+    async def voids(self) -> list[tuple[Version, Version]]:
+        """Every range that `void` was given, in order."""
+
     async def losses(self, after: Version, limit: int, *, unreleased: bool = False) -> list[Loss]:
         """In version order. They are kept for good."""
 
@@ -182,11 +185,14 @@ class Rows(Protocol):
     async def rewind(self, lane: Lane, to: Version, owed: Version = 0) -> None:
         """Lower the lane's marks to at most `to`. A body store gets a new incarnation, and owes at least `owed`."""
 
-    async def retire(self, deleted_through: Version, superseded_through: Version, keep: int, limit: int) -> int:
+    async def retire(
+        self, deleted_through: Version, superseded_through: Version, keep: int, limit: int, spared: Sequence[Key] = ()
+    ) -> int:
         """Remove about `limit` revisions at most, discard their bodies, and return how many.
 
         A revision goes if it is below a tombstone that is at most `deleted_through`, or if its key has `keep` higher
         revisions that are at most `superseded_through`. The cost follows the recent writes, not the number of keys.
+        The `spared` keys keep their superseded revisions, until a later call that does not name them.
         It also forgets requests and `settle`'s refusals that are over two hours old.
         """
 

@@ -105,7 +105,7 @@ async def watch_tables(world: World) -> None:
     while True:
         await asyncio.sleep(_LOOK_SECONDS)
         state, sites = world.state(), world.storage.sites
-        if not state or state.voids or any(site.rows[0].restores for site in sites.values()):
+        if not state or state.voids or world.storage.voids() or any(site.rows[0].restores for site in sites.values()):
             continue
         for name, site in sites.items():
             rows = site.rows[0]
@@ -145,7 +145,7 @@ def offences(world: World) -> Iterator[str]:
     if not state or not world.transactions:
         return
     findings = [f for site in sites.values() for f in site.findings() if f.key[0] == KIND and f.finding in LOST]
-    excused = state.voids or any(site.rows[0].restores for site in sites.values())
+    excused = state.voids or world.storage.voids() or any(site.rows[0].restores for site in sites.values())
     listed = {finding.key for finding in findings} if excused else set()
     for name, site in sites.items():
         rows = site.rows[0]

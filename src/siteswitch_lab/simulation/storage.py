@@ -109,6 +109,10 @@ class Storage:
             site.content.on_write = partial(self._pass_on, name)
         loop.create_task(self._replicate())
 
+    def voids(self) -> set[tuple[Version, Version]]:
+        """The journal forgets them once both sites have undone them."""
+        return {void for site in self.sites.values() for rows in site.rows for void in rows.tables.voids}
+
     def connect(self, name: str) -> SiteStores:
         remotes: dict[str, list[Any]] = {
             role: [Remote(s, self._loop, self._links, self._events, self.weather, self._dice) for s in servers]

@@ -31,21 +31,27 @@ async def repair_rows(means: Means, findings: list[Finding]) -> list[Finding]:
     site, tables = means.site, means.site.stores.tables()
     unfilled = (await tables.standing()).unfilled if tables else frozenset()
     # A failover that too few places answered may have missed a transaction's fate.
-    doubted = max((below for _, below in site.journal.state.voids), default=0)
+    voids = await site.stores.rows[0].voids()
+    doubted = max((below for _, below in voids), default=0)
     losses = await site.stores.lost((f.key, f.version) for f in findings if f.finding in LOST and f.version > doubted)
     dropped = {loss.intent.version for loss in losses if is_left_out(loss) and loss.intent.key[0] not in unfilled}
     ended = [end(f, Ending("removed", LEFT_OUT)) for f in findings if f.version in dropped]
     others = [finding for finding in findings if finding.version not in dropped]
     ended = ended if means.peer or means.give_up else []
-    return ended + await repair_page(means, partial(_settle, means, unfilled), partial(_unplaced, means), others)
+    return ended + await repair_page(means, partial(_settle, means, unfilled, voids), partial(_unplaced, means), others)
 
 
 async def _settle(
-    means: Means, unfilled: frozenset[str], revision: Revision, intent: Intent, later: bool
+    means: Means,
+    unfilled: frozenset[str],
+    voids: list[tuple[Version, Version]],
+    revision: Revision,
+    intent: Intent,
+    later: bool,
 ) -> Ending | None:
     """A row that `adopt` copied is no transaction. And a table that is still being filled has taken no writes here,
     while the stranded row may be the only form that the harness has of it."""
-    voided = any(above < revision.version < below for above, below in means.site.journal.state.voids)
+    voided = any(above < revision.version < below for above, below in voids)
     if revision.key[0] in unfilled or not (intent.part or voided):
         return await replay_write(means, revision, intent, later)
     await means.site.stores.copy_in([revision])

@@ -264,6 +264,9 @@ class PostgresRows:
         # The range's size is unknown, and it must go in one transaction.
         await self._primary.fetch("SELECT void_range($1, $2)", above, below, timeout_s=24 * TIMEOUT_S)
 
+    async def voids(self) -> list[tuple[Version, Version]]:
+        return [(above, below) for above, below in await self._primary.fetch("TABLE voids ORDER BY above, below")]
+
     async def losses(self, after: Version, limit: int, *, unreleased: bool = False) -> list[Loss]:
         which = "AND NOT released" if unreleased else ""  # Spelled out, so that the plan can use their own index.
         sql = f"SELECT * FROM losses WHERE version > $2 {which} ORDER BY version LIMIT $1"
@@ -310,8 +313,11 @@ class PostgresRows:
     async def rewind(self, lane: Lane, to: Version, owed: Version = 0) -> None:
         await self._primary.fetch("SELECT rewind($1, $2, $3)", lane, to, owed)
 
-    async def retire(self, deleted_through: Version, superseded_through: Version, keep: int, limit: int) -> int:
-        [row] = await self._page("SELECT retire($2, $3, $4, $1)", limit, deleted_through, superseded_through, keep)
+    async def retire(
+        self, deleted_through: Version, superseded_through: Version, keep: int, limit: int, spared: Sequence[Key] = ()
+    ) -> int:
+        sql, keys = "SELECT retire($2, $3, $4, $1, $5)", [columns.from_key(key) for key in spared]
+        [row] = await self._page(sql, limit, deleted_through, superseded_through, keep, keys)
         return int(row[0])
 
     async def discard(self, garbage: Sequence[Garbage]) -> None:

@@ -203,6 +203,9 @@ class MemoryRows:
             if not revision.deleted:
                 self._add(revision)
 
+    async def voids(self) -> list[tuple[Version, Version]]:
+        return sorted(set(self.tables.voids))
+
     async def losses(self, after: Version, limit: int, *, unreleased: bool = False) -> list[Loss]:
         skipped = self.tables.released if unreleased else ()
         versions = sorted(version for version in self.tables.losses if version > after and version not in skipped)
@@ -250,7 +253,9 @@ class MemoryRows:
             self.tables.incarnations[lane] += 1
             self.tables.owed[lane] = max(self.tables.owed[lane], owed)
 
-    async def retire(self, deleted_through: Version, superseded_through: Version, keep: int, limit: int) -> int:
+    async def retire(
+        self, deleted_through: Version, superseded_through: Version, keep: int, limit: int, spared: Sequence[Key] = ()
+    ) -> int:
         tables, retired = self.tables, 0
         for key in tables.versions:
             higher, last_delete, buried = 0, 0, False
@@ -260,7 +265,7 @@ class MemoryRows:
                     self._drop(revision)
                     self._discard_body(key, revision.version, revision.body, again=buried)
                     retired += 1
-                higher += revision.version <= superseded_through
+                higher += revision.version <= superseded_through and key not in spared
                 last_delete = last_delete or (revision.version if revision.deleted else 0)
                 buried = buried or (revision.deleted and revision.version <= deleted_through)
         horizon = _now() - _FORGET_SECONDS

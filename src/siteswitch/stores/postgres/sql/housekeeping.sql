@@ -34,7 +34,7 @@ BEGIN
 END $$;
 
 -- A key's newest tombstone stays for good, so that a copy of the key's revisions carries its last delete.
-CREATE FUNCTION retire(deleted_through bigint, superseded_through bigint, keep integer, most integer)
+CREATE FUNCTION retire(deleted_through bigint, superseded_through bigint, keep integer, most integer, spared bytea[])
 RETURNS integer LANGUAGE plpgsql AS $$
 DECLARE
     due record;
@@ -53,6 +53,7 @@ BEGIN
              ORDER BY version LIMIT 1000 + 2 * most)
             UNION ALL
             (SELECT ctid, * FROM retirements WHERE NOT for_delete AND version <= superseded_through
+               AND key NOT IN (SELECT unnest(spared))
              ORDER BY version LIMIT 1000 + 2 * most)) queued
         GROUP BY key ORDER BY bool_or(for_delete) DESC, min(version)
     LOOP
@@ -61,6 +62,7 @@ BEGIN
                 (SELECT max(version) FROM history WHERE key = due.key AND version <= deleted_through AND deleted)
             END,
             (SELECT version FROM history WHERE key = due.key AND version <= superseded_through
+               AND due.key <> ALL (spared)
              ORDER BY version DESC OFFSET keep - 1 LIMIT 1))
         INTO newest_delete, cut FROM heads WHERE key = due.key;
 
