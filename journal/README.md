@@ -39,6 +39,7 @@ To see why the system has its shape, read the first four.
 | [object-names](object-names.md) | How any key becomes a name that S3 stores accept |
 | [store-endpoints](store-endpoints.md) | When to give up on a store's node and ask another |
 | [store-tls](store-tls.md) | How the stores' ports are closed to strangers |
+| [scrubber](scrubber.md) | One scrubber compares sets of hashes, and how fast |
 | [vanished-bodies](vanished-bodies.md) | How the auditors notice a store that has lost some of its bodies |
 | [audit](audit.md) | What an audit may judge and remove while writes go on |
 | [collection](collection.md) | What had to change for disk use to level off |

@@ -54,7 +54,7 @@ Two wipes of three are enough, since the two empty nodes make a quorum that says
 The drill saw the files only 20 s later, and we first suspected the 20 s of patience. It was the drill's own client, which asks the
 first node only, and that node was not yet connected to its restarted peers.
 
-A storm in the simulator has 18 keys and 25 seconds, and never reaches the thresholds. `storage/eager_spot_checks.py 1000 1300` lowers them
+A storm in the simulator has 18 keys and 25 seconds, and never reaches the thresholds. A script, which went with the spot checks when [the scrubber](scrubber.md) replaced them, lowered them
 to 3 bodies and 0.3 s. A store was harmed in 58 of the 300 seeds, the spot checks noticed in 26 and voided in 8. They raised no alarm in
 the other 242, and no promise broke. Seeds 2000 to 2300, on later code, gave 68, 31 and 11, and again no false alarm or broken promise.
 
