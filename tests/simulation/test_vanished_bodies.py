@@ -214,6 +214,8 @@ async def lose_a_few_of_many(world, clients, faults, operator, store, move):
     if move is Switch:
         assert (await operator.order(Switch("west"))).outcome == "done"
         await asyncio.sleep(3)
+        report, counts = await world.ask("west-controller-0", world.services["west-controller-0"].report(DAMAGE), 5)
+        assert (report.stores_verified, counts) == (True, {("dangling", "restored"): 5})
     else:
         with faults.stopped("east"):
             failover = await operator.order(Failover("west"))

@@ -66,7 +66,8 @@ async def report(call: Call, query: ReportQuery) -> Report:
     complete = operation.outcome == "done" if operation.complete is None else operation.complete
     reason = operation.reason if operation.outcome else f"The {operation.type} is still running, so lines may be added."
     totals = counts.total(), dict(counts), dict(states), others
-    return Report(operation.operation, operation.type, complete, bool(operation.stores_verified), reason, *totals)
+    verified = bool(operation.stores_verified or (operation.type == "audit" and operation.complete))
+    return Report(operation.operation, operation.type, complete, verified, reason, *totals)
 
 
 class Filter(Input):

@@ -33,6 +33,7 @@ from siteswitch.protocol.messages.readiness import CheckIn, Guards, Process
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist, repeat
+from siteswitch.scrub.scrubber import is_compared
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
 
@@ -245,8 +246,9 @@ class Controller:
             if state.sites[self._site.peer_name].standing == "member":
                 await self._colleagues.pull()
         if operation == cases.DAMAGE:
+            verified = await is_compared(self._site)
             found: Operation | None = Operation(
-                operation, cases.Audit(), "the auditors", 0, outcome="done", complete=True, stores_verified=True
+                operation, cases.Audit(), "the auditors", 0, outcome="done", stores_verified=verified
             )
         elif operation:
             found = await self._casebook.operation(operation)

@@ -47,7 +47,8 @@ async def _unverified(site: Site) -> list[Operation]:
         operation
         for operation in await notable(site)
         if isinstance(operation.order, cases.Failover) and operation.order.to == site.name
-        if operation.outcome and operation.stores_verified is False and operation.resume.get("report") == operation.id
+        if operation.outcome and not operation.stores_verified and operation.resume.get("report") == operation.id
+        if operation.stores_verified is False or operation.id == state.operation  # Release 0.3.0 left it unset.
     ]
 
 

@@ -264,6 +264,20 @@ class Scrubber:
         return [key for key in keys if key not in left] if can_fetch(job) else []
 
 
+async def is_compared(site: Site) -> bool:
+    """Whether every cell's names have been compared since the last move, and no comparison is due or under way."""
+    move = site.journal.state.operation
+    failover = await site.stores.casebook.operation(move) if operation_in_force(site) == move else None
+
+    def is_done(bookmarks: dict[str, str], store: BodyStore) -> bool:
+        stored = bookmarks.get(f"compared {store}")
+        current = failover.stores_verified if failover else stored and json.decode(stored, type=_Compared).move == move
+        return bool(current) and cursor_in(bookmarks, "names", store) is None and not bookmarks.get(f"alarm {store}")
+
+    shards = await together(cell.rows.bookmarks() for cell in site.stores.cells)
+    return all(is_done(bookmarks, store) for bookmarks in shards for store in site.stores.bodies)
+
+
 def _size(head: Head) -> int:
     return head.body.size if head.body else 0
 
