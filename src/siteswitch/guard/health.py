@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import os
 import socket
+import zlib
 from collections.abc import Callable, Sequence
 from functools import partial
 
@@ -45,7 +46,7 @@ class Health:
         }
         self._scribe = Latest(site.tasks, self._ask_scribe)
         self._watching = False
-        self._name = f"{socket.gethostname()}:{os.getpid()}/{holder_name[-4:]}"
+        self._name = f"{socket.gethostname()}:{os.getpid()}/{zlib.crc32(holder_name.encode()):08x}"
         self._introspection = Introspection(site.config, self._name, site.name, "guard", site.network, site.tasks)
         self._controllers = list(site.config.places[site.name].controllers)
         self._checking_in = [
