@@ -84,7 +84,7 @@ class CacheConfig(Store, frozen=True):
     """The harness empties it at times, so nothing else may use it."""
     by_shard: bool = False
     """Each shard has as many of `nodes` to itself, in order. A web process that gets one shard's keys then asks one
-    node and not all (journal/cells.md). It is off because it moves stored entries, and needs a node for each shard."""
+    node and not all (journal/held-pages.md). It is off since it needs a node for each shard, and empties the cache."""
 
 
 class Place(Section, frozen=True):

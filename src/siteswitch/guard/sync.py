@@ -17,7 +17,7 @@ from siteswitch.guard import transactions
 from siteswitch.guard.carrying import Transactions
 from siteswitch.guard.counting import counted
 from siteswitch.guard.errors import OutcomeUnknown, Unavailable
-from siteswitch.guard.guard import Guard, connect
+from siteswitch.guard.guard import HELD_BYTES, Guard, connect
 from siteswitch.guard.transactions import Transaction, blocking
 from siteswitch.protocol.versions import Version
 
@@ -55,7 +55,8 @@ class _Call(Generic[R]):
 class _Background:
     """A thread that keeps one guard connected. It belongs to the process that started it."""
 
-    def __init__(self, config: Config, site: str) -> None:
+    def __init__(self, config: Config, site: str, held_bytes: int) -> None:
+        self._held_bytes = held_bytes
         self._opened: Future[Guard] = Future()
         self._stop = asyncio.Event()
         self._inbox: deque[_Call[Any]] = deque()
@@ -74,7 +75,7 @@ class _Background:
             self._opened.set_exception(error)
 
     async def _serve(self, config: Config, site: str) -> None:
-        async with connect(config, site) as guard:
+        async with connect(config, site, held_bytes=self._held_bytes) as guard:
             await guard.wait_readable(_FIRST_LEASE_S)
             self._opened.set_result(guard)
             await self._stop.wait()
@@ -112,8 +113,8 @@ def _blocking(
 class SyncGuard:
     """`Guard`, with calls that block. Any number of threads may share it. Each process connects at its first call."""
 
-    def __init__(self, config: Config, site: str) -> None:
-        self._config, self._site = config, site
+    def __init__(self, config: Config, site: str, held_bytes: int = HELD_BYTES) -> None:
+        self._config, self._site, self._held_bytes = config, site, held_bytes
         self._lock = threading.Lock()
         self._background: _Background | None = None
         self._inherited: list[_Background | None] = []
@@ -173,7 +174,7 @@ class SyncGuard:
         with self._lock:
             if self._closed:
                 raise Unavailable("The guard is closed.")
-            self._background = self._background or _Background(self._config, self._site)
+            self._background = self._background or _Background(self._config, self._site, self._held_bytes)
             self._background.submit(call := _Call(work))
         return call.result()
 
@@ -196,7 +197,7 @@ class SyncGuard:
         self.close()
 
 
-def connect_sync(config: Config, site: str) -> SyncGuard:
+def connect_sync(config: Config, site: str, *, held_bytes: int = HELD_BYTES) -> SyncGuard:
     """Opens nothing, so it may be called on import, before a server forks its workers. Use one for each program."""
     config.site(site)
-    return SyncGuard(config, site)
+    return SyncGuard(config, site, held_bytes)
