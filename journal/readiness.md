@@ -24,6 +24,17 @@ satisfies. A committed one would leave a key or a tombstone among the applicatio
 The insert that it skips is covered by the trial that rolls its row back. Each auditor makes these writes for its own cells, with a guard of its own. The
 application's guards were the other choice, but 240 of them trying 40 cells is 19,200 writes just as the site opens.
 
+## What it costs
+
+Counted in the simulator, with 40 shards, 40 auditors and 120 web processes at each site, 355 processes in all, and 80 ms between the sites:
+
+| | |
+| --- | --- |
+| Calls that each controller makes at rest, a second | 213, and none to a store |
+| Check-ins that each controller takes, a second | 60 |
+| `status`; `check` | 0.09 s; 0.19 s |
+| A switch's check; its writes through a guard | 0.27 s; 0.11 s |
+
 ## Who owns a store
 
 A store's record is worth little unless two deployments with the same site names differ in it.
@@ -41,7 +52,8 @@ the shards are compared, and again at every call: refusing then would keep `chec
 ## Departures from the design
 
 - A failover is still refused if the site has never had a whole copy of the rows. It would seal a writer that may be alive, and could then serve nothing.
-- New connections are made with the auditors' credentials. The guards try with their own, over the connections that they have.
+- The auditors try every store on new connections. Each guard does so only for PostgreSQL, with its own credentials. S3 checks them at every request
+  anyway, and Cassandra's driver has crashed processes as it closed a session, which we would not risk in every web process just before a move.
 
 ## What we got wrong
 

@@ -159,6 +159,24 @@ def test_guards_whose_own_credentials_are_wrong(lab, operator):
     lab.restart("west-web-0")
 
 
+def test_guards_that_could_open_no_new_connection_with_their_own_credentials(lab, operator):
+    def as_role(table):
+        shard = table["places"]["west"]["rows"][0]
+        shard.update(primary=shard["primary"].replace(f"{configs.USER}@", "app@"), password="first")
+        del shard["replica"]
+
+    shard = lab.config().places["west"].rows[0]
+    with psycopg.connect(shard.primary, password=shard.password.reveal(), autocommit=True) as admin:
+        admin.execute("CREATE ROLE app LOGIN SUPERUSER PASSWORD 'first'")
+        with edited(configs.path_of(lab.folder, "west-web-0"), as_role):
+            lab.restart("west-web-0")
+            operator.until(lambda: operator.http("west", "/readable")[0] == 200)
+            operator.sees_all_well()
+            admin.execute("ALTER ROLE app PASSWORD 'second'")
+            operator.sees_west_unfit('password authentication failed for user "app"')
+    lab.restart("west-web-0")
+
+
 def test_a_site_whose_application_has_died(lab, operator):
     with dead(lab, "west-web-0", "west-web-1"):
         operator.sees_west_unfit("No guard at west is running")

@@ -7,10 +7,13 @@ begins only once it is asked, since a process that is about to fork must not ope
 import asyncio
 import contextlib
 import os
+import random
 import socket
 import zlib
 from collections.abc import Callable, Sequence
 from functools import partial
+
+from msgspec.structs import replace
 
 from siteswitch.guard.errors import GuardError, InvalidRequest
 from siteswitch.guard.writes import Writer
@@ -25,6 +28,7 @@ from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.site.introspection import Introspection
 from siteswitch.site.trials import LIMIT_S, Part, attempt, parts_of, try_read, try_write
+from siteswitch.stores.connect import connect
 
 CHECK_IN_S = 2.0
 _AGAIN_S: dict[Use, float] = {"read": 1.0, "write": 5.0}
@@ -45,6 +49,7 @@ class Health:
             for part in self._parts
         }
         self._scribe = Latest(site.tasks, self._ask_scribe)
+        self._anew = Latest(site.tasks, self._try_new_connection)
         self._watching = False
         self._name = f"{socket.gethostname()}:{os.getpid()}/{zlib.crc32(holder_name.encode()):08x}"
         self._introspection = Introspection(site.config, self._name, site.name, "guard", site.network, site.tasks)
@@ -58,7 +63,12 @@ class Health:
         """Keep trying the stores from now on."""
         if not self._watching:
             self._watching = True
-            self._site.tasks.spawn(repeat("trying the stores", partial(self._look, "write", self._cells()), 0.5))
+            self._site.tasks.spawn(repeat("trying the stores", self._look_again, 0.5))
+
+    async def _look_again(self) -> None:
+        await self._look("write", self._cells())
+        if self._anew.value:
+            await self._anew.get(_AGAIN_S["read"])
 
     async def problems(self, use: Use, cell: int | None) -> list[Problem]:
         """Of the stores of that cell, or else of the process's own, and for a write of the scribe too."""
@@ -110,6 +120,16 @@ class Health:
             work = try_write(site.stores, part, self._holder_name, site.name, lambda: self._holder.state)
         return await attempt(f"{site.name} {part.name}", use, work)
 
+    async def _try_new_connection(self) -> list[Problem]:
+        """A password that has been changed, or a role's limit, stops no connection that is open already."""
+        site, cell = self._site, random.choice(self._cells())
+        stores = connect(site.config.site(site.name))
+        try:
+            found = await attempt(f"{site.name} rows {cell}", "new connection", stores.rows[cell].try_write())
+        finally:
+            site.tasks.spawn(stores.close())
+        return [replace(problem, severity="blocker") for problem in found]
+
     async def _ask_scribe(self) -> list[Problem]:
         async def ask() -> None:
             try:
@@ -127,7 +147,7 @@ class Health:
                 call = CheckIn(await self._describe(theirs), answered)
                 roll_call, theirs = await self._site.network.call(controller, call, 2 * CHECK_IN_S)
                 if self._watching and 0 <= answered < roll_call:
-                    await self._look("write", self._cells(), now=True)
+                    await asyncio.gather(self._look("write", self._cells(), now=True), self._anew.get(0, _ROLL_CALL_S))
                 answered = roll_call
                 await asyncio.sleep(0)
 
@@ -135,5 +155,5 @@ class Health:
         process = await self._introspection.describe(controllers)
         mine = {part.name for part in self._parts if any(index in self._cells() for index in part.indexes)}
         found = (each for (_, name), latest in self._found.items() if name in mine for each in latest.value or ())
-        process.problems = list({problem.where: problem for problem in found}.values())
+        process.problems = list({problem.where: problem for problem in (*(self._anew.value or ()), *found)}.values())
         return process

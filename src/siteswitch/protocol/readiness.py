@@ -166,7 +166,7 @@ def of_guards(site: str, guards: Sequence[Process], vanished: Collection[str]) -
             by_store[found.where].append((guard.name, found))
     for sightings in by_store.values():
         names, first = [name for name, _ in sightings], sightings[0][1]
-        severity = first.severity if len(names) == len(guards) else "degraded"
+        severity = "degraded" if first.severity == "outage" and len(names) < len(guards) else first.severity
         yield replace(first, problem=f"{first.problem} So says the guard in {_some(names)}.", severity=severity)
 
 

@@ -19,15 +19,16 @@ class Latest(Generic[T]):
         self._tasks, self._ask = tasks, ask
         self._asking: asyncio.Task[None] | None = None
         self._value: T | None = None
-        self._answered_at = -math.inf
+        self._answered_at, self._expires_s = -math.inf, _EXPIRES_S
 
     @property
     def value(self) -> T | None:
         """None until there is an answer, and again once that is too old to mean anything."""
-        return self._value if clock.now() - self._answered_at < _EXPIRES_S else None
+        return self._value if clock.now() - self._answered_at < self._expires_s else None
 
     async def get(self, max_age_s: float, wait_s: float = 0, first_wait_s: float = 0) -> T | None:
         """Asks again if the answer is older than that, and waits for `wait_s`, or `first_wait_s` if it has none."""
+        self._expires_s = max(self._expires_s, 2 * max_age_s)
         if clock.now() - self._answered_at >= max_age_s:
             if not self._asking or self._asking.done():
                 self._asking = self._tasks.spawn(self._refresh())
