@@ -115,6 +115,13 @@ class Release:
             "conflicts": {(each["key"], each["version"]) for each in self.run("conflicts", "list")["conflicts"]},
         }
 
+    def wait_until_sound(self, *fixes):
+        """Until `check` finds nothing but problems whose fix has one of these words."""
+        deadline = time.monotonic() + 60
+        while left := [p for p in self.run("check")["problems"] if not any(fix in p["fix"] for fix in fixes)]:
+            assert time.monotonic() < deadline, left
+            time.sleep(0.2)
+
     def wait_until_copied(self):
         eventually(lambda: self.run("status").get("at_risk_keys") == 0)
 
@@ -176,7 +183,7 @@ def wait_until_readable(lab, *sites):
 def assert_it_goes_on(old, new):
     """Resends are known, old conflicts can be settled, the table takes transactions, and the stores agree."""
     lab = new.lab
-    eventually(lambda: new.run("check")["outcome"] == "done")
+    new.wait_until_sound()
     writer = new.run("status")["writer"]
     assert put(lab, writer, "Kept", "twice", Idempotency_Key="kept") == old.first
     for kind, key in (("page", "Contested"), ("table:accounts", "3"), ("table:accounts", "4")):
@@ -237,7 +244,7 @@ def test_it_is_upgraded_one_process_at_a_time_under_load(old, tmp_path):
             for node in (node for role in ORDER for node in lab.nodes(role=role)):
                 trial.fault("restart", node.name)
                 # As the manual says, the sites' schemas differ until the auditors of both are upgraded.
-                eventually(lambda: all("Upgrade the auditors" in p["fix"] for p in old.run("check")["problems"]))
+                old.wait_until_sound("Upgrade the auditors")
         switch_under_load(trial)
 
     judged = runs.run(lab, "upgrade", script, Workload(range(200), range(20), 50), tmp_path, untested=NO_FAILOVER)
