@@ -248,6 +248,13 @@ def call_a_lone_loss_a_conflict(run):
     run.conflicts.append({"kind": "page", "key": "victim"})
 
 
+def switch_and_go_back(run):
+    start = run.clock
+    run.write("victim", site="west", epoch=run.epoch + 1)
+    run.epoch += 2
+    run.step("command", "switch", "--to", "west", outcome="aborted", exit_code=4, epoch=run.epoch).start = start
+
+
 def give_up(run):
     run.step("command", "reconcile", "--give-up-on", "west", outcome="done")
 
@@ -589,6 +596,7 @@ ALLOWED = {
         "before_failover": lambda run: lose_and_list(run, state="given_up"),
         "after_repair": give_up,
     },
+    "a switch goes back after its new site has taken some writes": {"before_switch": switch_and_go_back},
     "writes stop while the writer's only database is dead": refuse_without("west-rows-0"),
     "writes stop while two places lack their keepers": refuse_without("witness", "east-keeper-0", in_a_switch=False),
     "an unanswered delete waits in a frozen process": {

@@ -191,7 +191,7 @@ async def restore_a_cache_as_its_mark_advances(world, clients, faults, operator)
         if FILE not in cache.entries and entries and to > deleted:
             mark = cache.mark
             cache.restart()
-            cache.mark, cache.entries = mark, {FILE: entries.pop(FILE)}
+            cache.restore(mark, {FILE: entries.pop(FILE)})
         return await advance(since, to)
 
     world.kill("west-auditor-0")

@@ -5,7 +5,6 @@ from functools import partial
 
 import pytest
 
-from siteswitch.payload import Payload
 from siteswitch.protocol.cases import DAMAGE, Audit, Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.messages.scrubbing import Suspect
@@ -264,7 +263,8 @@ async def spoil_what_is_still_listed(world, clients, faults, operator):
     faults.loses_data = True
     objects, west = await written(clients, many("blobs", 900)), world.storage.sites["west"].bodies["blobs"]
     with faults.stopped("east"):
-        west.objects |= dict.fromkeys(spoiled := objects[::4] + objects[1::4], Payload(b"noise"))
+        for object_ in (spoiled := objects[::4] + objects[1::4]):
+            west.garble(object_)
         failover = await operator.order(Failover("west"))
         assert await is_verified(world, failover)
         assert lines(world, "west", failover.id).keys() == {key for key, _ in spoiled}

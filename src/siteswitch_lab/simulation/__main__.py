@@ -17,12 +17,13 @@ def _seeds(text: str) -> range:
 @click.option("--jobs", type=click.IntRange(1), default=1, help="How many to run at once.")
 @click.option("-v", "--trace", count=True, help="Print what happens. Twice adds every call.")
 @click.option("--paths", is_flag=True, help="End with how often each path was reached, and by how many seeds.")
-def main(seeds: range, jobs: int, trace: int, paths: bool) -> None:
+@click.option("--lose-data", is_flag=True, help="Have stores lose data in every seed, not only in one of five.")
+def main(seeds: range, jobs: int, trace: int, paths: bool, lose_data: bool) -> None:
     """Run the harness under simulated faults, and exit 1 if a promise was broken."""
     started, simulated_seconds, failed = time.monotonic(), 0.0, 0
     times: Counter[str] = Counter()
     runs: Counter[str] = Counter()
-    for outcome in run_seeds(seeds, 1 if trace else jobs, trace):
+    for outcome in run_seeds(seeds, 1 if trace else jobs, trace, lose_data):
         times += outcome.reached
         runs.update(outcome.reached.keys())
         simulated_seconds += outcome.simulated_seconds

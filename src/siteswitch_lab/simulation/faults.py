@@ -7,7 +7,6 @@ from contextlib import contextmanager
 from typing import Any
 
 from siteswitch.journal.keeper import Keeper
-from siteswitch.payload import Payload
 from siteswitch_lab.simulation.layout import SITES
 from siteswitch_lab.simulation.servers import Server
 from siteswitch_lab.simulation.stores.rows import Tables
@@ -34,18 +33,19 @@ class Faults:
         self._blocking = 0
         self._menu: list[Fault] = []
         self.loses_data = False
-        """Whether stores lose what they had made durable. Less is promised then."""
+        """Whether stores lose what they had made durable."""
+        self.restored_at: list[float] = []
         self.lost_last_copy = False
         """Whether the only whole rows were among that. Nothing can make up for them, but no answer may be wrong."""
 
-    def draw_menu(self) -> None:
+    def draw_menu(self, lose_data: bool = False) -> None:
         """Each seed uses only some kinds, since a run that has them all is down too much to reach anything subtle."""
         ordinary: list[Fault] = [
             *(self.kill, self._pause, self._cut, self._rough_links, self._ambush, self._ambush, self._blackout),
             *(self._keeper_disk, self._store_down, self._store_hangs, self._slow_stores, self._cache_restart),
         ]
         self._menu = [fault for fault in ordinary if self._dice.random() < 0.35] + [self._lag]
-        self.loses_data = self._dice.random() < 0.2
+        self.loses_data = self._dice.random() < 0.2 or lose_data
         if self.loses_data:
             self._menu += self._dice.sample([self.rows_restored, self._bodies_wiped, self._body_damaged], 2)
 
@@ -134,8 +134,8 @@ class Faults:
     def _draw_store(self) -> list[Server]:
         site = self._dice.choice(SITES)
         server = self._dice.choice([server for server in self._servers(site) if server.role != "casebook"])
-        shares_its_database = server is self._servers(site, "rows")[0]
-        return [server, *self._servers(site, "casebook")] if shares_its_database else [server]
+        databases = zip(self._servers(site, "rows"), self._servers(site, "casebook"), strict=True)
+        return [server, *(casebook for rows, casebook in databases if rows is server)]
 
     async def _a_while(self) -> None:
         await asyncio.sleep(self._dice.choice([0.3, 2, 5, 12]) * self._dice.random())
@@ -244,7 +244,7 @@ class Faults:
             await self._a_while()
             with self._in_force("cache restart", server.process.name), self._down([server]):
                 if self.loses_data:
-                    server.store.mark, server.store.entries = mark, entries
+                    server.store.restore(mark, entries)
 
     async def _lag(self) -> None:
         with self.lagging(self._dice.choice(["rows", "rows", "content", "blobs"]), self._dice.choice([0.3, 2, 30])):
@@ -260,6 +260,7 @@ class Faults:
         await self.restore(server, backup)
 
     async def restore(self, server: Server, backup: Tables) -> None:
+        self.restored_at.append(self._world.loop.now)
         self.lost_last_copy |= self._is_last_copy()
         with self._in_force("rows restored from a backup", server.process.name), self._down([server]):
             server.store.restore(backup)
@@ -287,4 +288,4 @@ class Faults:
         [server] = self._servers(self._dice.choice(SITES), self._dice.choice(["content", "blobs"]))
         for object_ in list(server.store.objects)[-3:]:
             with self._in_force("a body corrupted", f"{server.process.name} {object_}"):
-                server.store.objects[object_] = Payload(b"garbled")
+                server.store.garble(object_)

@@ -15,6 +15,7 @@ from siteswitch.runtime.faults import FAULTS
 from siteswitch_lab.simulation.clients import KEYS
 from siteswitch_lab.simulation.faults import Faults
 from siteswitch_lab.simulation.layout import SITES
+from siteswitch_lab.simulation.servers import at_once
 from siteswitch_lab.simulation.world import Gone, World
 
 _PATIENCE_SECONDS = 45.0
@@ -37,6 +38,8 @@ class Inventory:
     dangling: set[Key]
     losses: set[Version]
     findings: list[Finding]
+    damaged: dict[Key, float]
+    """When a fault took the body of each dangling key that had one. Infinity if it only changed the bytes."""
 
 
 @dataclass
@@ -48,6 +51,8 @@ class Command:
     operation: Operation | None = None
     """None unless the operator saw it end."""
     inventory: Inventory | None = None
+    verified: Inventory | None = None
+    """The same when a failover's report first said `stores_verified`."""
     disturbed: bool = True
     """Whether any fault but lag, or another order, was in force while it ran."""
 
@@ -60,6 +65,7 @@ class Operator:
 
     def __post_init__(self) -> None:
         self._dice = self.world.dice("operator")
+        self._watching: list[asyncio.Task[None]] = []
         self._ids = itertools.count(1)
 
     @property
@@ -109,7 +115,17 @@ class Operator:
             command.disturbed = bool(rivals) or self.faults.blocking_until > command.start - 5
             if outcome == "done" and (state := world.state()) and state.operation == id_:
                 command.inventory = self._take_inventory(state.writer)
+                if isinstance(order, cases.Failover):
+                    self._watching.append(asyncio.create_task(self._await_verification(command, state.writer)))
         return command.operation
+
+    async def _await_verification(self, command: Command, site: str) -> None:
+        while self.writer == site:
+            operation = at_once(self.world.storage.sites[site].casebook.operation(command.id))
+            if operation and operation.stores_verified:
+                command.verified = self._take_inventory(site)
+                return
+            await asyncio.sleep(0.05)
 
     def _choose_controller(self, site: str) -> str:
         return self._dice.choice(self.world.named(site if self._dice.random() < 0.9 else None, "controller"))
@@ -120,7 +136,13 @@ class Operator:
         heads = {key: head for key in keys if (head := site.shard(key).head(key))}
         dangling = {key for key, head in heads.items() if not site.is_whole(head)}
         losses = {version for rows in site.rows for version in rows.tables.losses}
-        return Inventory(heads, dangling, losses, site.findings())
+        damaged = {}
+        for head in (heads[key] for key in dangling):
+            assert head.body
+            bodies, object_ = site.bodies[head.body.store], (head.key, head.version)
+            if object_ in bodies.vanished or object_ in bodies.garbled:
+                damaged[head.key] = math.inf if object_ in bodies.objects else bodies.vanished.get(object_, math.inf)
+        return Inventory(heads, dangling, losses, site.findings(), damaged)
 
     def _draw_patience(self) -> float:
         return self._dice.choices([0.3, 4, 25], [1, 1, 6])[0]

@@ -13,7 +13,8 @@ from siteswitch.protocol.keys import Key, Write
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch_lab.simulation import application
 from siteswitch_lab.simulation.clients import Attempt, Change, Read, Record
-from siteswitch_lab.simulation.operator import Command
+from siteswitch_lab.simulation.faults import Faults
+from siteswitch_lab.simulation.operator import Command, Inventory
 from siteswitch_lab.simulation.world import World
 
 Offences = Iterator[tuple[str, str]]
@@ -41,9 +42,9 @@ def _seen(read: Read) -> str:
 
 
 class Promises:
-    def __init__(self, world: World, record: Record, commands: list[Command], stores_lost_data: bool) -> None:
+    def __init__(self, world: World, record: Record, commands: list[Command], faults: Faults) -> None:
         self._world, self._record, self._commands = world, record, commands
-        self._stores_lost_data = stores_lost_data
+        self._faults = faults
         self._committed = world.storage.committed
         self._acknowledged = [attempt for attempt in record.attempts if attempt.outcome == "acknowledged"]
         self._first_answers = [attempt for attempt in self._acknowledged if not attempt.resend]
@@ -60,7 +61,8 @@ class Promises:
         sites = world.storage.sites.values()
         self._lost = {version for site in sites for rows in site.rows for version in rows.tables.losses}
         self._findings = [finding for site in sites for finding in site.findings()]
-        self._voids = state.voids if (state := world.state()) else ()
+        self._voids = {void for site in sites for rows in site.rows for void in rows.tables.voids}
+        self._voids.update(state.voids if (state := world.state()) else ())
 
     def offences(self) -> Offences:
         yield from self._one_writer()
@@ -71,10 +73,11 @@ class Promises:
         yield from self._no_answer_is_refuted()
         yield from self._findings_say_what_is_known()
         yield from (("whole_transactions", why) for why in application.offences(self._world))
-        # A store that loses what it had made durable can lose acknowledged writes with no move at all.
-        if not self._stores_lost_data:
+        # Nothing can account for a write once the journal has collected it and the only whole rows are lost.
+        if not self._faults.lost_last_copy:
             for command in self._commands:
                 yield from self._move(command)
+                yield from self._verified(command, command.verified) if command.verified else ()
             for read in self._record.reads:
                 yield from self._fresh(read)
             yield from self._nothing_lost_silently()
@@ -190,10 +193,17 @@ class Promises:
             newest, head = max(before, key=lambda attempt: attempt.version), held.heads.get(key)
             version = newest.version
             gone = not head or head.version < version or (version in held.losses and not self._is_moot(key, version))
-            dangling = head and head.version == version and key in held.dangling
+            dangling = head and head.version == version and key in held.dangling and key not in held.damaged
             if (gone or dangling) and not _lists(held.findings, key, version):
                 state = "missing" if gone else "without its body"
                 yield promise, f"after {operation.id}, {_told(newest)} is {state} at {order.to}, and not reported"
+
+    def _verified(self, command: Command, held: Inventory) -> Offences:
+        """The journal cannot tell of a body that a store has lost by itself. Comparing the stores must."""
+        for key, lost_at in held.damaged.items():
+            if lost_at < command.start and not _lists(held.findings, key, held.heads[key].version):
+                verified = f"{command.id} says that the stores are verified"
+                yield "complete_report", f"{verified}, and omits that {key[1]} lost its body at {lost_at:.2f} s"
 
     def _is_moot(self, key: Key, version: Version) -> bool:
         """Whether its own site had replaced the write with one that was not lost."""
@@ -225,9 +235,11 @@ class Promises:
         for line in dict.fromkeys(f for f in self._findings if f.finding in cases.LOST and f.stores == ("rows",)):
             said = f"{line.operation} lists {line.key[1]} {show(line.version)} as {line.finding}"
             arrived = (w for w in self._commits[line.key] if w.revision.version not in self._lost)
-            in_its_epoch = (w.revision.version for w in arrived if not _spares(w, line.version))
+            in_its_epoch: Iterator[Version] = (w.revision.version for w in arrived if not _spares(w, line.version))
             # A delete that the failover could not know of may arrive only with the rejoin, after the line was written.
             in_its_epoch = (v for v in in_its_epoch if not self._is_void(v))
+            if line.operation == cases.DAMAGE:
+                in_its_epoch = self._acknowledged_before_a_restore(line, set(in_its_epoch))
             if line.version not in self._lost:
                 yield "true_report", f"{said}, though it arrived"
             elif line.operation == cases.DAMAGE and line.version in reported:
@@ -236,6 +248,12 @@ class Promises:
                 continue  # It is listed as its database restarts, and the same site writes on in the same epoch.
             elif any(line.version < other and epoch_of(other) == epoch_of(line.version) for other in in_its_epoch):
                 yield "true_report", f"{said}, though its own site had replaced it with a write that arrived"
+
+    def _acknowledged_before_a_restore(self, line: Finding, versions: set[Version]) -> Iterator[Version]:
+        """A restore does not end the epoch, and a write made after it does not undo the loss."""
+        written = max((a.start for a in self._first_answers if a.version <= line.version), default=0)
+        restored = min((moment for moment in self._faults.restored_at if moment > written), default=0)
+        return (a.version for a in self._by_key[line.key] if a.version in versions and a.end < restored)
 
     def _no_false_distrust(self) -> Offences:
         """It would stop the site for a while, and turn the writes in flight into findings."""

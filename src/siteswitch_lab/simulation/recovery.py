@@ -1,4 +1,7 @@
-"""Once the faults stop: the operator's ordinary commands must bring both sites to one whole, writable, tidy state."""
+"""Once the faults stop: the operator's ordinary commands must bring both sites to one whole, writable, tidy state.
+
+Nobody runs `audit`.
+"""
 
 import asyncio
 from collections.abc import Callable, Iterator
@@ -23,11 +26,8 @@ class Stuck(Exception):
 async def recover(world: World, operator: Operator, clients: Clients, stores_lost_data: bool) -> None:
     await asyncio.sleep(_SETTLE_SECONDS)
     await _insist(operator, lambda: cases.Rejoin(operator.standby), ("done", "needs_attention")[: 1 + stores_lost_data])
-    # Only an audit can find the body of a refused or unfinished write whose intent its site can no longer read.
-    copied = any(path.startswith(("log: checking all", "log: copying shard")) for path in world.events.reached)
-    if stores_lost_data or copied or ((state := world.state()) and state.voids):
-        await _insist(operator, cases.Audit, ("done", "needs_attention"))
-        await _insist(operator, lambda: cases.Reconcile(give_up_on=operator.standby if stores_lost_data else None))
+    if stores_lost_data:
+        await _insist(operator, lambda: cases.Reconcile(give_up_on=operator.standby))
     findings = world.storage.sites[operator.writer].findings()
     for key in dict.fromkeys(finding.key for finding in findings if finding.state == "conflict"):
         await _insist(operator, partial(cases.Resolve, key, "current"))

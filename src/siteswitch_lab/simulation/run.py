@@ -26,6 +26,7 @@ from siteswitch_lab.simulation.faults import Faults
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.loop import Livelock, VirtualLoop
 from siteswitch_lab.simulation.operator import Operator
+from siteswitch_lab.simulation.pauses import PauseWatch
 from siteswitch_lab.simulation.promises import Promises
 from siteswitch_lab.simulation.recovery import Stuck, recover
 from siteswitch_lab.simulation.servers import at_once
@@ -49,8 +50,8 @@ class Outcome:
     """Of every answer and its time. Two runs of one seed have the same."""
 
 
-async def storm(world: World, clients: Clients, faults: Faults, operator: Operator) -> None:
-    faults.draw_menu()
+async def storm(world: World, clients: Clients, faults: Faults, operator: Operator, lose_data: bool = False) -> None:
+    faults.draw_menu(lose_data)
     world.events.say(f"stores lose data: {faults.loses_data}")
     background = [asyncio.create_task(work) for work in (clients.run(), faults.run(), run_application(world))]
     dice, end = world.dice("detours"), world.loop.now + _STORM_SECONDS
@@ -64,10 +65,10 @@ async def storm(world: World, clients: Clients, faults: Faults, operator: Operat
         task.cancel()
 
 
-def run_seeds(seeds: Iterable[int], jobs: int = 1, verbosity: int = 0) -> Iterator[Outcome]:
+def run_seeds(seeds: Iterable[int], jobs: int = 1, verbosity: int = 0, lose_data: bool = False) -> Iterator[Outcome]:
     """Each seed draws its layout and its storm. The outcomes come in the order of the seeds."""
     with multiprocessing.get_context("fork").Pool(jobs, maxtasksperchild=1) as pool:
-        yield from pool.imap(partial(_run, None, storm, verbosity), seeds)
+        yield from pool.imap(partial(_run, None, partial(storm, lose_data=lose_data), verbosity), seeds)
 
 
 def run_script(script: Script, layout: Layout, verbosity: int = 1) -> Outcome:
@@ -104,6 +105,7 @@ async def _story(loop: VirtualLoop, events: Events, seed: int, layout: Layout | 
     _install(world)
     for name in world.nodes:
         world.start(name)
+    _kept.append(asyncio.create_task(PauseWatch(world, operator.commands).run()))
     await asyncio.sleep(1.5)
     await script(world, clients, faults, operator)
     await faults.finish()
@@ -114,7 +116,7 @@ async def _story(loop: VirtualLoop, events: Events, seed: int, layout: Layout | 
     except Stuck as stuck:
         if not faults.lost_last_copy:
             events.offend("progress", str(stuck))
-    for promise, why in Promises(world, clients.record, operator.commands, faults.loses_data).offences():
+    for promise, why in Promises(world, clients.record, operator.commands, faults).offences():
         events.offend(promise, why)
     paths.count_repairs(world, operator.writer)
     answers = [(a.end, a.outcome, a.version) for a in clients.record.attempts], [r.end for r in clients.record.reads]

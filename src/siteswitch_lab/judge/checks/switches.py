@@ -40,7 +40,9 @@ def _check_outcome(history: History, step: Step, ledger: Ledger) -> None:
     before = [c for c in history.first_acknowledgements if c.end < step.start]
     if before and max(before, key=lambda call: call.version).site != target:
         for call in history.first_acknowledgements:
-            if call.site == target and step.start < call.sent and call.end < until:
+            # A switch whose new site cannot write goes back, and is aborted in a later epoch at the old site.
+            went_back = outcome == "aborted" and epoch_of(call.version) < (step.result.get("epoch") or 0)
+            if call.site == target and step.start < call.sent and call.end < until and not went_back:
                 why = f"`{step}` said {outcome}, yet {target} wrote in epoch {epoch_of(call.version)}"
                 ledger.offend(PLANNED, (call.kind, call.key), why)
                 break

@@ -1,5 +1,6 @@
 """A blob store, and a last-write-wins content store that passes its writes on to the other site."""
 
+import asyncio
 from collections.abc import AsyncIterator, Callable, Sequence
 
 from siteswitch.payload import Payload
@@ -12,10 +13,17 @@ from siteswitch.stores.object_names import name_of
 _PAGE = 200
 
 
+def _true_time() -> float:
+    return asyncio.get_running_loop().time()  # Faults run outside every process, so no clock is skewed.
+
+
 class MemoryBlobs:
     def __init__(self) -> None:
         self.objects: dict[ObjectId, Payload] = {}
         self._beacons: dict[str, Version] = {}
+        self.garbled: set[ObjectId] = set()
+        self.vanished: dict[ObjectId, float] = {}
+        """When a fault last took each."""
 
     async def install(self) -> None:
         pass
@@ -63,12 +71,18 @@ class MemoryBlobs:
         pass
 
     def wipe(self) -> None:
-        self.objects, self._beacons = {}, {}
+        self.lose(list(self.objects))
+        self._beacons = {}
+
+    def garble(self, object_: ObjectId) -> None:
+        self.objects[object_] = Payload(b"garbled")
+        self.garbled.add(object_)
 
     def lose(self, objects: Sequence[ObjectId]) -> None:
         """Without a trace, as when all their nodes are wiped. The beacons live on."""
         for object_ in objects:
             del self.objects[object_]
+            self.vanished[object_] = _true_time()
 
 
 class MemoryContent(MemoryBlobs):

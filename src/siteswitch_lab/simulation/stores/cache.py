@@ -13,15 +13,19 @@ class MemoryCache:
         self.entries: dict[Key, tuple[Version, bytes]] = {}
         self._tickets: dict[Key, bytes] = {}
         self._serials = itertools.count()
-        self._restarted = False
+        self._from_a_snapshot = False
 
     async def problems(self) -> list[Problem]:
         return []
 
     async def get(self, keys: Sequence[Key]) -> tuple[Version, list[bytes | None]]:
+        if self._from_a_snapshot:
+            return 0, [None] * len(keys)
         return self.mark, [self.entries[key][1] if key in self.entries else None for key in keys]
 
     async def versions(self, keys: Sequence[Key]) -> tuple[Version, list[Version | None]]:
+        if self._from_a_snapshot:
+            return 0, [None] * len(keys)
         return self.mark, [self.entries[key][0] if key in self.entries else None for key in keys]
 
     async def keys(self, cursor: str) -> tuple[str, list[Key]]:
@@ -45,7 +49,7 @@ class MemoryCache:
         return dropped
 
     async def advance(self, since: Version, to: Version) -> bool:
-        if self._restarted and self.mark:
+        if self._from_a_snapshot:
             self.mark = 0
             return False
         if self.mark < since:
@@ -55,11 +59,15 @@ class MemoryCache:
 
     async def reset(self, mark: Version) -> None:
         self.restart()
-        self.mark, self._restarted = mark, False
+        self.mark = mark
 
     async def close(self) -> None:
         pass
 
     def restart(self) -> None:
         self.mark, self.entries, self._tickets = 0, {}, {}
-        self._restarted = True
+        self._from_a_snapshot = False
+
+    def restore(self, mark: Version, entries: dict[Key, tuple[Version, bytes]]) -> None:
+        """The real adapter sees that an earlier run of the server stored these, and serves none until a `reset`."""
+        self.mark, self.entries, self._from_a_snapshot = mark, entries, bool(mark)

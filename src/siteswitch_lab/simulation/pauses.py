@@ -1,0 +1,87 @@
+"""Each switch's write pause, timed at the databases: from the old site's fence until either site's are all open again.
+
+Time does not count while the site that must take the writes cannot, nor while it recovers from that. It is the old
+site until the journal names the new one. So a new site that fails before then excuses nothing, and nor does any
+part that writes do not need.
+"""
+
+import asyncio
+from dataclasses import dataclass
+
+from siteswitch.protocol import cases
+from siteswitch_lab.simulation.layout import SITES
+from siteswitch_lab.simulation.operator import Command
+from siteswitch_lab.simulation.world import World
+
+_TICK_SECONDS = 0.02
+_SLACK_SECONDS = 0.1
+_RECOVERY_SECONDS = 4.0
+"""For a call that a fault swallowed to time out, and for an election."""
+
+
+@dataclass
+class _Pause:
+    site: str
+    epoch: int
+    start: float
+    allowed: float
+    counted: float = 0.0
+
+
+class PauseWatch:
+    def __init__(self, world: World, commands: list[Command]) -> None:
+        self._world, self._commands = world, commands
+        self._disabled_at = dict.fromkeys(SITES, -_RECOVERY_SECONDS)
+
+    async def run(self) -> None:
+        world, pause, writing = self._world, None, None
+        while True:
+            await asyncio.sleep(_TICK_SECONDS)
+            self._disabled_at |= {site: world.loop.now for site in SITES if not self._can_write(site)}
+            was_writing, writing = writing, self._writing()
+            if writing and pause:
+                world.events.reach("a switch's pause was timed", f"{pause.counted:.2f} s of {pause.allowed}")
+                pause = None
+            elif was_writing and not writing:
+                pause = self._begin(*was_writing)
+            if pause and not self._is_excused(pause):
+                pause.counted += _TICK_SECONDS
+                if pause.counted > pause.allowed + _SLACK_SECONDS:
+                    paused = (
+                        f"writes have been paused since {pause.start:.2f} s by a switch that allows {pause.allowed} s"
+                    )
+                    world.events.offend("planned_switch", f"{paused}, though they could go on")
+                    pause = None
+
+    def _writing(self) -> tuple[str, int] | None:
+        """The site whose databases are all open in the newest epoch that any database knows."""
+        tables = {name: [rows.tables for rows in site.rows] for name, site in self._world.storage.sites.items()}
+        epoch = max(shard.epoch for shards in tables.values() for shard in shards)
+        open_sites = (name for name, shards in tables.items() if all(s.writable and s.epoch == epoch for s in shards))
+        return next(((site, epoch) for site in open_sites), None)
+
+    def _begin(self, site: str, epoch: int) -> _Pause | None:
+        now, shards = self._world.loop.now, self._world.storage.sites[site].rows
+        orders = [c.order for c in self._commands if c.end > now and not getattr(c.order, "dry_run", False)]
+        limits = [order.max_pause_s for order in orders if isinstance(order, cases.Switch) and order.to != site]
+        fenced = any(rows.tables.epoch == epoch and not rows.tables.writable for rows in shards)
+        return _Pause(site, epoch, now, max(limits)) if limits and fenced else None
+
+    def _is_excused(self, pause: _Pause) -> bool:
+        state = self._world.state()
+        sites = {pause.site, state.writer if state else pause.site}
+        return any(self._world.loop.now < self._disabled_at[site] + _RECOVERY_SECONDS for site in sites)
+
+    def _can_write(self, site: str) -> bool:
+        world = self._world
+        if world.links.roughness or world.storage.weather.slowness:
+            return False
+        databases = world.storage.sites[site].servers["rows"]
+        scribes = (world.process(name).running for name in world.named(site, "scribe"))
+        places = sum(self._reaches_keepers(site, place) for place in world.config.places)
+        return all(not s.down and s.process.running for s in databases) and all(scribes) and places >= 2
+
+    def _reaches_keepers(self, site: str, place: str) -> bool:
+        world = self._world
+        running = [world.process(name).running for name in world.named(place, "keeper")]
+        return 2 * sum(running) > len(running) and not {(site, place), (place, site)} & {*world.links.cuts}
