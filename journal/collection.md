@@ -56,3 +56,11 @@ Idempotency keys cannot level off in 30 minutes, since the interface promises th
 time to 32 minutes just after minute 30 (`storage/shorten.py`). The rows then stood at 1,340,000 to the end. The table's size did
 not: 199 MiB at minute 32, 235 at 38 and 39, and 250 at 45, about half as fast as before. We take that for space that waits for
 vacuum, but stopped too soon to see it level.
+
+## What a fault leaves behind
+
+**One open finding stopped the collection of every superseded revision,** since a repair may fall back on an older one. Only the finding's own key needs that, so `retire` is now given those keys, and leaves their
+entries in its queue. A bound on the version would have been simpler, but holds back every key just the same. Above 2,000 open findings a shard still stops, so that the list stays small.
+
+**Void ranges stayed in the journal's state for good,** and made every later rejoin read all the old losses and put off its early repair. The scribe now drops them once both sites are members and have passed them. Three things
+had relied on their staying. A restored database gets them from the older entries that it reads again, or in a full copy from the other site's table. A cache node that was away must pass a required mark. A repair asks the database.

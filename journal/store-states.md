@@ -59,6 +59,17 @@ site's power cut, lists the puts that were in flight. `reconcile` replays any th
 
 ## What it costs, and what is left
 
+In the simulator, idle and at 80 ms. The restarts are medians of 20, from the restart until the shard's floors let it serve.
+
+| | `ed9a5ba` | Now |
+| --- | --- | --- |
+| The scribe's database calls a second, at 1, 16 and 40 shards | 21, 339, 848 | 0, 0, 0 |
+| Bytes of `State`, at the same sizes | 513, 665, 905 | 563 at each |
+| A restart at the writer | 0.18 s | 0.31 s |
+| A restart at the standby | 0 | 0.38 s |
+
+On PostgreSQL, reading the floors took 9.5 to 13.1 µs, and 11.7 to 17.5 with the old view (50,000 reads in a loop, three times each in turn, at a load average of 57).
+
 - A restarted database needs a scribe in office before it serves, at the standby too. If the writer is lost as well, the failover admits it.
 - While no auditor reports a shard of the writer for 0.3 s, the scribe watches it instead, one search at a time. Our first try waited 1 s. The test of a restored old site then closed an
   acknowledged put as never committed, because the mark had stood still since before the backup.
@@ -79,5 +90,7 @@ until it rejoins. So its report is incomplete, as it should be.
 ## Wrong guesses
 
 - Copying the marks twice a second failed the test of a slow content store with four shards: 16 calls a second, of the 100 that it could serve. It is once a second.
+- We gave the other site one second to say whether it had the eight puts. On a real lab a scribe that had just started needed more than that to connect, and the puts were not fetched. It now has five.
+- We listed a put before its loss was safe, so that a scribe's death could not drop the line. Two seeds then had a failover list it again. The loss now carries a flag, and whoever sets it aside lists it.
 - `record` read its three parts as arrays inside anonymous rows. The contract passed, since the connection had met those types already. After a restart it failed for ever.
 - The first script for the restored bucket passed on the old code. All its files were new, so the report's sample of the first keys found them. It needs 128 older files that sort first.

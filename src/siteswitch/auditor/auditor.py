@@ -67,10 +67,14 @@ def _duties(site: Site, lanes: list[Follower], scrubber: Scrubber) -> list[_Duty
         ),
         *(_Duty(f"watching rows {cell.index}", partial(publisher.watch, cell), 0.1) for cell in site.stores.cells),
         _Duty("publishing the floor", publisher.watch_caches, 0.1),
-        _Duty("installing the schema", partial(upkeep.install, site), 2, while_fenced=True),
+        *(
+            _Duty(f"{name} {cell.index}", partial(work, site, cell), pause_s, while_fenced=True)
+            for name, work, pause_s in (("installing", upkeep.install_shard, 2), ("fencing", upkeep.close_fence, 0.5))
+            for cell in site.stores.cells
+        ),
+        _Duty("installing the shared stores", partial(upkeep.install_shared, site), 2, while_fenced=True),
         _Duty("recording the stores' owner", partial(claim_stores, site), 2, while_fenced=True),
         _Duty("sharing the sealing keys", partial(share_keys, site), 2),
-        _Duty("closing the fence", partial(upkeep.close_fence, site), 0.5, while_fenced=True),
         *(
             _Duty(f"{name} {store} {cell.index}", partial(work, cell, store), 1, stands_aside="sweeping")
             for name, work in (("reading", scrubber.read_slowly), ("comparing", scrubber.compare))

@@ -25,19 +25,23 @@ _MOST_SPARED = 2_000
 _QUIET_S = 0.3
 
 
-async def install(site: Site) -> None:
-    for rows in site.stores.rows:
-        await rows.install(site.config.slices)
-    await site.stores.casebook.install()
+async def install_shard(site: Site, cell: Cell) -> None:
+    await cell.rows.install(site.config.slices)
+    await cell.findings.install()
+
+
+async def install_shared(site: Site) -> None:
+    """One auditor does it, since Cassandra must not be given two changes to its schema at once."""
     for bodies in site.stores.bodies.values():
         await bodies.install()
+    await site.stores.casebook.install()
     if tables := site.stores.tables():
         await tables.tend_sequences(site.config.parity_of(site.name))
 
 
-async def close_fence(site: Site) -> None:
+async def close_fence(site: Site, cell: Cell) -> None:
     if (state := site.journal.state).writer != site.name:
-        await site.stores.fence(state.epoch, writable=False)
+        await cell.rows.fence(state.epoch, writable=False)
 
 
 async def replicate(site: Site, shard: int) -> None:

@@ -135,17 +135,11 @@ class Stores:
     async def fence(self, epoch: int, *, writable: bool) -> bool:
         return all(await regardless(rows.fence(epoch, writable=writable) for rows in self.rows))
 
-    async def lives(self) -> list[str]:
-        return [record.life for record in await together(rows.record() for rows in self.rows)]
-
     async def warm_up(self) -> None:
         """Open the connections that a burst of work will need, while there is something else to wait for."""
         probes = (bodies.beacon() for bodies in self.bodies.values())
         calls = [*probes, self.casebook.operations(0), *(self.marks() for _ in range(_CONNECTIONS))]
         await asyncio.gather(*calls, return_exceptions=True)
-
-    async def advance(self, lane: Lane, since: Version, to: Version, lives: Sequence[str]) -> None:
-        await regardless(rows.advance(lane, None, since, to, life) for rows, life in zip(self.rows, lives, strict=True))
 
     async def evict(self, objects: Sequence[ObjectId], failed: set[str] | None = None) -> list[Key]:
         """The keys that were dropped. With `failed`, a node that does not answer is added to it and passed over."""
