@@ -157,5 +157,5 @@ def test_a_connection_is_quick_again_after_an_ordinary_request(site, monkeypatch
 
 async def is_vouched_for(front):
     answer = asyncio.get_running_loop().create_future()
-    front.confirm(front.held_for("/pages/Page-2", ""), answer.set_result)
+    front.guard.reader.freshness.confirm(front.held_for("/pages/Page-2", ""), answer.set_result)
     return await answer

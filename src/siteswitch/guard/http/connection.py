@@ -120,7 +120,7 @@ class Connection(asyncio.Protocol):
             path, accept, if_none_match = request
             if copy := self._front.held_for(path, accept):
                 self._at_rest, self._checking = False, (data, copy, if_none_match, time.perf_counter())
-                self._front.confirm(copy, self._on_checked)
+                self._front.guard.reader.freshness.confirm(copy, self._on_checked)
                 return
         if self._checking:
             # The client does not wait for answers, so they must queue. The check's result is ignored when it comes,

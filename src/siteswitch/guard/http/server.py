@@ -50,7 +50,6 @@ class Front(ABC):
     def __init__(self, guard: Guard, site: str) -> None:
         self.guard, self.site = guard, site
         self.overload = Overload()
-        self._use, self.confirm = guard.reader.held.use, guard.reader.freshness.confirm
 
     @abstractmethod
     def route(self, request: web.BaseRequest) -> Awaitable[web.StreamResponse]: ...
@@ -72,7 +71,7 @@ class Front(ABC):
             wanted = None if path in _PROBES else self.wanted(path, accept)
         except Exception:
             return None  # The ordinary way answers it.
-        return self._use(wanted[:2], wanted[2]) if wanted else None
+        return self.guard.reader.held.use(wanted[:2], wanted[2]) if wanted else None
 
     def answered(self, method: str, status: int, seconds: float) -> None:  # noqa: B027
         """Called for each request, for metrics."""
