@@ -75,9 +75,13 @@ class Survey:
         return self._judge(of, latest.value)
 
     async def hindrances(self, of: str) -> list[Problem]:
-        """What keeps its stores or its guards from serving, though the writes that were tried went through."""
+        """What keeps its stores or its guards from serving, though the writes that were tried went through.
+
+        A failover's report already lists what its adopted tables lack.
+        """
         findings = await self._findings[of].get(0, _BRIEF_S, _FIRST_S) or Findings()
-        return [found for found in findings.problems if found.severity == "blocker" or found.where == f"{of} guards"]
+        problems = [found for found in findings.problems if found.where != "adopt.tables"]
+        return [found for found in problems if found.severity == "blocker" or found.where == f"{of} guards"]
 
     async def try_site(self, of: str) -> Verdict:
         """From a write of each kind that is tried now, on new connections and by each guard."""

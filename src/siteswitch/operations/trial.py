@@ -53,7 +53,7 @@ async def before_switch(run: Run, state: State, survey: Survey) -> str:
     if not verdict.ready:
         why = f"{site.name} cannot take over. {readiness.summary(verdict.problems)}"
         raise Ended("refused", why, verdict.problems[0].fix)
-    if site.config.adopt.tables and (tables := site.stores.tables()) and not run.operation.order.dry_run:
+    if (tables := site.stores.tables()) and not run.operation.order.dry_run:
         await tables.tend_sequences(site.config.parity_of(site.name))
     return f" Also note: {readiness.summary(verdict.warnings)}" if verdict.warnings else ""
 
