@@ -35,6 +35,16 @@ Counted in the simulator, with 40 shards, 40 auditors and 120 web processes at e
 | `status`; `check` | 0.09 s; 0.19 s |
 | A switch's check; its writes through a guard | 0.27 s; 0.11 s |
 
+On a small lab at rest, twelve switches each, on a machine that was busy with other work:
+
+| | Load average | The whole operation | The write pause |
+| --- | --- | --- | --- |
+| `ed9a5ba` | 57 | 0.76 s at the median (0.70 to 1.25) | 0.052 s (0.048 to 0.123) |
+| With the trials | 107 | 0.93 s (0.83 to 1.36) | 0.060 s (0.055 to 0.097) |
+
+Nothing new runs between the fence and the opening. On `ed9a5ba`, `check` and the dry run both passed with a full bucket, with no free connection, with
+one copy of `system_auth`, and with the scribe, the controller, the auditor or the replica dead. `/readable` stayed 200 with the database dead.
+
 ## Who owns a store
 
 A store's record is worth little unless two deployments with the same site names differ in it.

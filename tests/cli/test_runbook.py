@@ -5,9 +5,15 @@ import pty
 import re
 import subprocess
 import sys
+import tomllib
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
+import tomli_w
+
+from siteswitch_lab import configs
+from siteswitch_lab.plan import PRODUCT_ROLES
 
 RUNBOOK = (Path(__file__).parents[2] / "docs/runbook.md").read_text()
 SECTIONS = {
@@ -55,6 +61,37 @@ def test_a_move_a_failback_and_a_new_witness(lab, follow, wiki, wait_for):
     lab.start("witness")
     wait_for(lambda: "witness" in lab.run("status")[1]["places_answering"])
     follow("Replacing a keeper")
+
+
+def test_two_keepers_that_are_added_outlast_the_first(lab, follow, wiki, wait_for, tmp_path):
+    [first], statuses, added = lab.nodes("west", "keeper"), [], {}
+    nodes = sorted((node for node in lab.nodes() if node.role in PRODUCT_ROLES), key=lambda node: node.role != "keeper")
+    with ExitStack() as running:
+        for number in (1, 2):
+            name = f"west-keeper-{number}"
+            for path in (lab.config_path, *(configs.path_of(lab.folder, node.name) for node in nodes)):
+                table = tomllib.loads(path.read_text())
+                table["places"]["west"]["keepers"][name] = {"address": f"{first.host}:{first.port() + number}"}
+                path.write_text(tomli_w.dumps(table))
+            for each in reversed(range(1, number + 1)):  # The lab does not know them, so they are started from here.
+                if each in added:
+                    added[each].terminate()
+                    added[each].wait()
+                options = ["serve", f"west-keeper-{each}", "--data-dir", tmp_path / str(each)]
+                command = [sys.executable, "-m", "siteswitch", "-c", configs.path_of(lab.folder, first.name), *options]
+                added[each] = running.enter_context(subprocess.Popen(command))
+                running.callback(added[each].kill)
+            for node in nodes:
+                lab.restart(node.name)
+                wait_for(lambda: lab.run("check", "--rolling")[0] == 0)
+                wait_for(lambda: wiki.get("east", "Nothing") == 404)
+                statuses.append(wiki.put("east", "Atlantis", f"after {node.name}"))
+            follow("Adding keepers")
+        assert set(statuses) == {200, 201}
+        wait_for(lambda: lab.run("status")[1]["at_risk_keys"] == 0)
+        lab.kill("east", first.name)
+        assert lab.run("failover", "--to", "west")[0] == 0
+        assert wiki.get("west", "Atlantis") == f"after {nodes[-1].name}"
 
 
 def test_an_emergency_and_its_repair(lab, follow, wiki, tmp_path):
