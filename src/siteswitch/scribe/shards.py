@@ -11,6 +11,7 @@ from siteswitch.replication import watch
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 from siteswitch.stores.cell import Cell
+from siteswitch.stores.sharded import cache_name
 
 _UNWATCHED_MS = 300
 
@@ -62,7 +63,21 @@ class Watermarks:
         }
         if replace(before, **changes) == before:
             return term.last.version
-        return term.amend_site(call.site, urgent=False, **changes)
+        version = term.amend_site(call.site, urgent=False, **changes)
+        self._forget_voids()
+        return version
+
+    def _forget_voids(self) -> None:
+        """A site is a member again only after its rejoin has listed what it wrote in them."""
+        state = self._term.state
+        if not state.voids or state.failover or any(site.standing != "member" for site in state.sites.values()):
+            return
+        if (last := max(below for _, below in state.voids)) <= state.verified_everywhere():
+            for name, site in state.sites.items():  # A cache node that has been away since may hold voided writes.
+                nodes = map(cache_name, range(len(self._site.stores_of(name).caches)))
+                required = {node: max(site.required.get(node, 0), last) for node in nodes}
+                self._term.amend_site(name, required=site.required | required)
+            self._term.amend(voids=())
 
     async def stand_in(self) -> None:
         """Watch the writer's databases that no auditor does, or one that restarted would take no writes."""

@@ -61,7 +61,7 @@ class Promises:
         sites = world.storage.sites.values()
         self._lost = {version for site in sites for rows in site.rows for version in rows.tables.losses}
         self._findings = [finding for site in sites for finding in site.findings()]
-        self._voids = {void for site in sites for rows in site.rows for void in rows.tables.voids}
+        self._voids = world.storage.voids()
         self._voids.update(state.voids if (state := world.state()) else ())
 
     def offences(self) -> Offences:
