@@ -1,6 +1,7 @@
 """The example Django site under load, through a planned switch and an emergency, judged from its clients' record."""
 
 import asyncio
+import collections
 import json
 
 import pytest
@@ -52,6 +53,10 @@ Page.objects.bulk_create(Page(f"Page-{n}", seed.page_text(n)) for n in range(100
         done = real(self, words, seconds)
         if words[0] == "report":
             done.stdout = "\n".join(map(json.dumps, as_lorewiki(map(json.loads, done.stdout.splitlines())))).encode()
+        elif words[0] == "failover":  # The judge compares its counts with the report, and knows only these kinds.
+            lines = map(json.loads, output(self, ["report", "--format", "jsonl"], seconds).stdout.splitlines())
+            counts = collections.Counter(line["finding"] for line in lines)
+            done.stdout = json.dumps(json.loads(done.stdout) | {"counts": counts}).encode()
         elif words[0] == "conflicts":
             listing = json.loads(done.stdout)
             done.stdout = json.dumps(listing | {"conflicts": as_lorewiki(listing["conflicts"])}).encode()

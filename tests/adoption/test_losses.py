@@ -159,12 +159,18 @@ async def test_undecided_transactions_are_listed_and_undone_with_their_deletes(a
     assert await app.agree(*TABLES) == before
 
 
-async def test_a_site_that_is_given_up_on_undoes_them_when_it_returns(app):
+async def test_a_site_that_was_given_up_on_undoes_them_and_refuses_whatever_may_have_read_them(app):
     before = await app.agree(*TABLES)
-    await leave_two_undecided(app, transfer(60, 61), "INSERT INTO accounts (owner) VALUES ('given up')")
-    app.must("reconcile", outcome="needs_attention")
-    assert app.must("reconcile", "--give-up-on", app.standby)["counts"] == {"removed": 3}
-    bring_it_back(app)
+    async with app.guard() as opened, app.connect() as early:
+        await early.execute("BEGIN")  # It stays open throughout, and so may read what is undone.
+        await leave_two_undecided(app, transfer(60, 61), "INSERT INTO accounts (owner) VALUES ('given up')")
+        app.must("reconcile", outcome="needs_attention")
+        assert app.must("reconcile", "--give-up-on", app.standby)["counts"] == {"removed": 3}
+        await early.execute("INSERT INTO cards (note) SELECT owner FROM accounts WHERE owner = 'given up'")
+        bring_it_back(app)
+        await asyncio.to_thread(app.switch)
+        with pytest.raises(guard.Unavailable, match="takes no writes"):
+            await opened.commit(early)
     assert await app.agree(*TABLES) == before
 
 
@@ -216,7 +222,7 @@ async def test_a_row_that_its_table_cannot_take_is_reported_and_placed_later(app
     async with app.guard(app.standby) as standby:
         with pytest.raises(guard.Unavailable, match="short"):
             await standby.expect_read()
-    lose_the_writer(app)
+    lose_the_writer(app, outcome="needs_attention")
     assert (app.report()["cards", "9000"]["finding"], await balances(app, 40, 41)) == ("dangling", [99, 101])
     bring_it_back(app, outcome="needs_attention")
     await app.sql(app.writer, "ALTER TABLE cards DROP CONSTRAINT short")
@@ -257,7 +263,7 @@ async def test_adopt_does_not_overwrite_a_value_that_arrived_under_its_column_s_
     await app.everywhere("ALTER TABLE drafts RENAME words TO text")
     app.lab.resume(*auditors)
     await app.until(lambda: app.rows(app.standby, "TABLE siteswitch_tables.unplaced"))
-    lose_the_writer(app)
+    lose_the_writer(app, outcome="needs_attention")
     reason = bring_it_back(app, outcome="needs_attention")["reason"]
     assert "lacks the column words" in reason and "give-up" not in reason
     assert "lacks the column words" in app.must("adopt", outcome="needs_attention")["problems"][0]

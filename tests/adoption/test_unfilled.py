@@ -8,7 +8,7 @@ import pytest
 from siteswitch import guard
 from siteswitch.adoption.job import patiently
 from siteswitch.protocol.keys import Revision
-from siteswitch.protocol.messages.scribes import Distrust
+from siteswitch.protocol.messages.scribes import Announce
 from siteswitch.site.wiring import open_site
 from siteswitch.stores.postgres import PostgresRows
 
@@ -38,7 +38,8 @@ async def test_transactions_stop_waiting_with_their_locks_for_a_database_that_la
         app.lab.kill(*auditors)
         async with open_site(app.lab.config(), app.writer) as site:
             await site.journal.survey()
-            await site.journal.amend(Distrust(app.writer, "rows"))
+            life = (await site.stores.rows[0].record()).life
+            await site.journal.amend(Announce(app.writer, 0, life, gone_back=True))
         await app.until(refused)
         with pytest.raises(guard.Unavailable, match="takes no writes"):
             await insert()

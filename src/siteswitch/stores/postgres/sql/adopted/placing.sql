@@ -18,6 +18,9 @@ BEGIN
     END IF;
     IF starts_with(kind, 'table:') AND current_setting('siteswitch.recording', true) IS DISTINCT FROM 'on' THEN
         INSERT INTO pending VALUES ('arrived', kind, name_in(key));
+        IF TG_OP = 'DELETE' THEN
+            PERFORM setval('undone_at', (1e6 * extract(epoch FROM clock_timestamp()))::bigint);
+        END IF;
         PERFORM watch();
     END IF;
     RETURN NULL;

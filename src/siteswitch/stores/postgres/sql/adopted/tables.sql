@@ -25,6 +25,9 @@ CREATE TABLE released (kind text PRIMARY KEY);
 -- The token changes whenever a key of the kind is deleted or taken back, so a cache can tell what it may still serve.
 CREATE TABLE removals (kind text PRIMARY KEY, token uuid NOT NULL DEFAULT gen_random_uuid());
 
+-- When a row was last undone here, in microseconds since 1970.
+CREATE SEQUENCE undone_at;
+
 -- What each open transaction has left to do. As a table, it follows savepoints.
 --   changed, observed  the application changed a row; or a table that is only observed, and `name` says how
 --   arrived, removed   a head changed by other means; a key was deleted or taken back

@@ -1,0 +1,1 @@
+CREATE SEQUENCE undone_at;
