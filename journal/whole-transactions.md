@@ -26,6 +26,22 @@ A transaction is one intent. It draws a version for each of its rows and names t
 
 The second and third rows depart from the design's rule 26, and the first moves one of its duties.
 
+## The price
+
+`siteswitch bench adopt`, one run each on the small lab at 80 ms. 0.3.0's figures are from a quiet machine with a million rows, and the new ones from a busy one
+(load averages of 42 to 82) with 400,000, so only those that the link decides compare well.
+
+| | 0.3.0 | Now |
+| --- | --- | --- |
+| A commit of 1 row, and of 100 | 97 ms, 121 ms | 186 ms, 193 ms |
+| A commit that deletes | 238 ms | 314 ms |
+| A commit of 10,000 rows | 1.7 s | 1.2 s |
+| Commits a second from 64 tasks, and from 64 threads | 586, 270 | 286, 166 |
+| 20,000 rows that had not arrived: failover, `rejoin` | 1.8 s and lost, 19 s | 5.7 s and none lost, 4.9 s |
+| 200,000 rows updated, or deleted | Refused | 18 s, 12 s |
+| The slowest other commit meanwhile | | 438 ms, 487 ms |
+| Until the standby shows those | | 24 s, 18 s more |
+
 ## A large transaction
 
 Three things would have let 200,000 rows stall everyone else.
@@ -55,6 +71,9 @@ A fence between those steps left half of a save.
 - The simulator's promise merged a transaction's own versions into what it had read, and so passed with the scribe's order removed. Taking out the safeguard showed it.
 - A restart that lost two open transactions had the first refused as absent, and the second, whose guard had already reported its commit, then recorded.
   The scribe now settles all that are placed together.
+- Keepers erased values that only a site which had been given up on still lacked. That site could take over, and kept later transactions without them (seed 5).
+- A transaction that stayed open through a failover and a move back committed on top of a row that had been undone (seeds 19 and 1096). We first took that for a fault of the
+  simulated application, which makes no read check. It was real, and such a transaction is now refused.
 - Rows that trade unique values were retried only 100 at a time, which left the others out of the standby's table for two seconds.
 - An undone row falls back on its earlier revision, and during a table's first copy it may have none. So rows of a table that is still being filled are put back, as the copies are.
 

@@ -85,10 +85,11 @@ async def test_planned(app, drill):
 
 async def test_emergency(app, drill):
     def emergency(trial):
-        failover = lose_writer(trial, 5, "rows", "blobs")
-        trial.premise(
-            {"lost", "resurrected"} <= findings(trial, failover).keys(), "lost files, and deletes not arrived"
-        )
+        # The judge would expect a stall of rows to lose pages. These travel in the journal, so none may be lost.
+        failover = lose_writer(trial, 5, "blobs")
+        trial.premise("dangling" in findings(trial, failover), "files that had not arrived")
+        found = {line["finding"] for (kind, _), line in app.report().items() if kind != "media"}
+        trial.expect(found <= {"maybe_lost"}, "no acknowledged row is lost")
         repair(trial)
         switch_under_load(trial)
 

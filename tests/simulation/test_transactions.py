@@ -253,3 +253,18 @@ def test_a_site_that_was_given_up_on_can_still_take_over_with_every_transaction(
             assert everywhere(world, earlier)
 
     run(script)
+
+
+def test_a_transaction_does_not_commit_on_what_it_read_before_a_failover_undid_it():
+    """Seen in seed 1096."""
+
+    async def script(world, clients, faults, operator):
+        await transact(world, WEB, ["row-0"], tells=False)
+        reader = asyncio.create_task(transact(world, WEB, ["row-1"], reads=["row-0"]))
+        world.loop.pause(web := world.process(WEB))
+        for order in (Failover("west"), Rejoin("east"), Failover("east")):
+            await operator.order(order)
+        world.loop.resume(web)
+        assert (await reader).outcome == "refused"
+
+    run(script)

@@ -30,6 +30,7 @@ class Transaction:
     database: Any
     rows: list[carrying.Row]
     built_on: dict[Key, Version]
+    undone: int
     tells: bool = True
     """If not, its connection fails as it commits."""
     revisions: list[Revision] = field(default_factory=list)
@@ -44,7 +45,7 @@ class Transaction:
     async def seal(self, first: Version, floors: Floors, *, added: bool) -> bool:
         self.revisions = [Revision((k, name), v, not data, data) for v, (k, name, data) in enumerate(self.rows, first)]
         self._in_doubt = True
-        sealed: bool | None = await self.database.commit_whole(self.revisions, self.built_on, floors)
+        sealed: bool | None = await self.database.commit_whole(self.revisions, self.built_on, self.undone, floors)
         self._in_doubt = False
         if sealed is None:
             raise Refused("Another transaction has changed its rows.")
@@ -63,12 +64,12 @@ async def transact(
 ) -> Transaction:
     """The first `deletes` of its rows are deleted."""
     site, number = world.nodes[web][0], len(world.transactions)
-    # Until the site writes, only the read check could vouch for rows that are read with no lock.
-    reads = reads if world.storage.sites[site].rows[0].tables.writable else ()
     heads = {(KIND, name): world.storage.sites[site].rows[0].head((KIND, name)) for name in (*names, *reads)}
     rows = [(KIND, name, b"" if index < deletes else b"secret %d" % number) for index, name in enumerate(names)]
     built_on = {key: head.version if head else 0 for key, head in heads.items()}
-    world.transactions.append(transaction := Transaction(world.storage.connect(site).rows[0], rows, built_on, tells))
+    undone = world.storage.sites[site].rows[0].undone
+    transaction = Transaction(world.storage.connect(site).rows[0], rows, built_on, undone, tells)
+    world.transactions.append(transaction)
     with contextlib.suppress(OutcomeUnknown, Gone, *FAULTS):
         try:
             if guard := world.services.get(web):

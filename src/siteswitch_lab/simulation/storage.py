@@ -9,8 +9,9 @@ from typing import Any
 from siteswitch.config import BodyStore
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Finding
-from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Head, Key, Result, Revision, Verdict, Write, key_hash
+from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
 from siteswitch.stores.base import Floors, ObjectId
 from siteswitch.stores.casebooks import as_one
@@ -32,6 +33,8 @@ class _WatchedRows(MemoryRows):
     def __init__(self, site: str, storage: "Storage") -> None:
         super().__init__()
         self._site, self._storage = site, storage
+        self.undone = 0
+        """How many adopted rows have been. A transaction that was open at the time is fenced."""
 
     async def apply(self, committed: Sequence[Intent]) -> None:
         await super().apply(committed)
@@ -45,9 +48,19 @@ class _WatchedRows(MemoryRows):
             self._storage.note_verdict(self._site, write, verdict)
         return verdicts
 
-    async def commit_whole(self, revisions: list[Revision], seen: dict[Key, Version], floors: Floors) -> bool | None:
+    def _lose(self, loss: Loss) -> None:
+        self.undone += is_row(loss.intent.key) and loss.intent.version in self.tables.revisions
+        super()._lose(loss)
+
+    async def commit_whole(
+        self, revisions: list[Revision], seen: dict[Key, Version], undone: int, floors: Floors
+    ) -> bool | None:
         """An application's transaction. False if it is fenced, and None if its rows have changed since it saw them."""
-        if self._is_below(floors) or any(self._is_fenced(revision.version) for revision in revisions):
+        if (
+            self.undone != undone
+            or self._is_below(floors)
+            or any(self._is_fenced(revision.version) for revision in revisions)
+        ):
             return False
         if any((head.version if (head := self.head(r.key)) else 0) != seen[r.key] for r in revisions):
             return None
