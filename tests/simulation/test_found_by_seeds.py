@@ -395,11 +395,13 @@ async def fail_over_to_a_site_that_was_given_up_on(world, clients, faults, opera
     with faults.stopped("east"):
         await asyncio.sleep(1)
         await operator.order(Failover("west"))
-    world.events.tripwires["rows.stranded"] = lambda: world.loop.pause(world.process("west-controller-0"))
+    repairers = [world.process(name) for name in ("west-controller-0", "west-auditor-0")]
+    world.events.tripwires["rows.stranded"] = lambda: [*map(world.loop.pause, repairers)]
     rejoin = asyncio.create_task(operator.order(Rejoin("east")))
     await asyncio.sleep(8)
     assert (await clients.read(FILE, "east")).found.version == kept
-    world.loop.resume(world.process("west-controller-0"))
+    for process in repairers:
+        world.loop.resume(process)
     await rejoin
 
 

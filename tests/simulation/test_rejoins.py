@@ -52,6 +52,18 @@ def test_the_losses_of_conflicts_that_wait_are_not_read_over_and_over():
     assert run_script(leave_a_conflict_alone, Layout()).offences == []
 
 
+async def ask_the_site_that_is_just_back(world, clients, faults, operator):
+    with faults.stopped("east"):
+        await operator.order(Failover("west"))
+    operator._choose_controller = lambda _: "east-controller-0"
+    assert (await operator.order(Rejoin("east"))).outcome == "done"
+    del operator._choose_controller
+
+
+def test_the_old_sites_own_controller_passes_it_on_at_once():
+    assert run_script(ask_the_site_that_is_just_back, Layout()).offences == []
+
+
 async def rejoin_twice_at_once(world, clients, faults, operator):
     await strand(clients, faults, operator, PAGES[:3], conflicting=False)
     first = asyncio.create_task(operator.order(Rejoin("east")))

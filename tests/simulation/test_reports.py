@@ -134,7 +134,6 @@ async def report_with_the_blobs_failing(world, clients, faults, operator):
     ):
         assert (await operator.order(Failover("west"))).counts == {"maybe_lost": 1}
     world.start("west-auditor-0")
-    await asyncio.sleep(4)  # For east to hear who writes.
     await operator.order(Rejoin("east"))
     assert [(finding.version, finding.state) for finding in west.findings()] == [(put.version, "restored")]
     assert (await clients.read(FILES[0], "west")).found.version == put.version

@@ -94,6 +94,7 @@ class Controller:
         if home == self.site or id_ in self._runs:
             return await self._start_here(id_, order, who, only_copy)
         try:
+            await self._colleagues.await_peer()
             call = Start(id_, order, who, only_copy)
             return await self._colleagues.call_peer(call, _CLAIM_S + 2, again=Start(id_, order, who, order.dry_run))
         except Unreachable as error:
@@ -110,7 +111,9 @@ class Controller:
     async def _home_of(self, order: AnyOrder) -> str:
         if isinstance(order, cases.Switch | cases.Failover):
             return order.to
-        await self._site.journal.refresh_nearest()
+        # A site that is just back still takes itself for the writer, and these are the orders that it then gets.
+        after_failover = isinstance(order, cases.Rejoin | cases.Reconcile)
+        await (self._site.journal.survey() if after_failover else self._site.journal.refresh_nearest())
         with contextlib.suppress(Unreachable):
             writer = self._site.journal.state.writer
             return self._site.config.peer_of(writer) if isinstance(order, cases.Abort) else writer

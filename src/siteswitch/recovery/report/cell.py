@@ -82,7 +82,8 @@ async def _look(site: Site, cell: Cell) -> dict[Store, Trust]:
 def _doubt(site: Site, failover: PendingFailover, looks: dict[Store, Trust]) -> str:
     if any(isinstance(trust.state, Empty | Copying) for trust in looks.values()):
         return f"{site.name} lacks writes that are older than the journal, until it has been copied in full"
-    if gone_back := [store for store, trust in looks.items() if trust.lost_track and store != "rows"]:
+    start = site.journal.tip.start
+    if gone_back := [store for store, trust in looks.items() if (trust.through or 0) < start and store != "rows"]:
         return f"{site.name}'s store for {gone_back[0]} has gone backwards, and may lack older writes too"
     # The report takes the promotion's word for which rows are here, and the promotion moved their mark.
     rows: Version = looks["rows"].through or 0
