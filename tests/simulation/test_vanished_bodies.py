@@ -275,6 +275,21 @@ def test_everything_is_read_when_a_sample_fails(monkeypatch):
     assert offences(spoil_what_is_still_listed) == []
 
 
+async def fail_over_while_one_waits_for_its_repair(world, clients, faults, operator):
+    faults.loses_data = True
+    objects, west = await written(clients, many("blobs", 900)), world.storage.sites["west"].bodies["blobs"]
+    west.garble(objects[-1])
+    await asyncio.sleep(45)
+    with faults.stopped("east"):
+        failover = await operator.order(Failover("west"))
+        assert await is_verified(world, failover)
+        assert lines(world, "west", failover.id).keys() == {objects[-1][0]}
+
+
+def test_a_report_lists_what_the_auditors_know_of_and_its_sample_misses():
+    assert offences(fail_over_while_one_waits_for_its_repair) == []
+
+
 async def give_up_at_once(world, clients, faults, operator):
     faults.loses_data = True
     objects = await written(clients, many("blobs", 300))

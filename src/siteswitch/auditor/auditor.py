@@ -112,7 +112,7 @@ class Auditor:
             self._site.tasks.spawn(repeat("watching the lanes", self._complain, _COMPLAIN_S))
             for name in self._heard_at:
                 self._site.tasks.spawn(repeat(f"calling {name}", partial(self._ping, name), 0.3))
-            self._site.tasks.spawn(repeat("mending bodies", self._scrubber.mend_waiting, 0.5))
+            self._site.tasks.spawn(repeat("mending bodies", self._scrubber.mender.mend_due, 0.5))
             await repeat("sharing duties", self._share, 0.1)
         finally:
             self._site.tasks.cancel()
@@ -125,7 +125,7 @@ class Auditor:
         if isinstance(call, WhatIsLeft):
             return self._left()
         if isinstance(call, StandAside):
-            self._scrubber.hurry()
+            self._scrubber.mender.hurry()
             for work in ("sweeping",) if call.keep_copying else self._aside_until:
                 self._aside_until[work] = clock.now() + call.seconds
             for lane in self._lanes:

@@ -7,6 +7,7 @@
 | `listing` | Which bodies a store lists, as hashes |
 | `bodies`, `links`, `strays`, `rows`, `caches` | One walk each |
 | `mend` | Fetches a damaged body from the other site, or reports it |
+| `mender` | When to mend what nobody asked about, and when to stop trusting a store |
 | `copy` | The full copy |
 | `scrubber` | When an auditor walks, and its answers to calls |
 """

@@ -93,6 +93,12 @@ class Job:
             if not (state.is_promoted(cell.index) and isinstance(rows, Verified) and rows.through >= through):
                 raise Unsettled(f"a database of shard {cell.index + 1} is behind, or has gone backwards")
 
+    async def trusted(self, store: BodyStore) -> Version:
+        """How far the store is trusted, by its own word just now."""
+        if (through := (await watch.look(self.site, self.cell))[store].through) is None:
+            raise Unsettled(f"{self.site.name}'s {store} store does not answer")
+        return through
+
     async def unreported(self, heads: Sequence[Head]) -> list[Head]:
         """Less those that an operation's open finding stands for. Its repair sees to the writer's stores."""
         if self.audit or not heads or self.site.journal.state.writer != self.site.name:
@@ -108,6 +114,13 @@ class Job:
             casebook, keys = self.site.stores.casebook, [finding.key for finding in findings]
             unsettled = {line.key for line in await casebook.findings(self.operation, ["open"], keys=keys)}
             await casebook.record([finding for finding in findings if finding.key not in unsettled])
+
+
+def may_scrub(site: Site, cell: int) -> bool:
+    """Not while a report or a rejoin is accounting for what is missing, unless that waits for another cell's shard."""
+    state = site.journal.state
+    reporting = state.failover and not (state.waiting and state.is_promoted(cell))
+    return not reporting and state.sites[site.name].standing == "member"
 
 
 def operation_in_force(site: Site) -> str:
