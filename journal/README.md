@@ -89,6 +89,8 @@ To see why the system has its shape, read the first four.
 | --- | --- |
 | [checker](checker.md) | The promises are judged from what clients saw. |
 | [independent-check](independent-check.md) | A second checker, written without the source, covers the first one's blind spots. |
+| [strict-checks](strict-checks.md) | The judge and the simulator excuse only what must stop a site, and what that then showed |
+| [loads](loads.md) | Loads with real sizes and lags, whose every answer is still checked |
 | [simulator](simulator.md) | The simulator replaces the event loop, and not the code. |
 | [orders-found-by-seeds](orders-found-by-seeds.md), [repair-found-by-seeds](repair-found-by-seeds.md) | The simulator's finds in commands and in repairs, and the fix for each |
 | [model](model.md) | What the Spin models cover, and the holes that they found |
@@ -104,4 +106,4 @@ To see why the system has its shape, read the first four.
 | [cassandra](cassandra.md) | The lab runs real Cassandra, with no stand-in. |
 | [blob-store-fsync](blob-store-fsync.md) | One sync of Garage's index serves all the uploads that wait. |
 | [patroni-last-copy](patroni-last-copy.md) | A former primary keeps its old copy until the new one is whole, and is promoted if that is the last. |
-| [bulk-load](bulk-load.md) | The lab loads its data through the product's own adapters. |
+| [bulk-load](bulk-load.md) | The lab loads small data through the product's own adapters, and large data straight into the stores. |

@@ -53,4 +53,10 @@ With pauses of 1.4 s the simulator found the same two limits and no third. Its s
 ## A set-up that the product undid
 
 `careless-copy` held every promise once but was inconclusive: the deleted files that it had put back were not there when it looked. Most likely a repeat of the delete's removal came in between.
-It now copies until it sees them. Two gaps remain: such a repeat can also do the work that the drill credits to `audit`, and its wait for the first removal is not asserted.
+It now asserts the first removal, empties the queue of repeats as a day would, and copies until it sees the files. So no repeat can do the scrubber's work either.
+
+## A reused process id
+
+A whole run failed because `kill` waited for a killed process's id to vanish, and a new process had taken it. With 32,768 ids and eight labs, ids wrap within minutes.
+A process is now known by its id and its start time wherever the lab waits for one or finds one. Between listing a node's processes and stopping them there remain some
+milliseconds in which a short-lived child could end and its id be taken. We have not seen that.

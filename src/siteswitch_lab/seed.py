@@ -17,6 +17,8 @@ _VOCABULARY = """
 _WORDS = _VOCABULARY.split()
 _PROSES = 100_000
 """Later pages repeat one under their own title. Drawing the words was most of the work of a large load."""
+_FULL_FILES = 10_000_000
+"""Later files are smaller, so that a page of Garage's index holds four instead of two."""
 
 
 def page_text(i: int) -> str:
@@ -35,8 +37,8 @@ def _prose(number: int) -> str:
 
 
 def file_bytes(i: int) -> bytes:
-    """1 KiB that does not compress."""
-    return hashlib.shake_128(f"File-{i}".encode()).digest(1024)
+    """Bytes that do not compress."""
+    return hashlib.shake_128(f"File-{i}".encode()).digest(1024 if i < _FULL_FILES else 600)
 
 
 def page_version(i: int) -> Version:

@@ -1,0 +1,56 @@
+# Checks that excused too much
+
+## The problem
+
+Outside checks of 0.3.0 broke three promises that our own judge and simulator had passed. Each of our excuses had been added for one honest case, and covered far more.
+
+| Checker | It excused | It now excuses |
+| --- | --- | --- |
+| The lab's judge | Refused writes while any node was down: 650 s passed with one dead cache node. It looked only around switches. | Only the time in which the writing site lacks a store's quorum, every scribe or web process, or two places. `writes_go_on` holds the same 60 s with no switch. |
+| | "Not found" for good, after one unanswered delete | Only for writes sent up to 10 s after that delete ended, or after the faults that could have held it |
+| The simulator | The pause of any switch near a fault or another order: three in four | The time in which the writing site cannot work, and 4 s after it. The pause is timed at the databases, not taken from the operation's word. |
+| | Every main rule, in the seeds whose stores lose data | Nothing, unless the last whole rows are lost after the journal was collected |
+| | Whatever an `audit` would mend, since the recovery ran one | Nothing. The recovery runs none. |
+
+## Choices
+
+**The judge is told which nodes a site needs,** as quorums in the record's plan. Judging by role names alone cannot tell a small lab's only primary from one of Patroni's two.
+A list of harmless roles would have been shorter, but would excuse a dead spare.
+
+**The new site's faults excuse nothing until it may have the writing.** A first draft excused the faults of whichever site wrote next, and so passed a writer that
+refused writes for a minute while its standby was dead, if a failover followed.
+
+**An unanswered delete is bounded by versions, not by reads.** It lies below the first version given to any write that was sent after it must have arrived. Treating it as
+used up once a read had said "not found" would be tighter still, but is wrong when two are open.
+
+**A body that a store loses by itself is not held against the moment a move ends.** No journal can tell of it. The in-memory stores note what each fault took. Such a body must be in
+the report once that says `stores_verified`, and must be whole or given up in the end.
+
+## What turning the rules on showed
+
+With the rules simply forced on, before the scrubber, 21 of 200 seeds that lose data failed.
+
+| Seeds | Finding | Verdict |
+| --- | --- | --- |
+| 10 | A move ended with a body missing that a fault had taken | The rule above. Two kinds were real faults: see below. |
+| 10 | A restore lost a write that a later write then replaced, and it was listed | The rule's mistake. A restore does not end the epoch, so the loss was real. |
+| 1 | A cache that came back from a snapshot served an old page | The model's mistake. The real adapter checks the server's run id on each read. |
+| 1 | A transaction was kept without an earlier one | Real, and ended by carrying transactions in the journal |
+
+One seed had two of these. Three seeds of 0.3.0 had first shown the real ones, and are now scripts.
+
+| Seed at `ed9a5ba` | What happened |
+| --- | --- |
+| 31337193 | The writer's database was restored to before an acknowledged transaction, and went on to take later ones. |
+| 31337335 | The standby's auditor had logged two bodies as gone, and was waiting before it repaired them. A switch ended there, and reported nothing. |
+| 31337595 | The new site's content store was wiped between the opening of its epoch and the answer. That alone is no fault, but sweeping the moment showed one: wiped after the first round of the drain, the switch still went ahead, and every read failed. |
+
+The next run, of about 250 such seeds with no `audit`, failed 5 times: a put that was in flight at a restart listed twice (2), a transaction that committed on what it had read
+before two failovers, a site that was given up on and had lost transactions' values, and an `audit` that crashed as a failover opened.
+
+## The independent check's rules in the lab's judge
+
+Moved: nothing excuses losing what the new site had shown as the standby; a page needs its file at either site; a `lost` write was not refused and is not served; one loss has one
+finding; damage has a cause; a conflict has a rival; nothing is given up on nobody's word; `counts` counts the lines; a dry run moves nothing; a shorter `--max-pause-s` binds.
+
+Not moved: the rules on adopted tables, Django, old buckets, `status`, `lagging`, `abort` and `conflicts resolve`. They need clients and episodes that only that check has.
