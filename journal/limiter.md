@@ -15,6 +15,8 @@ Live requests and recovery run in different processes, so no queue can order the
 and dropped that: it adds a round trip, or a part that can fail, to every write. Instead both watch the same delay. Recovery backs off at 0.5 s, and live requests are refused at 1.5 s.
 Within a process, recovery goes ahead of scrubbing. Fences, watermarks and probes never wait.
 
+Without the pacer, `saturated-link` gave page writes a p99 of 0.34 s with the witness and 0.24 s without it, against a limit of 0.4 s. In `starved-content` the auditors caught up in 15 s, and 1 write of 152 failed.
+
 `Cell.at` takes no deadline, though the sketch had one. Every store call has its own, and `asyncio.timeout` bounds a whole piece of work.
 
 ## A download that breaks off

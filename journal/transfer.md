@@ -15,6 +15,7 @@ quiet machine, and times are upper bounds. "Before" is 0.3.0's copying, in a lat
 | The same: the pause, as the scribe timed it and as clients saw it | | 0.28 and 0.47 s | 0.12 s |
 | `large-files`: how far blobs trail after 21 s | 16.3 s | 0.7 s | 0.3 s |
 | `lagging-rejoin`: the rejoin | 161 s | 19.9 s | About 10 s |
+| `behind --load heavy`: a switch from 30 s behind | Not run | 15.4 s, with no failed write | The link was 97% full |
 
 With no switch, the clients' longest gap in that run was 0.28 s.
 
@@ -22,6 +23,11 @@ With no switch, the clients' longest gap in that run was 0.28 s.
   link's 18.75. That leaves 3 s, or 2 s while the live rows are copied too, and the handoff adds 0.4 s. During the command the link carried 76 MB toward the standby, which is 88% of what it could.
 - **`large-files`.** A file is asked for once its outcome is known, and takes one round trip of 160 ms. Its watermark is then stored and published. The link carried 0.99 of the bytes written.
 - **`lagging-rejoin`.** The lab's lag holds everything for 4 s and then opens for 1 to 5 s. The stranded files must cross in one opening, and their replays in the next.
+- **`behind --load heavy`.** Sending each byte once, uncompressed, would take the spare link 45 s. It carried 654 MB during the command.
+
+**What is still wrong.** For about 5 s of that last switch, page writes took 0.4 to 0.8 s at the median and up to 1.5 s, while uploads did not slow. So it is the writer's Cassandra, which
+serves the copies, takes them back by replication (142 MB), and sends its hints. The limiter sees only the first of those. The load average was 120, and we had one run.
+The next thing to try is for the sender to time a small write to its own store, as the sweeper does.
 
 ## The path
 
@@ -66,6 +72,19 @@ are asked for once, and the sender waits for them, where we used to ask up to ni
 in the idle direction. Its hints come later too. `hinted_handoff_disabled_datacenters` would stop those, but it covers every keyspace of a node, and we did not try it.
 
 **Skipping superseded versions** is still [not done](catching-up.md#copying-only-the-newest-body-dropped), since oldest first means that the newer one is never here yet. The exception is a body that has failed eight times.
+
+## Rendering at the standby
+
+With `render_at_standby`, the backlog's source waits for the cell's own row and renders it. The digest in the journal says whether the bytes are right, and what differs is copied.
+[A patch to the lab](transfer/own-keyspaces.patch) gives each site its own keyspace. This is `large-pages`, one run each:
+
+| Content by | Content on the link, both ways | All bytes, over those written | Cassandra's cores | The switch |
+| --- | --- | --- | --- | --- |
+| Cassandra's replication, and copies | 75 MB | 0.75 | 3.05 | 4.6 s |
+| Rendering | 0.07 MB | 0.43 | 1.58 | 5.7 s |
+
+It takes two fifths off the link, and nothing is replicated back. The switch was no quicker, since content then waits for its rows, and three other labs ran beside it.
+It is off by default: with one keyspace it saves nothing.
 
 ## The backlog, in place of steps
 

@@ -13,6 +13,8 @@ from siteswitch.stores.base import Bodies, ObjectId
 
 NARROWEST = {"rows": 1, "content": 50, "blobs": 16}
 """The fewest bodies that a window holds, which is also how many are checked or removed in one call."""
+_PUT_BYTES: dict[BodyStore, int] = {"content": 16 << 10, "blobs": 256 << 10}
+"""A put counts once more for each so many bytes, up to half of the narrowest window."""
 _CHECKS_AT_ONCE = 16
 _REMOVALS_AT_ONCE: dict[BodyStore, int] = {"content": 2, "blobs": 1}
 _REMOVAL_WEIGHT: dict[BodyStore, int] = {"content": 8, "blobs": 1}
@@ -40,7 +42,9 @@ class Limited:
         return await self._in_turn(partial(self._bodies.get, object_), 1, lambda found: found.size if found else 0)
 
     async def put(self, object_: ObjectId, payload: Payload, *, replace: bool = False) -> None:
-        await self._in_turn(partial(self._bodies.put, object_, payload, replace=replace), 1, lambda _: payload.size)
+        weight = min(1 + payload.size // _PUT_BYTES[self._name], NARROWEST[self._name] // 2)
+        put = partial(self._bodies.put, object_, payload, replace=replace)
+        await self._in_turn(put, weight, lambda _: payload.size)
 
     async def remove(self, objects: Sequence[ObjectId]) -> None:
         async def remove(part: Sequence[ObjectId]) -> None:
