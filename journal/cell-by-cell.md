@@ -56,8 +56,9 @@ A cell that has not been given its findings from the first shard refuses to be r
 
 ## Naming a lock
 
-PostgreSQL cannot say who blocked a call once it has been cancelled. So a slow call is cancelled only after another connection has asked
-`pg_blocking_pids`, and the next call that fails quotes the answer. We end no prepared transaction: only its coordinator knows which way it should go.
+PostgreSQL cannot say who blocked a call once it has been cancelled. So when a call has waited for 3 s, another connection asks `pg_blocking_pids`,
+and the error quotes the answer. We first asked as the call was given up. That passed its test, and named nothing in a real failover of 270 s: asyncpg
+cancels the query before our code hears of the timeout, so the question found a waiter only by luck. We end no prepared transaction: only its coordinator knows which way it should go.
 
 ## A forced failover
 

@@ -103,7 +103,9 @@ async def wake_a_replaced_promotion(world, clients, faults, operator):
         return await call(node, message, timeout_s)
 
     world.network.call = freeze_before_reading_back
+    world.kill("west-auditor-0")  # So the scribe promotes by itself.
     await operator.order(Failover("west"))
+    world.start("west-auditor-0")
     await asyncio.sleep(6)
     await write(clients, PAGE, "west")
     assert not scribe.running

@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from test_postgres import NO_FLOORS, east, make, revision  # noqa: F401
+from test_postgres import NO_FLOORS, east, make, revision, until  # noqa: F401
 
 from siteswitch.protocol.keys import Write
 from siteswitch.stores.base import StoreError
@@ -41,9 +41,7 @@ async def test_a_call_that_waits_for_a_prepared_transaction_names_it(east):
     east.stop()
     await east.start()
     await east.sql("BEGIN", "LOCK TABLE heads", "PREPARE TRANSACTION 'forgotten'")
-    errors = []
-    while len(errors) < 2:
-        with pytest.raises(StoreError) as raised:
+    await until(lambda: east.rows.marks())
+    for _ in range(2):
+        with pytest.raises(StoreError, match="behind a lock of the prepared transaction 'forgotten'"):
             await east.rows.heads([("page", "a")])
-        errors += [str(raised.value)] * ("no answer" in str(raised.value))
-    assert "behind a lock of the prepared transaction 'forgotten'" in errors[1]

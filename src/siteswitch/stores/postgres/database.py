@@ -25,7 +25,7 @@ from siteswitch.stores.postgres.schemas import script as script
 TIMEOUT_S = 5.0
 _CONNECTIONS = 6
 _AGAIN_S = 0.5
-_SLOW_S = 1.0
+_SLOW_S = 3.0
 _BLOCKERS = """
     WITH ours AS (SELECT pid FROM pg_stat_activity
                   WHERE application_name = 'siteswitch' AND datname = current_database()),
@@ -143,7 +143,7 @@ class Database:
     async def session(self, timeout_s: float, *, any_owner: bool = False) -> AsyncIterator[asyncpg.Connection]:
         connection = None
         notices: list[Any] = []
-        began = clock.now()
+        slow = asyncio.get_running_loop().call_later(_SLOW_S, self._note_slow_call)
 
         def listen(_: object, notice: object) -> None:
             notices.append(notice)
@@ -155,7 +155,7 @@ class Database:
                 try:
                     yield connection
                 except BaseException:
-                    self._abandon(connection, slow=clock.now() - began > _SLOW_S)
+                    self._abandon(connection)
                     raise
                 connection.remove_log_listener(listen)
                 self._idle.append(connection)
@@ -165,10 +165,11 @@ class Database:
                 self._drop_idle()  # They lead to the same node, and another may have taken over.
             reason = str(error) or repr(error)
             if isinstance(error, TimeoutError):
-                blockers = self._blockers if clock.now() - self._blockers_at < timeout_s + 3 * TIMEOUT_S else ""
+                blockers = self._blockers if clock.now() - self._blockers_at < timeout_s + _SLOW_S else ""
                 reason = f"no answer in {timeout_s:.1f} s{blockers and f', behind a lock of {blockers}'}"
             raise (NotSent if connection is None or rolled_back else StoreError)(f"{self.name}: {reason}") from error
         finally:
+            slow.cancel()
             if self._closed:
                 self._drop_idle()
         # When its wait for the synchronous replica is cancelled, PostgreSQL reports success with only a warning.
@@ -230,23 +231,25 @@ class Database:
             raise
         return connection
 
-    def _abandon(self, connection: asyncpg.Connection, *, slow: bool) -> None:
+    def _abandon(self, connection: asyncpg.Connection) -> None:
         """Let the request to cancel reach the server, or backends that wait for a lost replica would pile up."""
 
         async def close() -> None:
-            if slow and clock.now() - self._blockers_at > TIMEOUT_S:
-                await self._look_for_blockers()
             with contextlib.suppress(*_FAILURES):
                 async with asyncio.timeout(TIMEOUT_S):
                     await connection.close()
 
         self.in_background(close()).add_done_callback(lambda _: connection.terminate())
 
+    def _note_slow_call(self) -> None:
+        """Who blocks a call can be asked only while it still waits."""
+        if clock.now() - self._blockers_at > _SLOW_S and not self._closed:
+            self._blockers_at = clock.now()
+            self.in_background(self._look_for_blockers())
+
     async def _look_for_blockers(self) -> None:
-        """While the abandoned call still waits. The next one that fails can then say what is in its way."""
-        self._blockers_at = clock.now()
         with contextlib.suppress(*_FAILURES):
-            async with asyncio.timeout(_SLOW_S):
+            async with asyncio.timeout(TIMEOUT_S):
                 connection = await self._connect(self.url)
                 try:
                     self._blockers = await connection.fetchval(_BLOCKERS) or ""
