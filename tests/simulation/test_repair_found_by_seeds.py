@@ -171,7 +171,7 @@ async def restore_the_rows_during_a_full_copy(world, clients, faults, operator):
     world.kill("west-auditor-0")
     wipe()
     world.start("west-auditor-0")
-    await until(lambda: rows.tables.marks["rows"][0])
+    await until(lambda: rows.tables.marks["rows"][0] > 1)  # A copy that has only begun is at 1.
     assert world.events.reached["wiped again"]
     assert rows.head(FILE)
 

@@ -9,6 +9,7 @@ import pytest
 
 from siteswitch.protocol.cases import Failover, Rejoin
 from siteswitch.protocol.keys import Condition, Result
+from siteswitch.protocol.messages.scribes import Settle
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout
@@ -51,8 +52,19 @@ def test_resent_deletes_succeed_only_if_all_of_them_could_have(kinds, answers):
     assert run_script(partial(fail_over_while_east_hears_nothing, kinds, answers), Layout()).offences == []
 
 
+def leave_unanswered_writes_open(world):
+    """As when the guard dies just then. Otherwise it has the scribe settle them at once."""
+    call = world.network.call
+
+    def without_them(node, message, timeout_s):
+        return call(node, Settle(message.fates) if isinstance(message, Settle) else message, timeout_s)
+
+    world.network.call = without_them
+
+
 async def overtake_an_open_delete(world, clients, kind):
     """The database drops the delete without an answer, and then commits a write that expected the same version."""
+    leave_unanswered_writes_open(world)
     [rows] = world.storage.sites["east"].rows
     version, commit = (await clients.write(clients.new_put(FILE), "east")).version, rows.commit
     await asyncio.sleep(2)
@@ -83,6 +95,7 @@ def test_a_delete_is_not_confirmed_beneath_an_acknowledged_write_that_never_saw_
 
 
 async def commit_a_delete_after_the_rejoin(world, clients, faults, operator):
+    leave_unanswered_writes_open(world)
     [rows] = world.storage.sites["east"].rows
     version, commit = (await clients.write(clients.new_put(FILE), "east")).version, rows.commit
     await asyncio.sleep(2)
