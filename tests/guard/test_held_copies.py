@@ -1,10 +1,12 @@
-"""The budget of memory for held copies."""
+"""The budgets of memory for held copies and for slow clients."""
 
 import tracemalloc
 
 from siteswitch.guard import Form
 from siteswitch.guard.held import Copy, Held
+from siteswitch.guard.http.room import ROOM_BYTES, Room
 from siteswitch.protocol.keys import Link
+from siteswitch.runtime import clock
 
 PAGES, FILES = Form(bytes), Form(bytes, share=0.1)
 
@@ -50,3 +52,20 @@ def test_a_drop_takes_every_form_and_bars_the_reads_that_began_before_it():
     keep(held, PAGES, "a")
     keep(held, PAGES, "b", drops=began)
     assert len(held) == 2
+
+
+def test_one_large_claim_drops_any_number_of_small_stalled_ones(monkeypatch):
+    room, dropped = Room(), []
+
+    class Client:
+        def drop(self):
+            dropped.append(self)
+            room.claim(self, 0)
+
+    monkeypatch.setattr(clock, "now", lambda: 0)
+    stalled = [Client() for _ in range(5000)]
+    for client in stalled:
+        room.claim(client, 100)
+    monkeypatch.setattr(clock, "now", lambda: 2)
+    room.claim(Client(), ROOM_BYTES - 1000)
+    assert dropped == stalled[:-10]

@@ -6,8 +6,8 @@ from typing import Any
 from siteswitch.guard.errors import GuardError, Missing, NotFound
 from siteswitch.guard.held import Form
 from siteswitch.guard.lease import Lease
-from siteswitch.guard.reads import Reader
-from siteswitch.protocol.keys import Key
+from siteswitch.guard.reads import MOST_HELD_BYTES, Reader
+from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.shares import Share
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import batches
@@ -48,8 +48,7 @@ class Filler:
             while not await self._lease.changed.until(lambda: self._lease.valid, 60):
                 pass
             began, heads = clock.now(), await persist(lambda: self._rows.scan(self._after, _PAGE), 60)
-            live = [head.key for head in heads if head.key[0] == self._kind and not head.deleted]
-            keys = [key for key in live if self._share.has(key, self._cells)]
+            keys = [head.key for head in heads if self._is_to_hold(head)]
             await (each(keys, self._read, _LATER_AT_ONCE) if self.filled else self._insist(keys))
             full = not self.filled and not self._reader.held.has_room(self._form)
             if full or not heads or heads[-1].key[0] != self._kind:
@@ -58,6 +57,10 @@ class Filler:
             self._after = heads[-1].key
             if self.filled:
                 await asyncio.sleep(len(heads) / _KEYS_PER_S - (clock.now() - began))
+
+    def _is_to_hold(self, head: Head) -> bool:
+        small = not head.body or head.body.size <= MOST_HELD_BYTES
+        return head.key[0] == self._kind and not head.deleted and small and self._share.has(head.key, self._cells)
 
     async def _insist(self, keys: list[Key]) -> None:
         """Stores that start with this process need a moment. One that stays down must not keep it from serving."""

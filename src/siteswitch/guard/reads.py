@@ -24,7 +24,7 @@ T = TypeVar("T")
 
 _CACHED_BYTES = {"content": 256 << 10, "blobs": 64 << 10}
 _CACHED_DATA_BYTES = 256 << 10
-_HELD_BYTES = 512 << 10
+MOST_HELD_BYTES = 512 << 10
 """Of a row's data and body together."""
 _TINY_BYTES = 4 << 10
 """To fetch so small a body costs no more than to ask whether it is there."""
@@ -115,7 +115,7 @@ class Reader:
         found = Found.of(head, parts.data, parts.body)
         value = form.make(key[1], found)
         copy = Copy(key, head.version, value, tuple(link for link in head.links if link.version), era, 0)
-        if len(parts.data) + found.size <= _HELD_BYTES:
+        if len(parts.data) + found.size <= MOST_HELD_BYTES:
             copy.size = form.size(value)
             self.held.keep(form, copy, drops)
         return copy

@@ -9,6 +9,7 @@ and a process whose list puts the node elsewhere sees no mark.
 
 import asyncio
 import os
+import random
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
@@ -28,7 +29,8 @@ _TIMEOUT_SECONDS = 0.45
 _FAR_TIMEOUT_SECONDS = 5.0
 """For the other site's nodes. No reader waits for those, and a first call takes seven round trips."""
 _RECONNECT_AFTER_SECONDS = 2.0
-_ENTRY_SECONDS = 86_400
+_ENTRY_SECONDS = 43_200, 86_400
+"""Each fill draws from this range, or all that a new process has filled would expire at once."""
 _TICKET_SECONDS = 30
 _BATCH = 500
 _WIDTH = 19
@@ -47,12 +49,13 @@ end
 return tickets
 """
 
-# KEYS are pairs of entry and ticket. ARGV are pairs of the reader's ticket and the stamped value.
+# KEYS are pairs of entry and ticket. ARGV are pairs of the reader's ticket and the stamped value, and then the
+# seconds for which the entries last.
 _FILL = f"""
 for i = 1, #KEYS, 2 do
     if redis.call('GET', KEYS[i + 1]) == ARGV[i]
         and redis.call('GETRANGE', KEYS[i], 0, {_WIDTH - 1}) <= string.sub(ARGV[i + 1], 1, {_WIDTH}) then
-        redis.call('SET', KEYS[i], ARGV[i + 1], 'EX', {_ENTRY_SECONDS})
+        redis.call('SET', KEYS[i], ARGV[i + 1], 'EX', ARGV[#ARGV])
     end
 end
 """
@@ -223,7 +226,7 @@ class ValkeyCache:
         for batch in batches(entries, _BATCH):
             names = [name for key, *_ in batch for name in (_entry(key), _ticket(key))]
             values = [item for _, ticket, version, value in batch for item in (ticket, _stamp(version) + value)]
-            await self._run(_FILL, names, values)
+            await self._run(_FILL, names, [*values, b"%d" % random.randint(*_ENTRY_SECONDS)])
 
     async def evict(self, objects: Sequence[ObjectId]) -> list[Key]:
         dropped: list[Key] = []

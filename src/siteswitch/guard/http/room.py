@@ -27,8 +27,9 @@ class Room:
         """The connection has moved, and now ties up so many bytes."""
         now = clock.now()
         self._claimed += size - self._claims.pop(connection, (0, 0))[0]
-        if size:
-            self._claims[connection] = size, now
+        if not size:
+            return
+        self._claims[connection] = size, now
         while self._claimed > ROOM_BYTES:
             stillest, (taken, moved_at) = next(iter(self._claims.items()))
             if now - moved_at < _STALLED_S and self._claimed < _CRAMMED * ROOM_BYTES:
