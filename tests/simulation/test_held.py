@@ -384,7 +384,7 @@ async def fill_and_move(world, clients, faults, operator):
     async def fill():
         guard.keep_filled("page", AS_FOUND, Share(0))
         assert await guard.problems("read")
-        while await guard.problems("read"):
+        while not guard.filled():
             await asyncio.sleep(0.01)
 
     await world.ask("west-web-0", fill(), 10)
