@@ -23,6 +23,10 @@ class Wiki:
         with self._ask(site, title, "PUT", json.dumps({"text": text}).encode()) as response:
             return response.status
 
+    def delete(self, site, title):
+        with self._ask(site, title, "DELETE") as response:
+            return response.status
+
     def get(self, site, title):
         """The page's text, or the status if there is none."""
         with self._ask(site, title, "GET") as response:

@@ -39,7 +39,7 @@ def follow(lab, tmp_path):
             os.close(keyboard)
             os.close(terminal)
             print(f"$ {command}\n{done.stderr}{done.stdout}")
-            assert done.returncode == 0, command
+            assert done.returncode == (5 if "--accept-backup" in command else 0), command
             output += done.stdout
         return output
 
@@ -119,3 +119,28 @@ def test_a_site_lost_for_good_and_rebuilt(lab, follow, wiki, tmp_path, wait_for)
     lab.start("east")
     follow("Rebuilding a site")
     wait_for(lambda: wiki.get("east", "Atlantis") == "written alone")
+
+
+@pytest.mark.long
+def test_backups_of_both_sites_undo_a_delete(lab, follow, wiki, wait_for):
+    stores = [node.name for role in ("rows", "content", "blobs") for node in lab.nodes(role=role)]
+    assert lab.run("switch", "--to", "west")[0] == lab.run("switch", "--to", "east")[0] == 0
+    assert wiki.put("east", "Atlantis", "deleted by mistake") == 201
+    wait_for(lambda: lab.run("status")[1]["at_risk_keys"] == 0)
+    lab.snapshot(*stores)
+    assert wiki.delete("east", "Atlantis") in (200, 204)
+    lab.kill("east", "west", "witness")
+    lab.wipe(*(node.name for role in ("keeper", "cache") for node in lab.nodes(role=role)))
+    lab.restore(*stores)
+    lab.start("east", "west", "witness")
+    wait_for(lambda: "the journal has been lost" in str(lab.run("status")[1]))
+    assert "the journal has been lost" in str(lab.run("check")[1]["problems"])
+    for command in (("switch", "--to", "east"), ("failover", "--to", "west"), ("rejoin", "--site", "west")):
+        code, answer = lab.run(*command)
+        assert (code, "--accept-backup" in answer["reason"]) == (3, True)
+    assert wiki.get("east", "Atlantis") == 503
+
+    follow("Both sites from backups")
+    assert [wiki.get(site, "Atlantis") for site in ("east", "west")] == ["deleted by mistake"] * 2
+    assert lab.run("switch", "--to", "west")[0] == 0
+    assert wiki.put("west", "Atlantis", "edited again") == 200

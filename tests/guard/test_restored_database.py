@@ -83,33 +83,3 @@ async def served(site, name):
                 return await site.get("media", name)
             except Unavailable:
                 await asyncio.sleep(0.1)
-
-
-@pytest.mark.long
-async def test_backups_of_both_sites_undo_a_delete_on_the_operators_word(lab):
-    stores = [node.name for role in ("rows", "content", "blobs") for node in lab.nodes(role=role)]
-    async with guard.connect(lab.config(), "east") as east:
-        kept = await east.put("media", "Film", body=Payload(b"first"))
-        await asyncio.sleep(3)
-        await asyncio.to_thread(lab.snapshot, *stores)
-        await east.delete("media", "Film")
-    await asyncio.sleep(5)
-    lab.kill("east", "west", "witness")
-    lab.wipe(*(node.name for role in ("keeper", "cache") for node in lab.nodes(role=role)))
-    lab.restore(*stores)
-    lab.start("east", "west", "witness")
-    async with asyncio.timeout(120):
-        while "the journal has been lost" not in str(lab.run("status")[1]):
-            await asyncio.sleep(1)
-    for command in (("switch", "--to", "east"), ("failover", "--to", "west"), ("rejoin", "--site", "west")):
-        code, answer = lab.run(*command)
-        assert (code, "--accept-backup" in answer["reason"]) == (3, True)
-
-    code, answer = lab.run("failover", "--to", "east", "--accept-backup")
-    assert (code, answer["writer"], answer["complete"]) == (5, "east", False)
-    assert lab.run("rejoin", "--site", "west")[0] == 0
-    assert lab.run("switch", "--to", "west")[0] == 0
-    async with guard.connect(lab.config(), "west") as west:
-        found = await served(west, "Film")
-        assert (found.version, found.body.read()) == (kept.version, b"first")
-        await west.put("media", "Film", body=Payload(b"second"))
