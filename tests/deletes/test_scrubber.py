@@ -28,6 +28,12 @@ def test_a_failovers_report_lists_them_and_a_switch_fetches_them(module_lab, eas
     for count in (5, 200):
         fail_over_and_switch_back(module_lab, east, west, wait_for, count)
 
+    remove(west, 5)
+    module_lab.kill("east")
+    assert module_lab.run("failover", "--to", "west")[0] == 0
+    code, gave_up = module_lab.run("reconcile", "--give-up-on", "east")
+    assert (code, gave_up["counts"], module_lab.run("report")[1]["stores_verified"]) == (0, {"given_up": 5}, True)
+
 
 def fail_over_and_switch_back(module_lab, east, west, wait_for, count):
     lost = remove(west, count)
