@@ -90,3 +90,29 @@ async def fail_beacons_beside_a_frozen_shard(world, clients, faults, operator):
 
 def test_a_failed_beacon_takes_no_shard_back_to_the_mark_of_the_slowest():
     assert run_script(fail_beacons_beside_a_frozen_shard, Layout(shards=16), 0).offences == []
+
+
+async def restore_a_shard_that_has_been_reported_on(world, clients, faults, operator):
+    faults.loses_data = True
+    west = world.storage.sites["west"]
+    first, second = west.rows
+    await asyncio.sleep(2)
+    backup = copy.deepcopy(first.tables)
+    await write(clients, FILES[:20])
+    await asyncio.sleep(3)
+
+    async def fail(*_, **__):
+        raise StoreError("no answer")
+
+    with faults.stopped("east"), pytest.MonkeyPatch.context() as patch:
+        patch.setattr(second, "losses", fail)  # Only its report needs that.
+        failover = asyncio.create_task(operator.order(Failover("west")))
+        await asyncio.sleep(4)
+        first.restore(backup)
+        patch.undo()
+        operation = await failover
+        assert (operation.outcome, operation.complete) == ("needs_attention", False)
+
+
+def test_a_report_is_not_complete_if_one_shard_goes_back_while_it_waits_for_another():
+    assert run_script(restore_a_shard_that_has_been_reported_on, Layout(shards=2), 0).offences == []

@@ -13,10 +13,11 @@ from collections.abc import Callable
 from siteswitch.config import BodyStore
 from siteswitch.operations.run import counted
 from siteswitch.protocol.cases import Operation
-from siteswitch.protocol.journal import PendingFailover, State
+from siteswitch.protocol.journal import PendingFailover, State, Store
 from siteswitch.protocol.messages.auditors import Troubles
 from siteswitch.protocol.messages.recovery import Report, Share, Tally
 from siteswitch.protocol.messages.scribes import Reported
+from siteswitch.protocol.trust import Trust
 from siteswitch.recovery.worker import Workers
 from siteswitch.replication import watch
 from siteswitch.runtime import clock
@@ -28,6 +29,7 @@ LATE = "late"
 """In `Operation.resume`, once the failover has answered without its whole report."""
 _AGAIN_S = 0.1
 _NAMED = 3
+_RECENT_S = 0.5
 _FINISHING_S = 10.0
 
 
@@ -36,6 +38,8 @@ class Reporting:
         self._site, self._operation, self._progress, self._workers = site, operation, progress, Workers(site)
         self._tallies: dict[Share, Tally] = {}
         self._failures: dict[int, str] = {}
+        self._reported: dict[int, tuple[float, dict[Store, Trust]]] = {}
+        """When each cell's part ended, and how its stores stood."""
         self.unchecked = set(range(len(site.stores.cells)))
 
     async def run(self) -> str | None:
@@ -52,8 +56,22 @@ class Reporting:
             pass
         if not (pending := self._pending(state := journal.state)):
             return None
-        doubts = await together(self._cell(index, state, pending) for index in sorted(self.unchecked))
-        return "; ".join(dict.fromkeys(filter(None, [(self._pending(journal.state) or pending).doubt, *doubts])))
+        doubts: dict[int, str] = {}
+        while cells := sorted(self.unchecked):
+            doubts.update(zip(cells, await together(self._cell(index, state, pending) for index in cells), strict=True))
+            await together(map(self._check_unchanged, self._reported))
+        all_doubts = [(self._pending(journal.state) or pending).doubt, *doubts.values()]
+        return "; ".join(dict.fromkeys(filter(None, all_doubts)))
+
+    async def _check_unchanged(self, index: int) -> None:
+        """A cell's stores may have gone backwards while the report waited for another's."""
+        at, before = self._reported[index]
+        if clock.now() - at > _RECENT_S:
+            with contextlib.suppress(*FAULTS):
+                now = await watch.look(self._site, self._site.stores.cells[index])
+                if all(now[store].continues(before[store]) for store in now):
+                    return
+            self.unchecked.add(index)
 
     def _pending(self, state: State) -> PendingFailover | None:
         return state.failover if state.failover and state.failover.operation == self._operation else None
@@ -66,6 +84,8 @@ class Reporting:
                 self.unchecked.discard(index)
                 if not any(tally.passed_over for tally in tallies):
                     await self._vouch(index, pending, tallies)
+                    if len(cells := self._site.stores.cells) > 1:
+                        self._reported[index] = clock.now(), await watch.look(self._site, cells[index])
                     return next((tally.doubt for tally in tallies if tally.doubt), "")
                 await journal.changed.until(lambda: not journal.state.waiting, math.inf)
             except FAULTS as error:
