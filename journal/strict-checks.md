@@ -32,12 +32,12 @@ With the rules simply forced on, before the scrubber, 21 of 200 seeds that lose 
 
 | Seeds | Finding | Verdict |
 | --- | --- | --- |
-| 10 | A move ended with a body missing that a fault had taken | The rule above. Two kinds were real faults: see below. |
+| 11 | A move ended with a body missing that a fault had taken | The rule above. Two kinds were real faults: see below. |
 | 10 | A restore lost a write that a later write then replaced, and it was listed | The rule's mistake. A restore does not end the epoch, so the loss was real. |
 | 1 | A cache that came back from a snapshot served an old page | The model's mistake. The real adapter checks the server's run id on each read. |
 | 1 | A transaction was kept without an earlier one | Real, and ended by carrying transactions in the journal |
 
-One seed had two of these. Three seeds of 0.3.0 had first shown the real ones, and are now scripts.
+Two seeds had two of these. Three seeds of 0.3.0 had first shown the real ones, and are now scripts.
 
 | Seed at `ed9a5ba` | What happened |
 | --- | --- |
@@ -45,7 +45,7 @@ One seed had two of these. Three seeds of 0.3.0 had first shown the real ones, a
 | 31337335 | The standby's auditor had logged two bodies as gone, and was waiting before it repaired them. A switch ended there, and reported nothing. |
 | 31337595 | The new site's content store was wiped between the opening of its epoch and the answer. That alone is no fault, but sweeping the moment showed one: wiped after the first round of the drain, the switch still went ahead, and every read failed. |
 
-The next run, of about 250 such seeds with no `audit`, failed 5 times: a put that was in flight at a restart listed twice (2), a transaction that committed on what it had read
+The next run, of over 230 such seeds with no `audit`, failed 5 times: a put that was in flight at a restart listed twice (2), a transaction that committed on what it had read
 before two failovers, a site that was given up on and had lost transactions' values, and an `audit` that crashed as a failover opened.
 
 ## The independent check's rules in the lab's judge
