@@ -53,6 +53,7 @@ Three things would have let 200,000 rows stall everyone else.
 - **The readers.** Each delete used to go to every lease holder. Now only the first does, since a reader waits for the whole transaction anyway.
 
 The standby applies it in one statement, and later transactions wait there. If it or a later one deletes, the standby serves no reads meanwhile.
+That takes 60 to 85 us a row, and the profile is flat: 43 to 59% adds the revisions and heads, their trigger included, and the rest places the rows. We left it so.
 
 ## A request is one transaction, and what follows it
 
@@ -65,6 +66,16 @@ A fence between those steps left half of a save.
 | Carry files' deletes in the transaction | It covers files only, and readers would need each one by name. |
 | Send what is left to the other site | The process may have no way there, and a callback cannot be sent. |
 | Delete files after the commit, and let a switch wait | Chosen. A commit with such work tells the scribe first, in a local call. A switch refuses new ones, waits up to 5 s for the others, and only then fences. Other writes go on meanwhile, and a site with no such work waits for nothing. |
+
+One editor of `tests/adoption/test_wagtail.py` made 45 random saves with each setting, at 80 ms and load averages of 70 to 82. These are medians of 2 to 14 requests, in ms.
+Deleting or replacing an image still pays for each file's delete.
+
+| | Publish a page | Move one | Rename one | Delete one | Add an image | Delete one |
+| --- | --- | --- | --- | --- | --- | --- |
+| One transaction, two runs | 433, 420 | 337, 358 | 670 | 546, 531 | 486, 462 | 582, 982 |
+| A commit for each step | 1,449 | 736 | 1,719 | 459 | 458 | 956 |
+
+On the same site `clearsessions` deleted 200,000 sessions in 17 s, and the standby showed that 15 s later.
 
 ## What went wrong
 
