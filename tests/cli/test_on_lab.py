@@ -18,7 +18,8 @@ def test_looking_and_dry_runs_change_nothing(lab, wiki):
     before = lab.run("status")[1]
     assert (before["writer"], before["operation"]) == ("east", None)
     assert before["sites"]["west"]["stores"].keys() == {"rows", "content", "blobs", "cache"}
-    assert lab.run("check") == (0, {"outcome": "done", "problems": []})
+    code, checked = lab.run("check")
+    assert (code, checked["outcome"], checked["problems"]) == (0, "done", [])
     assert lab.run("report")[1]["counts"] == {}
     assert lab.run("conflicts", "list") == (0, {"conflicts": []})
     assert f"{before['epoch']}-" in printed(lab, "explain", "page", "Atlantis")

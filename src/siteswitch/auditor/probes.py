@@ -7,7 +7,6 @@ so any number of controllers cost the stores no more than one.
 import asyncio
 import contextlib
 import itertools
-from collections.abc import Callable
 from functools import partial
 
 from msgspec import structs
@@ -25,7 +24,6 @@ from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.site.ownership import expect_owners
 from siteswitch.site.trials import LIMIT_S, Part, attempt, parts_of, try_read, try_write
-from siteswitch.stores.connect import SiteStores
 from siteswitch.stores.sharded import Stores
 
 TRIAL_S = 1.0
@@ -37,9 +35,10 @@ _FIRST_S = 2.0
 
 
 class Prober:
-    def __init__(self, site: Site, name: str, of: str, reconnect: Callable[[], SiteStores] | None = None) -> None:
-        """It looks at the stores `of` either site. `reconnect` gives the same stores with no connection open."""
-        self._site, self._name, self._of, self._reconnect = site, name, of, reconnect
+    def __init__(self, site: Site, name: str, of: str) -> None:
+        """It looks at the stores `of` either site."""
+        self._site, self._name, self._of = site, name, of
+        self._reconnect = site.reconnect if of == site.name else None
         self._stores = site.stores_of(of)
         self._parts = parts_of(self._stores)
         self._trials = {

@@ -28,7 +28,6 @@ from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.site.introspection import Introspection
 from siteswitch.site.trials import LIMIT_S, Part, attempt, parts_of, try_read, try_write
-from siteswitch.stores.connect import connect
 
 CHECK_IN_S = 2.0
 _AGAIN_S: dict[Use, float] = {"read": 1.0, "write": 5.0}
@@ -122,8 +121,10 @@ class Health:
 
     async def _try_new_connection(self) -> list[Problem]:
         """A password that has been changed, or a role's limit, stops no connection that is open already."""
-        site, cell = self._site, random.choice(self._cells())
-        stores = connect(site.config.site(site.name))
+        site = self._site
+        if not site.reconnect:
+            return []
+        stores, cell = site.reconnect(), random.choice(self._cells())
         try:
             found = await attempt(f"{site.name} rows {cell}", "new connection", stores.rows[cell].try_write())
         finally:

@@ -1,6 +1,5 @@
 """The calls that a node answers whatever its role: about itself and, where it can, about its site's stores."""
 
-from collections.abc import Callable
 from typing import Any
 
 from siteswitch.auditor.probes import Prober
@@ -11,7 +10,6 @@ from siteswitch.protocol.messages.readiness import Describe, Probe
 from siteswitch.runtime.tasks import Tasks
 from siteswitch.site import Site
 from siteswitch.site.introspection import Introspection
-from siteswitch.stores.connect import SiteStores
 
 
 def describing(handler: Handler, config: Config, name: str, network: Network) -> Handler:
@@ -24,8 +22,8 @@ def describing(handler: Handler, config: Config, name: str, network: Network) ->
     return handle
 
 
-def probing(handler: Handler, site: Site, name: str, reconnect: Callable[[], SiteStores] | None = None) -> Handler:
-    prober = Prober(site, name, site.name, reconnect)
+def probing(handler: Handler, site: Site, name: str) -> Handler:
+    prober = Prober(site, name, site.name)
 
     def handle(call: Call[Any]) -> Any:
         return prober.handle(call) if isinstance(call, Probe) else handler(call)

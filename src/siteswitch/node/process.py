@@ -7,7 +7,6 @@ import logging
 import signal
 import sqlite3
 from collections.abc import Awaitable, Callable
-from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -28,7 +27,6 @@ from siteswitch.node.services import SERVICES, Service
 from siteswitch.runtime import metrics
 from siteswitch.scribe.scribe import Scribe
 from siteswitch.site.wiring import open_site
-from siteswitch.stores.connect import connect
 
 
 class _JsonLines(logging.Formatter):
@@ -61,9 +59,7 @@ async def _serve(config: Config, name: str, data_dir: Path) -> None:
     if role != "keeper":
         async with open_site(config, place) as site:
             service = SERVICES[role](site, name)
-            await _host(
-                config, node, service, probing(service.handle, site, name, partial(connect, config.site(place)))
-            )
+            await _host(config, node, service, probing(service.handle, site, name))
         return
     data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     links, path, damaged = TlsNetwork(config), data_dir / "journal.sqlite", False

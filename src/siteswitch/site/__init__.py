@@ -1,6 +1,7 @@
 """One site as a harness process sees it: its own stores, the other site's, and the journal."""
 
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -25,6 +26,8 @@ class Site:
     journal: Journal
     network: Network
     tasks: Tasks
+    reconnect: Callable[[], SiteStores] | None = None
+    """Gives its own stores again, with no connection open. Simulated stores have no connections."""
 
     @classmethod
     def assemble(cls, config: Config, name: str, network: Network, own: SiteStores, peer: SiteStores) -> "Site":

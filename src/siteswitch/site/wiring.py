@@ -2,6 +2,7 @@
 
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
+from functools import partial
 
 from siteswitch.config import Config, ConfigError
 from siteswitch.config.exposure import exposures
@@ -18,6 +19,7 @@ async def open_site(config: Config, name: str) -> AsyncIterator[Site]:
     network, own = TlsNetwork(config), connect(config.site(name))
     peer = connect(config.places[config.peer_of(name)], far=True)
     site = Site.assemble(config, name, network, own, peer)
+    site.reconnect = partial(connect, config.site(name))
     expect_owners(site, name, site.stores)
     expect_owners(site, site.peer_name, site.peer)
     async with AsyncExitStack() as stack:
