@@ -268,3 +268,28 @@ def test_a_transaction_does_not_commit_on_what_it_read_before_a_failover_undid_i
         assert (await reader).outcome == "refused"
 
     run(script)
+
+
+async def lose_the_writer_as_it_leaves_a_transaction_out(world, clients, faults, operator):
+    faults.loses_data = True
+    east = world.storage.sites["east"]
+    await asyncio.sleep(1)
+    backup = copy.deepcopy(east.rows[0].tables)
+    await transact(world, "east-web-0", ["row-9"])
+    await asyncio.sleep(2)
+    await transact(world, "east-web-0", ["row-0"], tells=False)
+    later = asyncio.create_task(transact(world, "east-web-0", ["row-0", "row-1"]))
+    await asyncio.sleep(0.3)
+    east.rows[0].restore(backup)
+    async with asyncio.timeout(60):
+        while not east.findings():
+            await asyncio.sleep(0.0001)
+    with faults.isolated("east"):
+        await operator.order(Failover("west"))
+    await later
+    await operator.order(Rejoin("east"))
+
+
+def test_a_transaction_that_a_restore_took_back_is_listed_once():
+    """Seen in seed 54."""
+    assert run_script(lose_the_writer_as_it_leaves_a_transaction_out, Layout()).offences == []

@@ -51,7 +51,8 @@ async def _settle_in(site: Site, term: Term, cell: Cell, intents: list[Intent]) 
     losses = await _lose(term, cell, [intent for intent in absent if fates[intent.version] == Fate.UNKNOWN])
     transactions, before = [intent for intent, _ in term.open.values() if intent.names], term.order.left_out_through
     term.decide((intent.version, fates[intent.version]) for intent in intents)
-    if term.order.left_out_through > before and term.state.promoted:
+    if term.order.left_out_through > before and term.state.is_promoted(cell.index):
+        await term.make_all_safe()
         await list_left_out(site, transactions)
     if losses:  # The followers list them too, but may be down. Until they are safe, a failover may decide otherwise.
         await term.make_all_safe()
