@@ -88,6 +88,6 @@ def test_nothing_goes_around_the_link(module_lab):
                 crossings[node.role, target.role] += 1
             else:
                 assert host not in {other.host for other in plan.nodes}, f"{node.name} dialled {host}"
-    assert {("rows", "rows"), ("content", "content"), ("auditor", "blobs"), ("scribe", "keeper")} <= set(crossings)
+    assert {("rows", "rows"), ("content", "content"), ("auditor", "auditor"), ("scribe", "keeper")} <= set(crossings)
     for direction in ("east>west", "west>east"):
         assert set(lab.traffic()[direction]) >= {"rows", "content", "blobs", "control"}
