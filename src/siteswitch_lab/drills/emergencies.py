@@ -13,6 +13,7 @@ from siteswitch_lab.drills.base import (
     switch_under_load,
     unstall,
 )
+from siteswitch_lab.judge.record import Step
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import key_at
 from siteswitch_lab.link.conditions import COPIED_STORES
@@ -69,6 +70,7 @@ def bodies_without_rows(trial: Trial) -> None:
         trial.send("GET", keys)
         return old.copy_cached_bodies(new, lost) >= 10
 
+    trial.note(Step("fault", "plant", [trial.standby], trial.now(), trial.now()))
     trial.premise(trial.wait_until(plant, 20), "ten of their cache entries planted at the standby")
     lose_writer(trial, 1)
     unstall(trial, "rows")

@@ -116,6 +116,7 @@ class History:
         self._later_versions = Staircase((-c.sent, ANY_VERSION - c.version) for c in self.first_acknowledgements)
         for history in self.keys.values():
             self._link(history)
+        self.caches_planted = {site for step in record.steps if step.name == "plant" for site in step.args}
         disks = (name for step in record.steps if step.name in ("wipe", "restore") for name in step.args)
         self.rows_went_back = {name.partition("-")[0] for name in disks if "-rows-" in name or "-" not in name}
         for step in record.steps:

@@ -44,8 +44,8 @@ def _floors(history: History, key_history: KeyHistory, site: str) -> dict[float,
     for moment, version in known:
         if moment < math.inf:
             points[history.loss_admitted_from(key_history.key, version)].append((moment, version))
-    # No line excuses losing what the site itself had shown as the standby.
-    if site not in history.rows_went_back and not history.gave_up(key_history.key):
+    # No line excuses losing what the site itself had shown as the standby, if only its rows can have shown it.
+    if site not in history.rows_went_back | history.caches_planted and not history.gave_up(key_history.key):
         points[math.inf] += [
             (max(read.end, tenure.reached(epoch_of(read.version))), read.version)
             for read in key_history.reads
