@@ -67,7 +67,7 @@ class Fate(IntEnum):
     """Its site was lost before it said. A `Loss` for it comes no later than this."""
     PRESUMED = 4
     """It is treated as a commit, but confirmed to nobody. Its database went backwards before it said, or it is a
-    delete that a failover applied though another write may have won instead."""
+    delete that a failover applied though another write may have won instead. A whole transaction is left out."""
 
 
 UNCONFIRMED: Version = 1

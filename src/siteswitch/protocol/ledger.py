@@ -90,4 +90,4 @@ class Ledger:
         if fate == Fate.COMMITTED:
             batch.transactions.append(Carried(intent, b"".join(pieces[index] for index in sorted(pieces))))
         elif fate != Fate.REFUSED:
-            batch.losses += left_out(intent)
+            batch.losses += left_out(intent, fate)

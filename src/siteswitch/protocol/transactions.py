@@ -47,8 +47,10 @@ def rows_of(intent: Intent) -> list[Intent]:
     ]
 
 
-def left_out(intent: Intent) -> list[Loss]:
-    return [Loss(replace(row, origin=UNCONFIRMED), certain=False) for row in rows_of(intent)]
+def left_out(intent: Intent, fate: Fate) -> list[Loss]:
+    """The fate is UNKNOWN at a failover, and PRESUMED if the writer's database went backwards."""
+    rows = (replace(row, origin=UNCONFIRMED) for row in rows_of(intent))
+    return [Loss(row, certain=False, at_restart=fate == Fate.PRESUMED) for row in rows]
 
 
 def is_left_out(loss: Loss) -> bool:
@@ -90,7 +92,7 @@ class Order:
                 decided[version] = fate
             else:  # Nobody can say how it ended, nor which of the others built on it.
                 self._placed.clear()
-                decided = dict.fromkeys(all_open, Fate.UNKNOWN) | decided
+                decided = dict.fromkeys(all_open, Fate.PRESUMED if fate == Fate.REFUSED else fate) | decided
                 self.left_out_through = max(self.left_out_through, *decided)
                 break
         while self._inherited and self._placed and self._placed[first := next(iter(self._placed))]:

@@ -3,9 +3,11 @@
 from collections.abc import Sequence
 
 from siteswitch.protocol.cases import DAMAGE, Finding
+from siteswitch.protocol.findings import Ending, end
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.ledger import Batch
 from siteswitch.protocol.messages.scribes import Lose
+from siteswitch.protocol.transactions import LEFT_OUT, is_left_out
 from siteswitch.protocol.versions import NEWER_THAN_ANY
 from siteswitch.site import Site
 from siteswitch.stores.base import Garbage, ObjectId
@@ -43,11 +45,14 @@ async def apply_tombstones(stores: Stores, batch: Batch, cells: Sequence[Cell] =
 
 async def list_in_flight(stores: Stores, losses: Sequence[Loss]) -> None:
     """Before they are set aside, since a loss that has no open finding is let go."""
-    if puts := [loss.intent for loss in losses if loss.at_restart and not loss.moot]:
+
+    def line(loss: Loss) -> Finding:
         note = "it was in flight when its database restarted"
-        await stores.casebook.record(
-            [Finding(DAMAGE, i.key, i.version, "maybe_lost", ("rows",), note=note) for i in puts]
-        )
+        finding = Finding(DAMAGE, loss.intent.key, loss.intent.version, "maybe_lost", ("rows",), note=note)
+        return end(finding, Ending("removed", LEFT_OUT)) if is_left_out(loss) else finding
+
+    if lines := [line(loss) for loss in losses if loss.at_restart and not loss.moot]:
+        await stores.casebook.record(lines)
 
 
 async def discard_bodies(stores: Stores, intents: Sequence[Intent]) -> None:

@@ -19,7 +19,6 @@ from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
 from siteswitch.scribe.shards import announce
 from siteswitch.scribe.term import Term
-from siteswitch.scribe.transactions import list_left_out
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.cell import Cell
@@ -49,11 +48,7 @@ async def _settle_in(site: Site, term: Term, cell: Cell, intents: list[Intent]) 
     if absent := [intent for intent in intents if intent.version not in committed]:
         fates |= await _judge_absent(site, term, cell, absent)
     losses = await _lose(term, cell, [intent for intent in absent if fates[intent.version] == Fate.UNKNOWN])
-    transactions, before = [intent for intent, _ in term.open.values() if intent.names], term.order.left_out_through
     term.decide((intent.version, fates[intent.version]) for intent in intents)
-    if term.order.left_out_through > before and term.state.is_promoted(cell.index):
-        await term.make_all_safe()
-        await list_left_out(site, transactions)
     if losses:  # The followers list them too, but may be down. Until they are safe, a failover may decide otherwise.
         await term.make_all_safe()
         await list_in_flight(site.stores, losses)

@@ -165,9 +165,10 @@ class Term:
     def _record_fate(self, version: Version, fate: Fate) -> None:
         self._records.fates.append((version, fate))
         self.unanswered.discard(version)
-        if self.open.pop(version)[0].deleted:
-            # Readers need only know that it is applied.
-            self._delete_fates.append((version, Fate.COMMITTED if fate == Fate.PRESUMED else fate))
+        if (intent := self.open.pop(version)[0]).deleted:
+            # Readers need only know whether it is applied.
+            presumed = Fate.UNKNOWN if intent.names else Fate.COMMITTED
+            self._delete_fates.append((version, presumed if fate == Fate.PRESUMED else fate))
 
     async def confirm(self, version: Version, timeout_s: float) -> Version:
         """Decide that it committed, unless it has a fate. Returns a safe version at or above the entry of that fate."""
