@@ -13,8 +13,8 @@ PAGES, FILES = Form(bytes), Form(bytes, share=0.1)
 
 def keep(held, form, name, size=2000, drops=None):
     links = (Link(("".join("media"), f"File-{name}"), 1 << 44 | len(held)),)
-    copy = Copy(("page", name), 1 << 44 | held.size, bytes(size), links, 0, size)
-    held.keep(form, copy, held.drops if drops is None else drops)
+    copy = Copy(("page", name), form, 1 << 44 | held.size, bytes(size), links, 0, size)
+    held.keep(copy, held.drops if drops is None else drops)
 
 
 def test_it_stays_within_its_budget_of_real_memory_and_keeps_what_is_read():

@@ -322,6 +322,28 @@ def test_a_miss_asks_the_database_once_and_a_hit_asks_only_for_versions():
     assert run_script(count_the_calls, Layout()).offences == []
 
 
+async def edit_a_busy_key(world, clients, faults, operator):
+    await hold(clients, "east")
+    guard, calls = world.services["east-web-0"], calls_of(world, "east-web-0")
+
+    async def crowd():
+        reads = []
+        for _ in range(1000):
+            reads.append(asyncio.create_task(guard.get(*PAGE)))
+            await asyncio.sleep(0.0003)
+        return [found.version for found in await asyncio.gather(*reads)]
+
+    crowding = asyncio.create_task(world.ask("east-web-0", crowd(), 5))
+    version = await write(clients)
+    assert (await crowding)[-1] == version
+    assert calls["cache.get"] <= 2
+    assert calls["content.get"] == 1
+
+
+def test_the_readers_of_a_busy_key_share_the_look_up_and_the_load_after_its_edit():
+    assert run_script(edit_a_busy_key, Layout()).offences == []
+
+
 async def lose_the_primary(world, clients, faults, operator):
     for key in PAGES[:3]:
         await hold(clients, "east", key)

@@ -70,10 +70,10 @@ class _CacheNode:
         self.trusted = True
         """It answered last time, and had caught up."""
         self.get = Batcher(site.tasks, self._get, at_once=4)
-        self.fill = Batcher(site.tasks, self._fill, at_once=2, linger_s=0.03, weigh=lambda entry: len(entry[3]))
+        self.fill = Batcher(site.tasks, self._fill, at_once=2, weigh=lambda entry: len(entry[3]))
         self._asks: list[_Ask] = []
         self._asking = False
-        self._next_round_at = 0.0
+        self._next_round_at, self._enough = 0.0, _FULL_ROUND
 
     def believes(self, mark: Version) -> bool:
         self.trusted = mark >= self._holder.floor and mark >= self._holder.required.get(self._name, 0)
@@ -89,15 +89,16 @@ class _CacheNode:
     async def _run_rounds(self) -> None:
         try:
             while self._asks:
-                if len(self._asks) < _FULL_ROUND and (rest_s := self._next_round_at - clock.now()) > 0:
+                if len(self._asks) < self._enough and (rest_s := self._next_round_at - clock.now()) > 0:
                     await asyncio.sleep(rest_s)
                 asks, self._asks = self._asks[:_MOST_IN_A_ROUND], self._asks[_MOST_IN_A_ROUND:]
                 began = clock.now()
                 self._tell(asks, await self._versions(list({ask[0]: None for ask in asks})))
                 if self._lease.readers > _FEW_READERS and not self.own:
-                    self._next_round_at = began + _SHARED_ROUND_S
+                    self._next_round_at, self._enough = began + _SHARED_ROUND_S, _FULL_ROUND
                 elif self._asks or asks[0][3] is not asks[-1][3]:
-                    self._next_round_at = began + _ROUND_S
+                    # If as many are back at once, they are the same few callers, and no more would join them.
+                    self._next_round_at, self._enough = began + _ROUND_S, min(max(len(asks), 4), _FULL_ROUND)
         finally:
             self._asking = False
 

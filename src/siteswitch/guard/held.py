@@ -37,6 +37,7 @@ class Form(Generic[T]):
 
 class Copy(Struct, Generic[T], gc=False):
     key: Key
+    form: Form[T]
     version: Version
     value: T
     links: tuple[Link, ...]
@@ -84,9 +85,9 @@ class Held:
         taken = shelf.size if (shelf := self._shelves.get(form)) else 0
         return self.size < 0.9 * self._budget and taken < 0.9 * form.share * self._budget
 
-    def keep(self, form: Form[T], copy: Copy[T], drops: int) -> None:
+    def keep(self, copy: Copy[T], drops: int) -> None:
         """`copy.size` is that of its value. It is not kept if its key has been dropped since its read began."""
-        key = copy.key
+        key, form = copy.key, copy.form
         copy.size += _COPY_BYTES + len(key[1]) + sum(_LINK_BYTES + len(link.key[1]) for link in copy.links)
         limit = form.share * self._budget
         if self._dropped.get(key, 0) > drops or self.drops - drops >= _DROPS_KEPT or copy.size > limit:

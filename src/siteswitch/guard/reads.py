@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from siteswitch.guard.errors import Missing, NotFound, Unavailable
 from siteswitch.guard.found import Found
@@ -28,6 +28,8 @@ MOST_HELD_BYTES = 512 << 10
 """Of a row's data and body together."""
 _TINY_BYTES = 4 << 10
 """To fetch so small a body costs no more than to ask whether it is there."""
+_EARLIER_S = 0.05
+"""How long a read waits for an earlier one of its key, which will most likely bring what it needs."""
 _UNDECIDED_S = 0.5
 _ATTEMPTS = 4
 
@@ -40,18 +42,48 @@ class Reader:
         self.held = Held(held_bytes)
         self.freshness = Freshness(site, lease)
         self._loader, self._misses, self._transit = Loader(site, lease), Misses(site), Transit(site, lease.holder)
+        self._reads: dict[tuple[Key, Form[Any]], asyncio.Future[Copy[Any]]] = {}
+        self._next_reads: dict[tuple[Key, Form[Any]], asyncio.Future[Copy[Any]]] = {}
         lease.on_deletes = self.held.drop
 
     async def read(self, key: Key, form: Form[T], *, filling: bool = False) -> T:
         """When `filling`, no client waits, and a great many keys are read. So the cache gets only their pointers,
         the bodies of the keys that they list are not looked for, and nothing that is missing is waited for."""
         copy = self.held.peek(key, form) if filling else self.held.use(key, form)
-        if copy:
-            confirmed: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
-            self.freshness.confirm(copy, lambda yes: None if confirmed.done() else confirmed.set_result(yes))
-            if await confirmed:
-                return copy.value
-        return (await self._try(key, partial(self._copy, key, form, self.held.drops, filling))).value
+        if copy and await self._is_confirmed(copy):
+            return copy.value
+        if filling:
+            return (await self._try(key, partial(self._copy, key, form, self.held.drops, True))).value
+        return (await asyncio.shield(self.refresh(key, form))).value
+
+    def refresh(self, key: Key, form: Form[T]) -> asyncio.Future[Copy[T]]:
+        """The key's current copy, by a read that has not begun. All who find a busy key edited share one or two."""
+        if not (next_read := self._next_reads.get((key, form))):
+            next_read = self._next_reads[key, form] = asyncio.get_running_loop().create_future()
+            next_read.add_done_callback(asyncio.Future.exception)  # All who waited for it may have gone.
+            self._tasks.spawn(self._refresh(key, form, next_read))
+        return next_read
+
+    async def _refresh(self, key: Key, form: Form[T], read: asyncio.Future[Copy[T]]) -> None:
+        if earlier := self._reads.get((key, form)):
+            await asyncio.wait([earlier], timeout=_EARLIER_S)
+        self._reads[key, form] = self._next_reads.pop((key, form))
+        try:
+            if not (earlier and (copy := self.held.peek(key, form)) and await self._is_confirmed(copy)):
+                copy = await self._try(key, partial(self._copy, key, form, self.held.drops, False))
+            read.set_result(copy)
+        except Exception as error:
+            read.set_exception(error)
+        finally:
+            if not read.done():
+                read.set_exception(Unavailable("The read was broken off."))
+            if self._reads.get((key, form)) is read:
+                del self._reads[key, form]
+
+    def _is_confirmed(self, copy: Copy[Any]) -> asyncio.Future[bool]:
+        confirmed: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self.freshness.confirm(copy, lambda yes: None if confirmed.done() else confirmed.set_result(yes))
+        return confirmed
 
     async def size(self, key: Key) -> int:
         async def whole(pointer: Pointer) -> Head | None:
@@ -101,7 +133,6 @@ class Reader:
 
     async def _copy(self, key: Key, form: Form[T], drops: int, filling: bool, pointer: Pointer) -> Copy[T] | None:
         head, era = pointer.row.head, self._holder.era
-        self.held.drop_others(key, head.version)
         if not await self._check_links(pointer, filling):
             era, pointer.ticket = -1, None
         if (copy := self.held.peek(key, form)) and copy.version == head.version:
@@ -112,12 +143,13 @@ class Reader:
         if not (parts := await self._parts(pointer, filling)):
             return None
         self.freshness.fill(pointer, CachedRow(head) if filling else _entry(head, parts))
+        self.held.drop_others(key, head.version)
         found = Found.of(head, parts.data, parts.body)
         value = form.make(key[1], found)
-        copy = Copy(key, head.version, value, tuple(link for link in head.links if link.version), era, 0)
+        copy = Copy(key, form, head.version, value, tuple(link for link in head.links if link.version), era, 0)
         if len(parts.data) + found.size <= MOST_HELD_BYTES:
             copy.size = form.size(value)
-            self.held.keep(form, copy, drops)
+            self.held.keep(copy, drops)
         return copy
 
     async def _parts(self, pointer: Pointer, filling: bool) -> Parts | None:
@@ -161,8 +193,9 @@ class Reader:
         head = pointer.row.head
         if not (links := [link for link in head.links if link.version]):
             return True
+        check = partial(self._check_link, filling)
         try:
-            await each(links, partial(self._check_link, filling), at_once=64)
+            await (check(links[0]) if len(links) == 1 else each(links, check, at_once=64))
         except Missing:
             if pointer.cached:  # Other processes hold it, and check its files again only if the pointer goes.
                 await self._stores.evict([(head.key, head.version + 1)], failed=set())

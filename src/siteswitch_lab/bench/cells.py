@@ -6,6 +6,7 @@ import click
 
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark
 from siteswitch_lab.bench.pause import switch_figures
+from siteswitch_lab.drills.base import NO_FAILOVER
 from siteswitch_lab.errors import UsageError
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.trial import Trial
@@ -57,4 +58,4 @@ def cells(reads: float, edits: float, zipf: float, seconds: int, switches: int) 
                 crowd.set_rate(0)
         return figures
 
-    return Benchmark(workload, script, switch_figures)
+    return Benchmark(workload, script, switch_figures, untested=NO_FAILOVER)

@@ -19,7 +19,8 @@ _PROCESSES = 4
 _REST_S = 3.0
 _SINGLY_PER_S = 200
 """So few that misses seldom share a call, as at a web machine that holds most of what it is asked for."""
-_STEADY_PER_S = 3300
+_STEADY_PER_S, _STEADY_EDITS_PER_S = 3300, 17
+"""The share of each of 120 web processes in 400,000 reads and 2,000 edits a second."""
 
 
 class _Meter:
@@ -35,7 +36,7 @@ class _Meter:
 
     def rest(self) -> None:
         """Note what each node uses with no reads."""
-        time.sleep(_REST_S)
+        time.sleep(_REST_S / 3)
         seconds, used = self._used(lambda: time.sleep(_REST_S))
         self._resting = {name: cpu / seconds for name, cpu in used.items()}
 
@@ -88,13 +89,14 @@ def reads(pages: int, rounds: int, edits: float) -> Benchmark:
         meter.read([~file for file in range(pages)])
         for zipf in (0.8, 1.0):
             wanted = keys.draw(pages * rounds, zipf)
-            editor = checked_reads.start_editing(meter.editors_url, keys, edits, zipf)
-            try:
-                meter.rest()
-                figures[f"held_zipf_{zipf}"] = meter.read(wanted)
-                figures[f"steady_zipf_{zipf}"] = meter.read(wanted[:pages], _STEADY_PER_S)
-            finally:
-                editor.terminate()
+            phases = {"held": (wanted, None, edits), "steady": (wanted[:pages], _STEADY_PER_S, _STEADY_EDITS_PER_S)}
+            for name, (part, rate, edit_rate) in phases.items():
+                editor = checked_reads.start_editing(meter.editors_url, keys, edit_rate, zipf)
+                try:
+                    meter.rest()
+                    figures[f"{name}_zipf_{zipf}"] = meter.read(part, rate)
+                finally:
+                    editor.terminate()
         return figures
 
     return Benchmark(Workload(range(pages), range(pages)), script, checks_itself=True)

@@ -133,10 +133,22 @@ class Connection(asyncio.Protocol):
         self._ordinary.eof_received()
 
     def _checked(self, current: bool) -> None:
+        if self._checking:
+            copy = self._checking[1]
+            if current:
+                self._answer(copy)
+            else:
+                self._front.guard.reader.refresh(copy.key, copy.form).add_done_callback(self._refreshed)
+
+    def _refreshed(self, read: asyncio.Future[Copy[Any]]) -> None:
+        """Errors and large responses are aiohttp's to send, so it reads the key again."""
+        self._answer(None if read.exception() or not isinstance(read.result().value, bytes) else read.result())
+
+    def _answer(self, copy: Copy[bytes] | None) -> None:
         if not self._checking or self._transport.is_closing():
             return
-        (data, copy, if_none_match, began), self._checking = self._checking, None
-        if not current:
+        (data, _, if_none_match, began), self._checking = self._checking, None
+        if not copy:
             self._pass_on(data)
             return
         status, response = plain.response(copy.value, copy.version, if_none_match)
