@@ -14,24 +14,31 @@ from siteswitch_lab.simulation.run import run_script
 
 
 @contextmanager
-def hanging_once_open(world, faults, servers):
-    """After the switch's own trial and its drain."""
+def once_open(world, fault):
+    """The fault begins after the switch's own trial and its drain."""
     call = world.network.call
 
     async def watching(node, message, timeout_s):
         if isinstance(message, Probe) and message.depth == "write":
             world.network.call = call
-            fault.enter_context(faults.hung(servers))
+            faults.enter_context(fault)
         return await call(node, message, timeout_s)
 
-    with ExitStack() as fault:
+    with ExitStack() as faults:
         world.network.call = watching
         yield
 
 
+@contextmanager
+def frozen(world, name):
+    world.loop.pause(world.process(name))
+    yield
+    world.loop.resume(world.process(name))
+
+
 async def lose_the_bucket(world, clients, faults, operator):
     await asyncio.sleep(5)
-    with hanging_once_open(world, faults, world.storage.sites["west"].servers["blobs"]):
+    with once_open(world, faults.hung(world.storage.sites["west"].servers["blobs"])):
         switch = asyncio.create_task(operator.order(Switch("west")))
         await asyncio.sleep(4)
         written = await clients.write(clients.new_put(PAGES[0]), "west")
@@ -45,7 +52,7 @@ async def lose_the_bucket(world, clients, faults, operator):
 
 async def lose_a_database(world, clients, faults, operator):
     await asyncio.sleep(5)
-    with hanging_once_open(world, faults, world.storage.sites["west"].servers["rows"][1:]):
+    with once_open(world, faults.hung(world.storage.sites["west"].servers["rows"][1:])):
         ended = await operator.order(Switch("west"), 70)
         assert (ended.outcome, ended.writer) == ("needs_attention", "west"), ended.reason
         assert "west rows 1" in ended.reason and "failover --to east" in ended.reason
@@ -74,3 +81,32 @@ async def switch_to_a_dead_store(world, clients, faults, operator):
 @pytest.mark.parametrize("script", [lose_the_bucket, lose_a_database, switch_to_a_dead_store])
 def test_no_move_ends_well_on_a_site_that_cannot_write(script):
     assert run_script(script, Layout(shards=2)).offences == []
+
+
+async def freeze_the_auditor(world, clients, faults, operator):
+    await asyncio.sleep(5)
+    with once_open(world, frozen(world, "west-auditor-0")):
+        ended = await operator.order(Switch("west"))
+    assert (ended.outcome, ended.writer) == ("done", "west"), ended.reason
+
+
+def test_a_frozen_auditor_is_no_reason_to_go_back():
+    assert run_script(freeze_the_auditor, Layout()).offences == []
+
+
+async def lose_the_controller_on_the_way_back(world, clients, faults, operator):
+    await asyncio.sleep(5)
+    with once_open(world, faults.hung(world.storage.sites["west"].servers["blobs"])):
+        switch = asyncio.create_task(operator.order(Switch("west"), 70))
+        while operator.writer == "east":
+            await asyncio.sleep(0.01)
+        while operator.writer == "west":
+            await asyncio.sleep(0.01)
+        world.kill("west-controller-0")
+        world.start("west-controller-0")
+        ended = await switch
+    assert (ended.outcome, ended.writer) == ("aborted", "east"), ended.reason
+
+
+def test_a_switch_that_went_back_is_aborted_whichever_controller_ends_it():
+    assert run_script(lose_the_controller_on_the_way_back, Layout()).offences == []
