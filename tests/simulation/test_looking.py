@@ -5,7 +5,7 @@ import copy
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import Abort, Failover, Switch
-from siteswitch.protocol.messages.keepers import Read
+from siteswitch.protocol.messages.keepers import Read, Renew
 from siteswitch.protocol.messages.moves import Inherit, Inquire
 from siteswitch.protocol.versions import show
 from siteswitch_lab.simulation.clients import PAGES
@@ -172,3 +172,25 @@ async def look_from_two_places_that_were_stopped(world, clients, faults, operato
 
 def test_nothing_is_vouched_for_while_the_writer_may_be_going_on_alone():
     assert run_script(look_from_two_places_that_were_stopped, Layout()).offences == []
+
+
+async def keep_a_guard_from_the_keepers(world, clients, faults, operator):
+    call, name = world.network.call, "east-controller-0"
+
+    async def firewall(node, message, timeout_s):
+        if isinstance(message, Renew) and message.holder.startswith("west-web-0"):
+            raise Unreachable("blocked")
+        return await call(node, message, timeout_s)
+
+    await asyncio.sleep(5)
+    world.network.call = firewall
+    await asyncio.sleep(10)
+    west = (await world.ask(name, world.services[name].status(), 30)).sites["west"]
+    assert not west.ready and "no lease" in west.problems[0]
+    assert (await operator.order(Switch("west"))).outcome == "refused"
+    world.network.call = call
+    assert (await operator.order(Switch("west"))).outcome == "done"
+
+
+def test_a_site_whose_guard_gets_no_lease_is_not_ready():
+    assert run_script(keep_a_guard_from_the_keepers, Layout()).offences == []

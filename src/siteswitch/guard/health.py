@@ -22,6 +22,7 @@ from siteswitch.protocol import readiness
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.messages.readiness import CheckIn, Process
 from siteswitch.protocol.readiness import Use
+from siteswitch.runtime import clock
 from siteswitch.runtime.latest import Latest
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import together
@@ -49,7 +50,7 @@ class Health:
         }
         self._scribe = Latest(site.tasks, self._ask_scribe)
         self._anew = Latest(site.tasks, self._try_new_connection)
-        self._watching = False
+        self._watching, self._started_at = False, clock.now()
         self._name = f"{socket.gethostname()}:{os.getpid()}/{zlib.crc32(holder_name.encode()):08x}"
         self._introspection = Introspection(site.config, self._name, site.name, "guard", site.network, site.tasks)
         self._controllers = list(site.config.places[site.name].controllers)
@@ -157,4 +158,6 @@ class Health:
         mine = {part.name for part in self._parts if any(index in self._cells() for index in part.indexes)}
         found = (each for (_, name), latest in self._found.items() if name in mine for each in latest.value or ())
         process.problems = list({problem.where: problem for problem in (*(self._anew.value or ()), *found)}.values())
+        state, lapsed_s = self._holder.state, clock.now() - max(self._holder.serves_until, self._started_at)
+        process.problems += readiness.of_lease(self._site.name, state, lapsed_s)
         return process

@@ -24,6 +24,7 @@ CONFIGURATION = "configuration"
 """The `where` of the problems that end once every process has been restarted with the same file."""
 NO_SCRIBE_S = 2.0
 
+_NO_LEASE_S = 4.0
 _EXPIRY_DAYS = 30
 _NAMED = 3
 _RESTART = "Give every machine the same file, and restart the processes one at a time."
@@ -153,6 +154,13 @@ def of_trust(where: str, store: Store, trust: Trust, journal_start: Version) -> 
         yield unchecked(where, f"nothing shows that its {store} are still those that were verified")
     elif trust.through < journal_start:
         yield Problem(where, f"It has lost its {store}, which must be copied back.", fix, severity)
+
+
+def of_lease(site: str, state: State | None, lapsed_s: float) -> Iterator[Problem]:
+    """A guard's own. One whose site has not rejoined is meant to have none."""
+    if lapsed_s > _NO_LEASE_S and (not state or state.sites[site].standing == "member"):
+        fix = "Let it reach the keepers of two places, or its site's relays."
+        yield Problem(f"{site} read leases", "It gets no lease, so it serves no reads.", fix, "degraded")
 
 
 def of_guards(site: str, guards: Sequence[Process], vanished: Collection[str]) -> Iterator[Problem]:
