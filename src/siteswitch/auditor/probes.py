@@ -66,7 +66,7 @@ class Prober:
             cell = part.indexes[0]
             return Probed(await attempt(f"{self._of} cell {cell}", "write", write_each_kind(self._site, cell)))
         if depth == "routine":
-            # Bad news is confirmed sooner, so that a store that has been mended is not slandered for long.
+            # Bad news is confirmed sooner, so that a store that has been mended does not stay unready for long.
             failing = bool(trial.value) or any(found.severity != "warning" for found in review.value or ())
             tried, reviewed = await asyncio.gather(
                 trial.get(_BRIEF_S if failing else TRIAL_S, _BRIEF_S, _FIRST_S),
@@ -81,10 +81,11 @@ class Prober:
         if tried is None or reviewed is None:
             return Probed(tried) if tried else None
         probed = Probed(tried + reviewed)
-        if part.store == "rows" and not any(found.severity == "outage" for found in tried):
-            with contextlib.suppress(ConfigError, *FAULTS):  # The next trial says why.
-                if depth == "check":
-                    probed.shape = await self._stores.rows[part.indexes[0]].shape()
+        if depth == "check" and part.store == "rows" and not any(found.severity == "outage" for found in tried):
+            try:
+                probed.shape = await self._stores.rows[part.indexes[0]].shape()
+            except (ConfigError, *FAULTS) as error:
+                probed.problems.append(readiness.unchecked(f"{self._of} {part.name}", f"its schema: {error}"))
         return probed
 
     def _state(self) -> State | None:

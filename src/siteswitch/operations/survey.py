@@ -36,7 +36,7 @@ _FIRST_S = 1.0
 
 
 @dataclass
-class Findings:
+class Answers:
     """What one site's auditors and guards have said."""
 
     problems: list[Problem] = field(default_factory=list)
@@ -50,7 +50,7 @@ class Survey:
         self._site, self._name, config, tasks = site, name, site.config, site.tasks
         self.local = local_settings(config, controller=False) if name else {}
         self._nodes = {node: Latest(tasks, partial(self._describe, node)) for node in config.node_names()}
-        self._findings = {of: Latest(tasks, partial(self.ask, of, "routine")) for of in config.sites}
+        self._answers = {of: Latest(tasks, partial(self.ask, of, "routine")) for of in config.sites}
         self._lost_journal = Latest(tasks, partial(lost_journal, site))
         self._parts = {of: list(parts_of(site.stores_of(of)).values()) for of in config.sites}
 
@@ -61,12 +61,12 @@ class Survey:
         await self._lost_journal.get(_STORES_S)
         for latest in self._nodes.values():
             await latest.get(_NODES_S)
-        for findings in self._findings.values():
-            await findings.get(_STORES_S)
+        for answers in self._answers.values():
+            await answers.get(_STORES_S)
 
     async def verdict(self, of: str) -> Verdict:
         """From what was found in the last seconds. Bad news is confirmed first, if that is quick."""
-        latest = self._findings[of]
+        latest = self._answers[of]
         if not self._judge(of, latest.value).ready:
             await asyncio.gather(
                 *(self._nodes[node].get(0, _BRIEF_S / 3) for node in self._roles(of) if node in self.silent()),
@@ -79,17 +79,17 @@ class Survey:
 
         A failover's report already lists what its adopted tables lack.
         """
-        findings = await self._findings[of].get(0, _BRIEF_S, _FIRST_S) or Findings()
-        problems = [found for found in findings.problems if found.where != "adopt.tables"]
+        answers = await self._answers[of].get(0, _BRIEF_S, _FIRST_S) or Answers()
+        problems = [found for found in answers.problems if found.where != "adopt.tables"]
         return [found for found in problems if found.severity == "blocker" or found.where == f"{of} guards"]
 
     async def try_site(self, of: str) -> Verdict:
         """From a write of each kind that is tried now, on new connections and by each guard."""
         leaving = self._site.config.peer_of(of)
         nodes = together(self._nodes[node].get(0, _BRIEF_S, ANSWER_S + 1) for node in self._roles(of))
-        _, findings, tables = await asyncio.gather(nodes, self.ask(of, "switch"), self._tables(leaving))
-        findings.problems = _without_flaws(findings.problems, tables)
-        return self._judge(of, findings)
+        _, answers, tables = await asyncio.gather(nodes, self.ask(of, "switch"), self._tables(leaving))
+        answers.problems = _without_flaws(answers.problems, tables)
+        return self._judge(of, answers)
 
     async def check(self) -> tuple[list[Problem], list[Process]]:
         """Everything that is wrong anywhere, looked for now, and every node and guard that is running."""
@@ -97,14 +97,12 @@ class Survey:
         await asyncio.gather(self._site.journal.survey(), *(n.get(0, ANSWER_S + 1) for n in self._nodes.values()))
         await self._lost_journal.get(0, LONGEST_S)
         sites, tables = await asyncio.gather(together(self.ask(of, "check") for of in config.sites), self._tables())
-        found = [
-            problem for of, findings in zip(config.sites, sites, strict=True) for problem in self._all(of, findings)
-        ]
+        found = [problem for of, answers in zip(config.sites, sites, strict=True) for problem in self._all(of, answers)]
         for part in self._parts[self._site.name]:
-            shapes = {of: findings.shapes.get(part.name, {}) for of, findings in zip(config.sites, sites, strict=True)}
+            shapes = {of: answers.shapes.get(part.name, {}) for of, answers in zip(config.sites, sites, strict=True)}
             found += readiness.of_shapes(part.name, shapes)
         distinct = {(problem.where, problem.problem): problem for problem in _without_flaws(found, tables)}
-        return list(distinct.values()), self.processes() + [guard for findings in sites for guard in findings.guards]
+        return list(distinct.values()), self.processes() + [guard for answers in sites for guard in answers.guards]
 
     def processes(self) -> list[Process]:
         return [latest.value for latest in self._nodes.values() if isinstance(latest.value, Process)]
@@ -125,11 +123,11 @@ class Survey:
     def _roles(self, place: str) -> dict[str, str]:
         return {name: role for role, nodes in self._site.config.places[place].nodes().items() for name in nodes}
 
-    def _judge(self, of: str, findings: Findings | None) -> Verdict:
+    def _judge(self, of: str, answers: Answers | None) -> Verdict:
         state = self._state()
-        return readiness.verdict(self._all(of, findings), writer=bool(state and state.writer == of))
+        return readiness.verdict(self._all(of, answers), writer=bool(state and state.writer == of))
 
-    def _all(self, of: str, findings: Findings | None) -> Iterator[Problem]:
+    def _all(self, of: str, answers: Answers | None) -> Iterator[Problem]:
         """The witness's problems are shown with each site's."""
         config, journal, silent = self._site.config, self._site.journal, self.silent()
         if self._lost_journal.value and not self._state():
@@ -140,7 +138,7 @@ class Survey:
             yield from readiness.of_nodes(place if place == of else "", self._roles(place), silent)
             yield from readiness.of_keepers(journal.places[place], journal.tips)
             yield from self.of_processes([process for process in self.processes() if process.place == place])
-        yield from findings.problems if findings else [readiness.unchecked(of, "its auditors have yet to answer")]
+        yield from answers.problems if answers else [readiness.unchecked(of, "its auditors have yet to answer")]
 
     async def _describe(self, node: str) -> Process | str:
         site = self._site
@@ -157,20 +155,20 @@ class Survey:
         first = turn % len(auditors) if auditors else 0
         return self._able([*auditors[first:], *auditors[:first], *place.controllers])
 
-    async def ask(self, of: str, depth: Depth) -> Findings:
+    async def ask(self, of: str, depth: Depth) -> Answers:
         await together(self._nodes[node].get(LONGEST_S, 0, _FIRST_S) for node in self._roles(of))
         parts = [part for part in self._parts[of] if depth != "write" or part.store == "rows"]
         probed, (problems, guards) = await asyncio.gather(self._probe(of, parts, depth), self._guards(of, depth))
-        findings = Findings([found for each in probed.values() for found in each.problems], {}, guards)
-        findings.shapes = {name: each.shape for name, each in probed.items()}
+        answers = Answers([found for each in probed.values() for found in each.problems], {}, guards)
+        answers.shapes = {name: each.shape for name, each in probed.items()}
         if missing := [part.name for part in parts if part.name not in probed]:
             why = "it is slow to answer" if self._probers(of) else f"no auditor or controller at {of} answers"
             where = f"{of} stores" if len(missing) == len(parts) else f"{of} {', '.join(missing)}"
-            findings.problems.append(readiness.unchecked(where, why))
+            answers.problems.append(readiness.unchecked(where, why))
         # A store that fails the auditors fails every guard too, which would only repeat it.
-        failed = {found.where for found in findings.problems if found.severity == "outage"}
-        findings.problems += [found for found in problems if found.where not in failed]
-        return findings
+        failed = {found.where for found in answers.problems if found.severity == "outage"}
+        answers.problems += [found for found in problems if found.where not in failed]
+        return answers
 
     async def _probe(self, of: str, parts: list[Part], depth: Depth) -> dict[str, Probed]:
         """A part whose prober does not answer goes to the next."""
@@ -201,10 +199,13 @@ class Survey:
         """With no controller there, nothing is known of them. That the controllers are silent is a problem already."""
         call = Guards(roll_call=depth in ("switch", "check"), listed=depth == "check")
         controllers = sorted(self._site.config.places[of].controllers, key=self._name.__ne__)
+        problems = []
         for controller in self._able(controllers) if depth != "write" else ():
-            with contextlib.suppress(Unreachable):
+            try:
                 return await self._site.network.call(controller, call, ANSWER_S)
-        return [], []
+            except Unreachable as error:
+                problems = [] if depth == "routine" else [readiness.unchecked(f"{of} guards", str(error))]
+        return problems, []
 
     async def _tables(self, leaving: str = "") -> list[Problem]:
         site, tables = self._site, self._site.stores.tables()
