@@ -145,6 +145,7 @@ BEGIN
     PERFORM set_triggers(relation, kind, NULL) FROM adopted JOIN pg_class c ON c.oid = relation WHERE kind = of_kind;
     FOR s IN SELECT sequence FROM adopted JOIN sequences USING (relation) WHERE kind = of_kind AND increment = 2 LOOP
         EXECUTE format('ALTER SEQUENCE %s INCREMENT BY 1', s.sequence);
+        PERFORM nextval(s.sequence);  -- The next number was the other site's, which may have used it.
     END LOOP;
     PERFORM pg_advisory_xact_lock(21335, -20);
     UPDATE adopted SET relation = NULL, enforced = false WHERE kind = of_kind;
