@@ -21,6 +21,7 @@ To see why the system has its shape, read the first four.
 | [pulse](pulse.md) | Replaced by store states: the scribe wrote to each database ten times a second, to notice one that had gone backwards. |
 | [trade-offs](trade-offs.md) | The handoff and Cassandra's own replication stay, each measured against its alternative. |
 | [the-drain](the-drain.md) | Who copies the last files in a switch, and when to fence |
+| [when-to-fence](when-to-fence.md) | A switch predicts its pause from what is left, and accepts a longer one only as its timeout nears. |
 | [going-alone](going-alone.md) | When one site may write with no other place, and what it must then keep |
 | [long-outage](long-outage.md) | What is kept while a site is away, and what happens when the disk fills |
 | [rolling-restart](rolling-restart.md) | How a scribe stops without failing a write |

@@ -243,7 +243,7 @@ class Controller:
         return await self._casebook.operations(limit)
 
     async def report(self, operation: str | None) -> tuple[Operation, dict[tuple[str, FindingState], int]] | None:
-        with contextlib.suppress(Unreachable):
+        with contextlib.suppress(*FAULTS):
             # Just after a failover the report is here, and the other site may be silent.
             state = self._site.journal.state
             if state.sites[self._site.peer_name].standing == "member":

@@ -1,0 +1,37 @@
+# A switch fences only when the pause will be short
+
+## The problem
+
+The new site [times rounds](the-drain.md#when-to-fence), and fenced as soon as two were equally slow, however slow. Under large pages that gave
+a pause of 9 s. A quick round could also hide a large file that had committed since the round began.
+
+## The prediction
+
+It is the largest of three times: the last round, the keys left over their rate, and the bytes left over theirs. Open intents count as left, since
+they may commit just before the fence. A round shows only what was asked of the link, not what it can carry, so each rate is the best that was seen, and
+at least 10,000 keys or 100 Mbit a second. We chose those floors, and did not measure them. A slower link shows in the rounds themselves.
+
+## How long to wait for a short one
+
+Under 0.3 s it fences at once, and under 1 s once the rounds stop shrinking. Above that, what it accepts must grow as the drain timeout nears, or a lag that
+lasts would abort every switch. These times are computed, for the defaults of 300 s and 60 s:
+
+| The accepted pause grows | 3 s is accepted after | 9 s after | Why not, or why |
+| --- | --- | --- | --- |
+| Only at the end | 270 s | 270 s | A lasting lag of 2 s would make every switch take four and a half minutes. |
+| Evenly | 9 s | 38 s | It gives up before a backlog of half a minute has crossed. |
+| **With the square of the time** | 51 s | 101 s | Chosen. |
+
+In the simulator, with files 3 s late for 25 s, the switch now waits and pauses for under half a second. On a lab, `lag blobs 3` gave pauses of 0.07 s
+after 3 s of draining, twice, so that run did not reach the longer wait.
+
+## The whole pause counts
+
+The last checks of the stores had a second of their own beyond the allowed pause, and one had no limit. They now share its deadline. The pause that a
+switch reports runs until the new site's databases have opened their fences, not until its epoch has.
+
+## Not done: slowing the writers
+
+With files at 13.6 Mbit/s on a link of 16, after a stall of 5 s and at a load average of over 100, the backlog never shrank. Release 0.3.0 aborted after
+300 s. This code's rounds grew from 5 to 45 s, and it had not fenced when we stopped the run after four minutes. Only holding back the largest writes
+could end such a switch. A delay of a second in the scribe would not do: it shifts the writes of clients that do not wait for answers, and does not thin them.
