@@ -1,5 +1,7 @@
 # A missing row proves a refusal only if the database has kept its pulse
 
+[Store states](store-states.md) have replaced the pulse. This records why it was built, and what it could not do.
+
 ## Problem
 
 A put is acknowledged as soon as its row has committed. Its fate reaches the journal about 50 ms later. If its process dies in

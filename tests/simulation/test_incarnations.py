@@ -10,10 +10,12 @@ import pytest
 from siteswitch.guard.admission import Admission
 from siteswitch.protocol.cases import DAMAGE, Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.messages.scribes import Announce
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import KEYS, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.servers import at_once
 
 FILES = [("media", f"held-{number}") for number in range(8)]
 
@@ -201,3 +203,25 @@ async def fail_over_as_a_put_in_flight_is_settled(delivered, world, clients, fau
 @pytest.mark.parametrize("delivered", [False, True])
 def test_a_put_in_flight_at_a_restart_is_listed_once_though_a_failover_follows(delivered):
     assert run_script(partial(fail_over_as_a_put_in_flight_is_settled, delivered), Layout()).offences == []
+
+
+async def restart_again_while_readers_are_told(world, clients, faults, operator):
+    [rows] = world.storage.sites["east"].rows
+    await asyncio.sleep(3)
+
+    def restart_and_announce():
+        """As another watcher would, which has yet to finish its own check."""
+        rows.restart()
+        call = Announce("east", 0, at_once(rows.record()).life, gone_back=False)
+        patch.setattr(rows, "record", unreachable)
+        world.loop.start(world.process("east-web-0"), world.network.call("east-scribe-0", call, 1))
+
+    with pytest.MonkeyPatch.context() as patch:
+        world.events.tripwires["AwaitCleared"] = restart_and_announce
+        rows.restart()
+        await asyncio.sleep(2)
+    assert not (await rows.record()).admitted
+
+
+def test_a_check_of_one_incarnation_does_not_admit_the_next():
+    assert run_script(restart_again_while_readers_are_told, Layout()).offences == []

@@ -99,7 +99,8 @@ async def admit(site: Site, cell: Cell) -> Record:
         if gone_back:
             log.warning("the database of shard %d has gone backwards", cell.index + 1)
         await together([journal.await_cleared(version, journal.state.voters, _CLEARED_S), journal.survey()])
-        if (news := journal.state.sites[site.name].incarnations.get(cell.index)) and journal.tip.last >= version:
+        news = journal.state.sites[site.name].incarnations.get(cell.index)
+        if news and news.life == record.life and journal.tip.last >= version:
             await cell.rows.admit(news.life, news.announced, news.owed)
 
 
