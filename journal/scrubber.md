@@ -73,8 +73,11 @@ A cell of 10 million files would so take 170 s to list and 66 s to look up: 42,0
 | One request at a time | 55 | 26.5 s | 33.7 s | 134 MiB |
 | Four | 62 | 21.7 s | 28.1 s | 160 MiB |
 | The same, later | 81 | 22.8 s | 31.1 s | 147 MiB |
+| Another lab: a million files, five removed | 85 | 28.9 s | 36.3 s | 135 MiB |
 
-In each run one auditor did both stores, and its core was the limit. That is why four requests gained so little here. The last 7 s are a walk through
+The million files went at 35,000 a second, counted from the command, which is just short of the target. The auditor was busy nearly all that time,
+on a machine so crowded that it needed about 25 us a key, not 16. In the other runs one auditor did both stores, so four requests gained little. The stores now go to
+different auditors, which we have not timed. The last 7 s are a walk through
 the rows for those that list a missing file. It must wait for every cell, since a page's files are in others.
 
 ## At rest
