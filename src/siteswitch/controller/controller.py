@@ -94,7 +94,8 @@ class Controller:
         if home == self.site or id_ in self._runs:
             return await self._start_here(id_, order, who, only_copy)
         try:
-            await self._colleagues.await_peer()
+            if isinstance(order, cases.Rejoin | cases.Reconcile):
+                await self._colleagues.await_peer()
             call = Start(id_, order, who, only_copy)
             return await self._colleagues.call_peer(call, _CLAIM_S + 2, again=Start(id_, order, who, order.dry_run))
         except Unreachable as error:

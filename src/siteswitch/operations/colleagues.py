@@ -53,11 +53,9 @@ class Colleagues:
         return next(name for name in here if name == self._name or self.answers(name)) == self._name
 
     async def await_peer(self) -> None:
-        """After a start or a cut, the other site's keepers are heard from before its controllers have been called."""
+        """Just after a start or a cut, no call to the other site's controllers has had time to be answered."""
         place, deadline = self._site.config.places[self._site.peer_name], clock.now() + 1.5 * _SILENT_S
-        while self.reachable(self._site.peer_name) and not any(map(self.answers, place.controllers)):
-            if clock.now() > deadline:
-                return
+        while not any(map(self.answers, place.controllers)) and clock.now() < deadline:
             await asyncio.sleep(0.05)
 
     async def call_peer(self, call: Call[Reply], timeout_s: float, again: Call[Reply] | None = None) -> Reply:
