@@ -94,3 +94,26 @@ async def rejoin_while_the_repairs_cannot_cross(world, clients, faults, operator
 
 def test_it_is_done_only_once_the_old_site_holds_the_repairs():
     assert run_script(rejoin_while_the_repairs_cannot_cross, Layout()).offences == []
+
+
+async def void_a_failover_that_lost_a_replaced_write(world, clients, faults, operator):
+    """West gets only the second of two writes, and takes over. East, which never hears of that, then goes on alone."""
+    [theirs], key = world.storage.sites["west"].rows, PAGES[0]
+    with faults.lagging("rows", 1000):
+        first, second = [(await clients.write(clients.new_put(key), "east")).version for _ in range(2)]
+        await theirs.copy_in(await world.storage.sites["east"].rows[0].revisions([second]))
+        world.kill("west-auditor-0")
+        await asyncio.sleep(1)
+        with faults.isolated("east"):
+            await operator.order(Failover("west"))
+            world.start("west-auditor-0")
+            assert first in theirs.tables.losses
+            with faults.stopped("west", "witness"):
+                await operator.order(Failover("east", ("west", "witness"), accept_missed_deletes=True))
+    await asyncio.sleep(5)
+    rejoin = await operator.order(Rejoin("west"))
+    assert (rejoin.outcome, rejoin.counts) == ("done", {})
+
+
+def test_a_write_that_was_replaced_is_not_listed_when_its_loss_is_disputed():
+    assert run_script(void_a_failover_that_lost_a_replaced_write, Layout()).offences == []

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from functools import partial
 from itertools import product
 
 from siteswitch.operations.peer import UNREACHABLE_S, await_peer, usable_peer
@@ -9,14 +10,16 @@ from siteswitch.operations.reconcile import as_writer, reconcile
 from siteswitch.operations.repair import Repairs, count_in_state
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import cases
-from siteswitch.protocol.journal import Loss, State
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.journal import Intent, Loss, State
+from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.recovery.report.examine import finding_of
 from siteswitch.replication.bodies import intents_of, missing_bodies
 from siteswitch.replication.source import CellSource
 from siteswitch.replication.tombstones import lose
 from siteswitch.replication.transfer import Wanted, copy
 from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.tasks import each
+from siteswitch.stores.base import Rows
 from siteswitch.stores.losses import pages_of_losses
 
 _PAGE = 1_000
@@ -89,9 +92,16 @@ async def _accept_disputed(run: Run, state: State) -> None:
     for own, theirs in zip(site.stores.rows, site.peer.rows, strict=True) if state.voids else ():
         async for losses in pages_of_losses(theirs, _LOSSES_PAGE):
             kept = {revision.version for revision in await own.revisions([loss.intent.version for loss in losses])}
-            if disputed := [Loss(loss.intent, certain=True) for loss in losses if loss.intent.version in kept]:
-                await site.stores.casebook.record([finding_of(loss, state.operation) for loss in disputed])
+            intents = [loss.intent for loss in losses if loss.intent.version in kept]
+            if disputed := await each(intents, partial(_as_loss, own, kept), at_once=8):
+                await site.stores.casebook.record([finding_of(d, state.operation) for d in disputed if not d.moot])
                 await lose(site, disputed)
+
+
+async def _as_loss(rows: Rows, disputed: set[Version], intent: Intent) -> Loss:
+    """It needs no line if its own epoch replaced it with a write that stays."""
+    later = {revision.version for revision in await rows.history(intent.key) if revision.version > intent.version}
+    return Loss(intent, certain=True, moot=any(epoch_of(v) == epoch_of(intent.version) for v in later - disputed))
 
 
 async def _return_collected(run: Run) -> None:
