@@ -16,6 +16,8 @@ and dropped that: it adds a round trip, or a part that can fail, to every write.
 Within a process, recovery goes ahead of scrubbing. Fences, watermarks and probes never wait.
 
 Without the pacer, `saturated-link` gave page writes a p99 of 0.34 s with the witness and 0.24 s without it, against a limit of 0.4 s. In `starved-content` the auditors caught up in 15 s, and 1 write of 152 failed.
+That is at 35% of a core, where the drill stays. At 25% the store bore the writes alone, but 34 of 221 failed beside the auditors, over the limit of one in twenty. At 18% they had not caught up when we stopped it, after about 80 s.
+So the limiter does not yet protect a store that is barely enough. Those two runs were at a load average of 100.
 
 `Cell.at` takes no deadline, though the sketch had one. Every store call has its own, and `asyncio.timeout` bounds a whole piece of work.
 

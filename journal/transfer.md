@@ -16,6 +16,7 @@ quiet machine, and times are upper bounds. "Before" is 0.3.0's copying, in a lat
 | `large-files`: how far blobs trail after 21 s | 16.3 s | 0.7 s | 0.3 s |
 | `lagging-rejoin`: the rejoin | 161 s | 19.9 s | About 10 s |
 | `behind --load heavy`: a switch from 30 s behind | Not run | 15.4 s, with no failed write | The link was 97% full |
+| `behind`: the same under the standard load | 23 s on a quiet machine, and [58 to 116 s](catching-up.md#with-lanes-that-back-off) on a starved one | **144 s, with 6,900 writes refused,** on a starved one | 8 s is the target |
 
 With no switch, the clients' longest gap in that run was 0.28 s.
 
@@ -28,6 +29,26 @@ With no switch, the clients' longest gap in that run was 0.28 s.
 **What is still wrong.** For about 5 s of that last switch, page writes took 0.4 to 0.8 s at the median and up to 1.5 s, while uploads did not slow. So it is the writer's Cassandra, which
 serves the copies, takes them back by replication (142 MB), and sends its hints. The limiter sees only the first of those. The load average was 120, and we had one run.
 The next thing to try is for the sender to time a small write to its own store, as the sweeper does.
+
+**The standard load missed its target by far,** in our one run, at a load average near 100. That load alone takes most of the machine. Rows caught up in 10 s. Content went at about 2,000 pages a second, no faster than it was written,
+and took 75 s: each page is a Cassandra write of its own, at both sites, and then a hint. 3,845 writes were refused in the first seconds, by the writer's Cassandra as above. The rest of the time, no round of the drain was quick enough to fence.
+So for small pages the limit is Cassandra's processor time, not the link. Writing copies in batches by replica should cut that to a third, and rendering at the standby removes the echo. Neither was tried with this load, and it needs a run on a quiet machine.
+
+That run also found a fault. Auditors left the copying to the drain for only 18 s, and then both copied. Two files were reported dangling and restored, probably because in Garage a second upload hides the first for a moment.
+The auditors now only look for as long as a drain runs.
+
+### A full copy
+
+[refill.py](transfer/refill.py) empties the standby's blob store of 60,000 files of 1 KiB. Two drills ran beside it, and had eased by the last rows.
+
+| | Files a second |
+| --- | --- |
+| The auditors: 78 s in all, and 62 MB on the link for 61 MB of files | 770, rising from 400 to 1,500 |
+| `rclone copy` over the same link for 10 s, 128 at once | 138. With 1,500 files and a quieter machine, 436. |
+| The same with its default of 4 | 7, and 40 |
+| The target store alone | 1,650 |
+
+That is 47% of the store's own rate, against a target of 70%, but the two were not measured under the same load. rclone's 10 s include its listing, which flatters us. The time left that `status` gave began at three times the truth, and followed the rate.
 
 ## The path
 

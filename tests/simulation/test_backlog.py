@@ -162,3 +162,29 @@ async def edit_an_old_version(world, clients, faults, operator):
 
 def test_no_body_is_stored_for_an_edit_that_is_bound_to_be_refused():
     assert run_script(edit_an_old_version, Layout(), 0).offences == []
+
+
+async def drain_for_long(world, clients, faults, operator):
+    west = world.storage.sites["west"]
+    put, stored = west.bodies["blobs"].put, []
+
+    async def noting(object_, payload, **options):
+        stored.append(object_)
+        await put(object_, payload, **options)
+
+    west.bodies["blobs"].put = noting
+    with faults.lagging("blobs", 3):
+        await clients.write(clients.new_put(FILES[0]), "east")
+        switch = asyncio.create_task(operator.order(Switch("west", max_pause_s=2, drain_timeout_s=40)))
+        for number in range(60):
+            last = await clients.write(clients.new_put(("media", f"File-{number}")), "east")
+            await asyncio.sleep(0.4)
+        assert not switch.done()
+        await asyncio.sleep(4)
+    assert min(west.rows[0].tables.marks["blobs"]) >= last.version
+    await switch
+    assert len(stored) == len(set(stored)) >= 60
+
+
+def test_no_file_is_copied_twice_however_long_a_switch_drains():
+    assert run_script(drain_for_long, Layout(), 0).offences == []

@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
 from functools import partial
 from itertools import product
-from typing import Any, Literal
+from typing import Any
 
 from siteswitch.auditor import upkeep
 from siteswitch.auditor.sweep import Sweeper
@@ -43,19 +43,19 @@ class _Duty:
     pause_s: float
     while_fenced: bool = False
     """A fenced site keeps its data as it is until the operator lets it rejoin."""
-    stands_aside: Literal["", "copying", "sweeping"] = ""
-    """A switch copies the last writes itself. Copying them twice, or sweeping meanwhile, would only slow it."""
+    stands_aside: bool = False
+    """It would only slow a switch."""
 
 
 def _duties(site: Site, lanes: list[Follower], scrubber: Scrubber) -> list[_Duty]:
     publisher, shards, caches = upkeep.Publisher(site), range(len(site.stores.rows)), range(len(site.stores.caches))
 
     return [
-        *(_Duty(lane.name, lane.run, 0.1, stands_aside="copying" if lane.lane == "blobs" else "") for lane in lanes),
+        *(_Duty(lane.name, lane.run, 0.1) for lane in lanes),
         *(_Duty(f"cache node {index}", partial(run_cache_node, site, index), 0.1) for index in caches),
         *(_Duty(f"retiring in shard {shard}", partial(upkeep.retire, site, shard), 0.5) for shard in shards),
         *(
-            _Duty(f"sweeping {store} {shard}", Sweeper(site, shard, store).sweep, 0.5, stands_aside="sweeping")
+            _Duty(f"sweeping {store} {shard}", Sweeper(site, shard, store).sweep, 0.5, stands_aside=True)
             for shard in shards
             for store in site.stores.bodies
         ),
@@ -76,7 +76,7 @@ def _duties(site: Site, lanes: list[Follower], scrubber: Scrubber) -> list[_Duty
         _Duty("recording the stores' owner", partial(claim_stores, site), 2, while_fenced=True),
         _Duty("sharing the sealing keys", partial(share_keys, site), 2),
         *(
-            _Duty(f"{name} {store} {cell.index}", partial(work, cell, store), 1, stands_aside="sweeping")
+            _Duty(f"{name} {store} {cell.index}", partial(work, cell, store), 1, stands_aside=True)
             for name, work in (("reading", scrubber.read_slowly), ("comparing", scrubber.compare))
             for store in site.stores.bodies
             for cell in site.stores.cells
@@ -103,7 +103,7 @@ class Auditor:
         self._lanes = [Follower(site, self._feed, full_copy, *part) for part in parts]
         self._scrubber = Scrubber(site)
         self._duties = _duties(site, self._lanes, self._scrubber)
-        self._aside_until = {"copying": 0.0, "sweeping": 0.0}
+        self._aside_until = 0.0
         self._running: dict[_Duty, asyncio.Task[None]] = {}
 
     async def run(self) -> None:
@@ -126,10 +126,9 @@ class Auditor:
             return self._left()
         if isinstance(call, StandAside):
             self._scrubber.mender.hurry()
-            for work in ("sweeping",) if call.keep_copying else self._aside_until:
-                self._aside_until[work] = clock.now() + call.seconds
-            for lane in self._lanes:
-                lane.copies_from = self._aside_until["copying"]
+            self._aside_until = clock.now() + call.seconds
+            for lane in () if call.keep_copying else self._lanes:
+                lane.leave_copying(call.seconds)
             await self._share()
             return None
         return self._troubles() if isinstance(call, Troubles) else [duty.name for duty in self._running]
@@ -158,7 +157,7 @@ class Auditor:
         fenced = self._site.journal.state.sites[self._site.name].standing in ("fenced", "abandoned")
         for index, duty in enumerate(self._duties):
             mine = owner_of(index, everyone, alive) == self._name and (duty.while_fenced or not fenced)
-            mine &= not duty.stands_aside or clock.now() >= self._aside_until[duty.stands_aside]
+            mine &= not duty.stands_aside or clock.now() >= self._aside_until
             # `repeat` outlives any error, but not a cancellation that a store's driver lets out.
             if mine and (duty not in self._running or self._running[duty].done()):
                 self._running[duty] = self._site.tasks.spawn(repeat(duty.name, duty.work, duty.pause_s))

@@ -160,10 +160,10 @@ class Backlog:
         while True:
             await self._added.until(lambda: self._queue or self._failed, math.inf)
             retry_in_s = min((write.retry_at for write in self._failed), default=0) - clock.now()
-            if not (self._queue or retry_in_s <= 0) or not self._breaker.allows():
+            if not (self._queue or (retry_in_s <= 0 and self._may_copy())) or not self._breaker.allows():
                 await asyncio.sleep(_PAUSE_S)
                 continue
-            for group in self._retries():
+            for group in self._retries() if self._may_copy() else ():
                 yield self._to_copy(group, await self._look(group), tasks)
             began, page = clock.now(), self._next_page()
             if not page:

@@ -63,12 +63,23 @@ class Follower:
         self._copied: Tally | None = None
         """Of the full copy that is under way."""
         self._rest_s = 0.0
-        self.copies_from = 0.0
+        self._start_again = False
+        self._copies_from = 0.0
         """Until this moment a switch does the copying."""
         self._moved_at = math.inf
         self._doing = self._failure = ""
         self._collected: tuple[Version, float] = (0, -math.inf)
         """A mark that the journal did not reach back to, and when."""
+
+    def leave_copying(self, seconds: float) -> None:
+        """A switch copies the last writes itself, and the lane only looks for them. Two uploads of one file would cross
+        the link twice, and in Garage the second hides the first for a moment. So it drops those under way too."""
+        if self._site.journal.state.writer == self._site.name:
+            return
+        if self.lane == "blobs" and self._backlog and clock.now() >= self._copies_from:
+            self._start_again = True
+            self._backlog.changed.notify()
+        self._copies_from = clock.now() + seconds
 
     def trouble(self) -> str:
         """Why its mark stands still, if it does."""
@@ -128,11 +139,11 @@ class Follower:
 
     async def _follow(self, incarnation: str) -> None:
         site, lane, tasks = self._site, self.lane, Tasks()
-        self._through = self._mark
+        self._through, self._start_again = self._mark, False
         try:
             work = [self._read(incarnation, Backlogs(site, tasks, PACE_S))]
             if lane != "tombstones" and lane != "cache":
-                cell, may_copy = site.stores.cells[self._shard], lambda: clock.now() >= self.copies_from
+                cell, may_copy = site.stores.cells[self._shard], lambda: clock.now() >= self._copies_from
                 self._backlog = Backlog(site, cell, lane, PACE_S, may_copy=may_copy)
                 work += [self._backlog.run(), self._keep_mark(self._backlog, incarnation)]
             await first_to_end(work)
@@ -182,13 +193,15 @@ class Follower:
 
         dropped = False
         while not _yields_to_failover(self._site, self.lane, self._shard) and await self._advance(done(), incarnation):
+            if self._start_again:
+                return
             if backlog.age_s < OVERDUE_S["rows"] / 2:
                 dropped = False
             elif not dropped and self._is_stream_too_late(backlog):
                 # What it has yet to bring is being copied, compressed and several times quicker, and would come twice.
                 self._site.tasks.spawn(self._rows.follow(self._site.peer.rows[self._shard], from_now=True))
                 dropped = True
-            await backlog.changed.until(lambda: done() > self._mark, 2 * PACE_S)
+            await backlog.changed.until(lambda: done() > self._mark or self._start_again, 2 * PACE_S)
 
     def _is_stream_too_late(self, backlog: Backlog) -> bool:
         state, peer = self._site.journal.state, self._site.peer_name

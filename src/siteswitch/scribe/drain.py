@@ -5,6 +5,7 @@ being alive. It reads entries before they are safe: a fate is a fact about the o
 """
 
 import asyncio
+import itertools
 import math
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -32,11 +33,12 @@ _MAX_BEHIND = 10_000
 _MAX_BATCHES = 64
 _PREFETCH_BEHIND = 1_000
 _ASIDE_S = 0.3
-_ASIDE_TIMES = 60
+_ASIDE_TIMES = 120
 
 
 async def clear_the_way(site: Site, tasks: Tasks, *, keep_copying: bool) -> None:
-    for _ in range(_ASIDE_TIMES * (2 if keep_copying else 1)):
+    """The auditors leave the copying to a drain for as long as it runs, so that nothing is copied twice."""
+    for _ in range(_ASIDE_TIMES) if keep_copying else itertools.count():
         for auditor in (name for place in site.config.places.values() for name in place.auditors):
             tasks.spawn(site.network.call(auditor, StandAside(2 * _ASIDE_S, keep_copying), 1.0))
         await asyncio.sleep(_ASIDE_S)

@@ -11,7 +11,7 @@ class Ping(Call[list[str]]):
 
 
 class StandAside(Call[None]):
-    """Asks an auditor to sweep nothing for a moment, and to leave the copying of files to a switch."""
+    """Asks an auditor to sweep nothing for a moment, and to leave the copying to a switch."""
 
     seconds: float
     keep_copying: bool = False
