@@ -120,6 +120,32 @@ print(client.post("/admin/wiki/page/add/", {"title": "Admin", "text": "x"}).stat
     django_site.code = adopted
 
 
+def test_a_request_is_one_transaction_and_a_file_goes_only_once_that_has_committed(django_site):
+    code = """
+from django.core.files.base import ContentFile
+from django.core.files.storage import default_storage as files
+from django.http import HttpResponse
+from django.test import Client, override_settings
+from django.urls import path
+
+def save(request, ending):
+    Page.objects.create(title="Half")
+    files.delete(name)
+    Page.objects.filter(title="Half").update(text="saved")
+    return HttpResponse(status=int(ending))
+
+class urls:
+    urlpatterns = [path("<ending>", save)]
+
+name = files.save("replaced.txt", ContentFile(b"old"))
+with override_settings(ROOT_URLCONF=urls):
+    for ending in ("raises", "200"):
+        status = Client(raise_request_exception=False).post(f"/{ending}").status_code
+        print(status, list(Page.objects.filter(title="Half").values_list("text", flat=True)), files.exists(name))
+Page.objects.filter(title="Half").delete()"""
+    assert django_site.shell("east", code).splitlines()[:2] == ["500 [] True", "200 ['saved'] False"]
+
+
 async def test_the_standby_s_cache_serves_no_deleted_row(app, django_site, browser):
     await browser.edit("east", "Secret", "text")
     await app.agree("wiki_page")

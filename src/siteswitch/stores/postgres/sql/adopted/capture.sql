@@ -95,7 +95,7 @@ CREATE TYPE change AS (
     name text,
     image jsonb,
     version bigint,
-    -- The first version of its transaction, and how many rows that has.
+    -- Unused, but guards of 0.3.0 fill them in until they are upgraded.
     first bigint,
     size integer,
     -- The key must have no revision at or above this.
