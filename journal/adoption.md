@@ -1,5 +1,7 @@
 # Adopting tables that the harness does not own
 
+Since 0.4.0 transactions [travel in the journal](whole-transactions.md). What is said below of grouping and replaying them is why.
+
 ## The problem
 
 The harness knew one table, its own, in which a key's revisions are only ever added. Replication, the fence, the report and the repair

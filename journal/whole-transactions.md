@@ -85,6 +85,7 @@ On the same site `clearsessions` deleted 200,000 sessions in 17 s, and the stand
 - Keepers erased values that only a site which had been given up on still lacked. That site could take over, and kept later transactions without them (seed 5).
 - A transaction that stayed open through a failover and a move back committed on top of a row that had been undone (seeds 19 and 1096). We first took that for a fault of the
   simulated application, which makes no read check. It was real, and such a transaction is now refused.
+- The scribe listed what it left out at its own site alone, so a failover just then listed it again (seed 54). Waiting until the outcome was safe did not help. Now whoever sets such a row aside lists it.
 - Rows that trade unique values were retried only 100 at a time, which left the others out of the standby's table for two seconds.
 - An undone row falls back on its earlier revision, and during a table's first copy it may have none. So rows of a table that is still being filled are put back, as the copies are.
 
