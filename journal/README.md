@@ -68,6 +68,7 @@ To see why the system has its shape, read the first four.
 
 | Page | What it decided |
 | --- | --- |
+| [held-pages](held-pages.md) | Web processes hold their cell's pages and check only versions, and what slow clients may tie up |
 | [first-working](first-working.md) | The version that later ones are measured against |
 | [figures](figures.md) | The runs behind the published figures, the failed ones, and earlier comparisons |
 | [first-switch](first-switch.md) | Why the first switches pause longest, and why warming the guards was dropped |
