@@ -132,3 +132,22 @@ async def fail_over_with_a_call_that_never_ends(label, named, world, clients, fa
 )
 def test_a_failover_answers_in_five_minutes_whatever_hangs_and_its_report_is_refined_later(label, named):
     assert run_script(partial(fail_over_with_a_call_that_never_ends, label, named), Layout()).offences == []
+
+
+async def delete_a_file_before_the_report_ends(world, clients, faults, operator):
+    file = next(key for key in FILES if key in keys_of(0))
+    with faults.hung(database(world, 1)):  # It holds the site's watermarks below the file.
+        await clients.write(clients.new_put(file), "east")
+        await asyncio.sleep(2)
+        world.links.cuts += (cuts := [("east", "west"), ("west", "east"), ("east", "witness"), ("witness", "east")])
+        failover = await operator.order(Failover("west"), 60)
+        assert (await clients.write(Change(1000, file, deleted=True), "west")).outcome == "acknowledged"
+        await asyncio.sleep(10)
+    await asyncio.sleep(10)
+    record, listed = await lines(world, failover.id)
+    assert (record.complete, listed) == (True, {})
+    world.links.heal(cuts)
+
+
+def test_a_late_report_does_not_miss_the_bytes_of_a_key_that_has_been_deleted_since():
+    assert run_script(delete_a_file_before_the_report_ends, Layout(shards=SHARDS)).offences == []

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-from collections import Counter
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -147,10 +146,7 @@ def _overtaken() -> Ended:
 
 
 async def _count(run: Run, failover: cases.Operation) -> None:
-    counts = Counter[str]()
-    for (finding, _), lines in (await Reports(run.site).counts(failover)).items():
-        counts[finding] += lines
-    run.operation.counts = dict(counts)
+    run.operation.counts = dict(cases.by_finding(await Reports(run.site).counts(failover)))
 
 
 async def _answer_early(run: Run, reporting: Reporting) -> Ended:

@@ -7,12 +7,11 @@ A cell that has not finished when the failover must answer is *unchecked*. The j
 import asyncio
 import contextlib
 import math
-from collections import Counter
 from collections.abc import Callable
 
 from siteswitch.config import BodyStore
 from siteswitch.operations.run import counted
-from siteswitch.protocol.cases import Operation
+from siteswitch.protocol.cases import Operation, by_finding
 from siteswitch.protocol.journal import PendingFailover, State, Store
 from siteswitch.protocol.messages.auditors import Troubles
 from siteswitch.protocol.messages.recovery import Report, Share, Tally
@@ -163,9 +162,7 @@ async def finish_late(site: Site, id_: str) -> None:
         running.cancel()
     if (doubt := running.result()) is None:
         return
-    counts = Counter[str]()
-    for (finding, _), lines in (await casebook.counts(id_)).items():
-        counts[finding] += lines
+    counts = by_finding(await casebook.counts(id_))
 
     def conclude(operation: Operation) -> None:
         operation.leave_unchecked(())

@@ -5,7 +5,6 @@ after the failover has answered, and keeps its cursors in the failover's record,
 """
 
 import asyncio
-from collections import Counter
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -64,9 +63,7 @@ async def _verify(site: Site, operation: Operation) -> bool:
 
     horizon = pack(operation.epoch or site.journal.state.epoch, 0)
     walks = await _compare(site, operation.id, horizon, operation.resume, save)
-    counts = Counter[str]()
-    for (finding, _), lines in (await casebook.counts(operation.id)).items():
-        counts[finding] += lines
+    counts = cases.by_finding(await casebook.counts(operation.id))
     added = counted(max(counts.total() - sum(operation.counts.values()), 0), "key")
     operation.reason += f" The stores have since been compared with the rows, which added {added}."
     if walks.unread:

@@ -1,6 +1,7 @@
 """Operations, their findings and the status, as controllers store them and operators see them."""
 
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Iterable, Mapping
 from typing import Literal
 
 from msgspec import UNSET, Struct, UnsetType, field
@@ -47,6 +48,13 @@ class Finding(Struct, frozen=True, array_like=True, gc=False):
 
 def newest_by_key(findings: Iterable[Finding]) -> dict[Key, Version]:
     return {finding.key: finding.version for finding in sorted(findings, key=lambda finding: finding.version)}
+
+
+def by_finding(counts: Mapping[tuple[str, FindingState], int]) -> Counter[str]:
+    total = Counter[str]()
+    for (finding, _), lines in counts.items():
+        total[finding] += lines
+    return total
 
 
 class Order(Struct, frozen=True, tag_field="type", tag=str.lower, kw_only=True, forbid_unknown_fields=True):

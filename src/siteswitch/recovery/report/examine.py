@@ -84,8 +84,10 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
     async def check_bodies(store: BodyStore) -> None:
         intents = [intent for intent in newest.values() if intent.body and intent.body.store == store]
         flawed = await flaws(stores.cell(keys[0]).at(Priority.RECOVERY).bodies[store], intents)
+        # A report may end long after writes have opened, and a delete since then has removed the bytes by rights.
+        now = await stores.heads(intent.key for intent in intents if intent.version in flawed)
         for intent in intents:
-            if intent.version in flawed:
+            if intent.version in flawed and not (intent.key in now and now[intent.key].last_delete > intent.version):
                 faults.setdefault(intent.key, set()).add(store)
 
     await together(check_bodies(store) for store in stores.bodies)
