@@ -1,9 +1,11 @@
 """One site of a lab of many machines takes every read, while pages are edited and the writer moves to and fro."""
 
 import time
+from functools import partial
 
 import click
 
+from siteswitch_lab import http
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark
 from siteswitch_lab.bench.pause import switch_figures
 from siteswitch_lab.drills.base import NO_FAILOVER
@@ -13,8 +15,10 @@ from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import named_load
 from siteswitch_lab.scale import meter
 from siteswitch_lab.scale.crowd import Crowd
+from siteswitch_lab.waiting import wait_for
 
 _EDITED_PAGES = 20_000
+_FILLING_S = 900
 _APART_S = 5
 _LAST_ANSWERS_S = 2
 
@@ -34,6 +38,8 @@ def cells(reads: float, edits: float, zipf: float, seconds: int, switches: int) 
         folder, site = trial.lab.folder, trial.standby
         if not folder.plan.select(role="reader"):
             raise UsageError("This lab has no `reader`. Give --dir a machine's folder from `lab join`.")
+        for url in (f"http://{web.address}/serving" for web in folder.plan.select(site, "web")):
+            wait_for(folder, url, partial(http.get, url), seconds=_FILLING_S, pause_seconds=1)
         crowd, figures = Crowd(folder, zipf, workload), Figures()
 
         def steady() -> None:
