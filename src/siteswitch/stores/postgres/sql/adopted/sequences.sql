@@ -67,7 +67,8 @@ BEGIN
         FROM (SELECT * FROM sequences WHERE relation = a.relation OFFSET 0) q
     LOOP
         IF s.increment <> 2 THEN
-            CONTINUE WHEN (s.sequence = ANY (lockable)) IS NOT TRUE;
+            -- `adopt --remove` may just have set it back.
+            CONTINUE WHEN (s.sequence = ANY (lockable)) IS NOT TRUE OR relation_of(a.kind) IS NULL;
             EXECUTE format('ALTER SEQUENCE %s INCREMENT BY 2', s.sequence);
         END IF;
         upcoming := next_number(s.sequence);
