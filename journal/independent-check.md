@@ -176,9 +176,9 @@ Eight rules were changed after they fired. Three follow the manual. A report is 
 Five were the checker's mistakes. It heeded only the last delete of a Django file whose name was used twice. It tried to go round the guard on tables that were not yet adopted again. It took a replay in `lagging` for the version that it had probed. It took a fetched old file for its own conflict's
 only rival. And it called a `stale` false because the standby had once served that version, though later reads there got the older one from the cache.
 
-A second model read those eight changes, and found six of them looser than the manual requires. They are yet to be tightened, so the runs at `8fe30f5` could have missed these.
+A second model read those eight changes, and found six of them looser than the manual requires. They were tightened after 0.3.0, so the runs up to `8fe30f5` could have missed these.
 
-| Change | What it can hide | What it should be |
+| Change | What it could hide | What it is now |
 | --- | --- | --- |
 | Incomplete during a first copy | A report that is wrongly incomplete during the second adoption, and its omissions | The excuse ends when `adopt` first says `done`. |
 | A conflict that is gone | A stranded row that was dropped | Both sites lost their `rows` disks, after the write. |

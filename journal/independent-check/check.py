@@ -48,7 +48,6 @@ PROMISES = (
 )
 EXIT_CODES = {"done": (0,), "refused": (2, 3), "aborted": (4,), "needs_attention": (5,), "unknown": (6,)}
 NOTHING = (0, 0)
-LATE_S = 60  # How long after its client gave up an unanswered delete may still get its version. No fault lasts as long.
 
 
 def load(path):
@@ -164,7 +163,7 @@ class Check:
                 self.expect("interface", counted or not operation["complete"], "counts are not of the lines", operation)
                 self.expect("report_in_time", operation["seconds"] <= 300, "over five minutes", operation)
                 whole = operation["complete"] or operation["order"]["confirm_down"] or operation["complete"] is None
-                whole = whole or any(e["t0"] < report["t1"] < e["t1"] for e in self.of["adopted"])
+                whole = whole or any(e["t0"] < report["t1"] < self.first_adopted(e["t0"]) for e in self.of["adopted"])
                 self.expect("report_in_time", whole, "incomplete, though enough places answered", operation)
         gave_up = [command["t0"] for command in self.of["command"] if "--give-up-on" in command["words"]]
         self.report_lines = sum(len(report["lines"]) for report in final.values())
@@ -187,6 +186,11 @@ class Check:
                 ordered = line["state"] != "given_up" or any(when < report["t1"] for when in gave_up)
                 self.expect("repair", ordered, "given up on nobody's word", line)
                 self.expect("repair", line["state"] != "open", "open, though status counts none", line, report["t1"])
+
+    def first_adopted(self, since):
+        """When `adopt` first said `done` of the copy that began then."""
+        runs = [c for c in self.of["command"] if c["words"] == ["adopt"] and c["t0"] > since]
+        return min((run["t1"] for run in runs if run["answer"].get("outcome") == "done"), default=math.inf)
 
     def damage(self):
         """A line of the damage report excuses only a key that was written while the writer's database went back."""
@@ -428,7 +432,7 @@ class Key:
         replayed = above != self.origin(self.write_at[above])
         return any(
             call["t0"] < by
-            and (call["version"] > above if acknowledged(call) else replayed or call["t1"] + LATE_S > sent)
+            and (call["version"] > above if acknowledged(call) else replayed or call["t1"] + extras.LATE_S > sent)
             for call in self.deletes
         )
 
@@ -526,7 +530,9 @@ class Key:
         """The rival of a stranded write is another write, which can lie above it."""
         states = self.check.states[self.key]
         for version in {version for version, state in states if state == "conflict"}:
-            own = self.write_at.get(version, self.write_at.get(extras.OLD))
+            # The stranded write is the copy of an old file only if that file's bytes were read under its version.
+            is_old = any(read.get("stored_as") == version for read in self.reads)
+            own = self.write_at.get(extras.OLD if is_old else version)
             placed = any(v > version and number != own for v, number in self.write_at.items())
             unplaced = {call["write"] for call in self.writes if not refused(call)} - self.versions_of.keys()
             holds = placed or len(unplaced) > (own is None) or any(v > version for v, _ in states)

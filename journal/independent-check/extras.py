@@ -1,10 +1,12 @@
 """The rules for Django's files and cache, adopted buckets, schema changes, `status`, `lagging` and `abort`."""
 
-import math
+import collections
+import itertools
 
 from clients import SITES, other
 from ledger import version_of
 
+LATE_S = 60  # How long after its client gave up an unanswered delete may still get its version. No fault lasts as long.
 OLD = (0, 1)  # An old bucket's file lies below every write, whatever version its copy was given.
 
 
@@ -17,7 +19,7 @@ def plant(events):
             yield event | facts | {"event": "write", "t0": 0, "version": OLD, "resend": True, "old": True}
             continue
         if event["event"] == "read" and event["status"] == 200 and event["digest"] in digests:
-            event["version"] = OLD
+            event["stored_as"], event["version"] = event.get("stored_as", event["version"]), OLD
         yield event
 
 
@@ -34,33 +36,38 @@ def buckets_adopt(check):
 
 
 def django_files(check):
-    """A file is saved once under its name, unless that name is asked for again after its delete."""
-    saves, deletes = {}, {}
+    """A name holds one file at a time, and may be used again after its delete. Each save is judged by itself."""
+    by_name = collections.defaultdict(list)
     for call in check.of["file"]:
-        if call["method"] == "DELETE" and call["status"] not in ("unsent", 307, 503):
-            deletes[call["name"]] = min(call, deletes.get(call["name"], call), key=lambda each: each["t0"])
-
-    def may_be_gone(name, by):
+        if call["method"] == "GET" or call["status"] not in ("unsent", 307, 503):
+            by_name[call.get("saved_as") or call["name"]].append(call)
+    for name, calls in by_name.items():
         given_up = any(state == "given_up" for _, state in check.states[f"media/{name}"])
-        return given_up or deletes.get(name, {"t0": math.inf})["t0"] < by
+        saves = sorted((call for call in calls if call.get("saved_as")), key=lambda call: call["t1"])
+        unanswered = [call for call in calls if call["method"] == "POST" and not call.get("saved_as")]
+        deletes = [call for call in calls if call["method"] == "DELETE"]
+        for earlier, save in itertools.pairwise(saves):
+            holds = given_up or may_be_deleted(earlier, deletes, save["t1"])
+            check.expect("django_files", holds, "saved under a name that was taken", save, earlier)
+        for read in (call for call in calls if call["method"] == "GET"):
+            if read["status"] == 200:
+                # A save that got no answer may have taken the name, but only once it was free.
+                free = [call for call in unanswered if given_up or any(d["t0"] < read["t1"] for d in deletes)]
+                sources = [call for call in saves + free if call["text"] == read["text"] and call["t0"] < read["t1"]]
+                check.expect("django_files", sources, "not what was saved", read, *saves)
+                for save in (save for save in sources if save.get("saved_as")):
+                    after = [d for d in deletes if d["status"] == 200 and save["t1"] < d["t0"] and d["t1"] < read["t0"]]
+                    check.expect("deletes_last", not after, "Django opens a deleted file", read, *after)
+            elif read["status"] == 404:
+                for save in [save for save in saves if save["t1"] < read["t0"] or save.get("old")][-1:]:
+                    if save.get("old") or check.is_at_writer(read):
+                        holds = given_up or may_be_deleted(save, deletes, read["t1"])
+                        check.expect("django_files", holds, "not found, and neither deleted nor given up", read, save)
 
-    for call in check.of["file"]:
-        if name := call.get("saved_as"):
-            first = saves.setdefault(name, call)
-            holds = first is call or may_be_gone(name, call["t1"])
-            check.expect("django_files", holds, "saved under a name that was taken", call, first)
-    reused = {c["name"] for c in check.of["file"] if c["method"] == "POST" and may_be_gone(c["name"], c["t1"])}
-    for call in check.of["file"]:
-        name = call["name"]
-        if call["method"] != "GET" or name in reused:
-            continue
-        if call["status"] == 200:
-            check.expect("django_files", call["text"] == saves[name]["text"], "not what was saved", call, saves[name])
-            if (delete := deletes.get(name)) and delete["status"] == 200 and delete["t1"] < call["t0"]:
-                check.expect("deletes_last", False, "Django opens a deleted file", call, delete)
-        elif call["status"] == 404 and (saves[name].get("old") or check.is_at_writer(call)):
-            holds = may_be_gone(name, call["t1"])
-            check.expect("django_files", holds, "not found, and neither deleted nor given up", call, saves[name])
+
+def may_be_deleted(save, deletes, by):
+    """By a delete that was sent by then, and that had not ended before the save began."""
+    return any(d["t0"] < by and d["t1"] + (0 if d["status"] == 200 else LATE_S) > save["t0"] for d in deletes)
 
 
 def django_cache(check):
@@ -99,7 +106,12 @@ def table_conflicts(check):
         if event["keep"] == "current":
             holds = event["outcome"] == "done" and after == before
         elif event["outcome"] == "refused":
-            gone = not event["stranded"] and all(disk_lost(check, site, 0, event["t1"]) for site in SITES)
+            version = version_of(event["conflict"])
+            writers = [t for t in check.ledger.touching[row] if t["version"] is None or t["version"] <= version]
+            written = max(
+                (t["t0"] for t in writers if t["version"]), default=min((t["t0"] for t in writers), default=0)
+            )
+            gone = not event["stranded"] and all(disk_lost(check, site, written, event["t1"], "rows") for site in SITES)
             holds = after == before and (
                 check.ledger.deleters(row, event["t1"]) or "constraint" in event["reason"] or gone
             )
@@ -110,9 +122,10 @@ def table_conflicts(check):
         check.expect("conflicts_settle", event["lasting"] == after, "the other site has another row", event)
 
 
-def disk_lost(check, site, since, until):
+def disk_lost(check, site, since, until, role=""):
     faults = [f for f in check.of["fault"] if f["words"][0] in ("wipe", "restore", "remove") and f["t0"] < until]
-    return any(f["t1"] > since and f["words"][1].startswith(site) for f in faults)
+    struck = [name for fault in faults if fault["t1"] > since for name in fault["words"][1:]]
+    return any(name == site or name.startswith(f"{site}-{role}") for name in struck)
 
 
 def gauges_tell_the_truth(check):
@@ -145,14 +158,16 @@ def gauges_tell_the_truth(check):
 
 
 def no_false_alarms(check):
-    """A version that the new writer served at its last read before the failover is neither stale nor dangling there."""
+    """What the new writer served before the failover is not dangling there, nor stale if it served it last."""
     for report in check.of["report"]:
         operation = report["operation"]
         for line in report["lines"]:
             key, site = check.keys.get(f"{line['kind']}/{line['key']}"), operation["writer"]
             if key and line["finding"] in ("stale", "dangling"):
                 reads = [r for r in key.reads if r["site"] == site and r["status"] in (200, 404)]
-                reads = [r for r in reads if check.epoch_seen.before(r["t1"]) < operation["epoch"]][-1:]
+                reads = [r for r in reads if check.epoch_seen.before(r["t1"]) < operation["epoch"]]
+                # A later read of an older version shows a stale copy. It does not take the body away.
+                reads = reads[-1:] if line["finding"] == "stale" else reads
                 reads = [r for r in reads if r["version"] == version_of(line)]
                 reads = [r for r in reads if check.is_at_writer(r | {"site": other(site)})]
                 reads = [r for r in reads if not disk_lost(check, site, r["t0"] - 5, report["t1"])]

@@ -58,6 +58,7 @@ class Operator:
         self.reported, self.unsettled = set(), set()
         self.burnt, self.went_back = None, False
         self.tellers, self.uploads, self.unadopted = None, None, False
+        self.created = False  # Whether tables were created anew, and have yet to be adopted.
 
     def say(self, *words):
         print(f"{self.record.now():7.1f}", *words, flush=True)
@@ -121,12 +122,14 @@ class Operator:
         """If a site's database is lost, the manual says to rejoin it, create the tables there, and adopt."""
         for bank in self.tellers.banks.values() if self.tellers else ():
             self.tellers.adopted = False
-            self.unadopted |= await bank.create_tables()
-            self.tellers.adopted = not self.unadopted
+            self.created |= await bank.create_tables()
+            self.tellers.adopted, self.unadopted = not self.created, self.unadopted or self.created
         if needed := self.unadopted:
             await self.uploads.make_bucket()
             answer = await self.command("adopt")
             self.unadopted, advice = answer.get("outcome") != "done", str(answer.get("problems"))
+            self.created &= self.unadopted
+            self.tellers.adopted = not self.created
             if "`reconcile`" in advice:
                 return False
             if "switch" in advice:
