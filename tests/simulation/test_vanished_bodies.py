@@ -126,9 +126,7 @@ async def read_a_page_whose_file_is_gone(world, clients, faults, operator):
     world.storage.sites["west"].bodies["blobs"].lose([file])
     await asyncio.sleep(MENDED_S)
     reads = await asyncio.gather(*(clients.read(PAGES[0], "west") for _ in range(200)))
-    assert {read.outcome for read in reads} <= {"unavailable", "found"}
-    await asyncio.sleep(1)
-    assert (await clients.read(PAGES[0], "west")).outcome == "found"
+    assert {read.outcome for read in reads} == {"found"}
 
 
 def test_a_read_starts_the_repair_of_what_the_walk_has_not_reached(monkeypatch):
