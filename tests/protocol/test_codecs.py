@@ -48,6 +48,7 @@ def values(shape):
     plain = {
         shapes.StrType: st.text,
         shapes.BytesType: st.binary,
+        shapes.ByteArrayType: lambda: st.binary().map(bytearray),
         shapes.BoolType: st.booleans,
         shapes.NoneType: st.none,
     }

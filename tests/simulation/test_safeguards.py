@@ -17,9 +17,10 @@ from siteswitch.protocol.cases import Failover, Rejoin, Switch
 from siteswitch.protocol.election import Candidate
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.transactions import Order
+from siteswitch.recovery import promote
 from siteswitch.recovery.promote import Promotion
-from siteswitch.recovery.report import examine
-from siteswitch.scribe import drain, promotion
+from siteswitch.recovery.report import cell as report
+from siteswitch.scribe import drain, election
 from siteswitch_lab.simulation.application import transact
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -85,6 +86,7 @@ def no_keeper_catch_up(patch):
 
 def no_fsync(patch):
     patch(Log, "sync", lambda *_: None)
+    patch(election, "_check_first", nothing)  # Keepers that have forgotten everything would otherwise open no epoch.
 
 
 def no_drain(patch):
@@ -92,12 +94,12 @@ def no_drain(patch):
 
 
 def no_losses_in_the_report(patch):
-    findings = examine._findings
+    findings = report.examine
 
     async def only_dangling(*args):
         return [finding for finding in await findings(*args) if finding.finding == "dangling"]
 
-    patch(examine, "_findings", only_dangling)
+    patch(report, "examine", only_dangling)
 
 
 def no_wait_for_a_lone_site(patch):
@@ -106,7 +108,7 @@ def no_wait_for_a_lone_site(patch):
 
 
 def no_rivals_for_a_delete(patch):
-    patch(promotion, "_excludes", lambda *_: False)
+    patch(promote, "_excludes", lambda *_: False)
 
 
 def no_return_of_collected_revisions(patch):
