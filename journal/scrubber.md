@@ -102,6 +102,8 @@ The comparison begins only once the journal's part of the report is written. It 
 - With that threshold, a third of 120 files was mended in tens, and the last few waited their minute. Passing it now hurries whatever is found for a while.
 - A failed fetch was first recorded as an open finding and forgotten. Once a full copy had brought the body, nothing closed the line, and an open line stops all
   collection. The writer's controller now tries such lines again, ever more rarely.
+- A read that misses names only its key. On a hot file the auditor then looked at a newer version, whose body was merely on its way, and reported
+  it as damage. At the standby it now reports only what lies below the store's watermark.
 - Release 0.3.0 voided a store's watermark at 25 losses. After a switch, 200 missing files would so have cost a second full pass, to fetch what takes a second.
   Now only 25 that cannot be fetched in 3 s do, or 10,000.
 

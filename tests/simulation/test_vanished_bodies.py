@@ -151,6 +151,21 @@ def test_a_delete_at_any_moment_of_the_repair_leaves_no_bytes(after_s):
     assert offences(delete_what_the_standby_has_lost, after_s=after_s) == []
 
 
+async def suspect_a_key_whose_newest_body_is_on_its_way(world, clients, faults, operator):
+    """As a read does that began at an older version, whose body was then deleted or skipped."""
+    await asyncio.sleep(3)
+    with faults.lagging("blobs", 1):
+        await clients.write(clients.new_put(FILES[0]), "east")
+        await asyncio.sleep(0.2)
+        await world.ask("west-auditor-0", world.services["west-auditor-0"].handle(Suspect([FILES[0]])), 10)
+    await asyncio.sleep(10)
+    assert [finding for site in world.storage.sites.values() for finding in site.findings()] == []
+
+
+def test_a_body_that_had_yet_to_arrive_is_not_reported_as_damage():
+    assert offences(suspect_a_key_whose_newest_body_is_on_its_way) == []
+
+
 async def lose_at_both_sites(world, clients, faults, operator):
     faults.loses_data = True
     [file] = await written(clients, FILES[:1])

@@ -89,7 +89,7 @@ async def mend(job: Job, damage: Damage) -> Mended:
 
 async def _report(job: Job, heads: list[Head], state: FindingState) -> list[Head]:
     """Returns those that are news."""
-    site, heads = job.site, await job.unreported(heads)
+    site, heads = job.site, await job.unreported([head for head in heads if head.version <= job.horizon])
     note = f"copied again to {site.name}" if state == "restored" else f"missing at {site.name}"
     lines = [
         Finding(job.operation, h.key, h.version, "dangling", (h.body.store,), state, note) for h in heads if h.body

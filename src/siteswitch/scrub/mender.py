@@ -6,6 +6,7 @@ from collections import Counter
 
 from siteswitch.config import BodyStore
 from siteswitch.protocol.keys import Key
+from siteswitch.protocol.versions import NEWER_THAN_ANY
 from siteswitch.replication import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.limiter import Priority
@@ -90,12 +91,16 @@ class Mender:
             if key in self._waiting or len(self._waiting) < _MOST_WAITING:
                 self._waiting[key] = clock.now() + _AGAIN_S * ready  # In case this try fails.
         cells = [site.stores.cells[index].at(Priority.RECOVERY) for index in by_cell]
-        jobs = [Job(site, cell, operation_in_force(site), site.journal.tip.last) for cell in cells]
+        jobs = [Job(site, cell, operation_in_force(site), NEWER_THAN_ANY) for cell in cells]
         whole = await regardless(self._mend_cell(job, by_cell[job.cell.index], missed=missed) for job in jobs)
         return [key for part in whole for key in part]
 
     async def _mend_cell(self, job: Job, keys: list[Key], *, missed: bool) -> list[Key]:
         heads = [head for head in (await job.cell.rows.heads(keys))[1].values() if head.body]
+        if heads and self._site.journal.state.writer != self._site.name:
+            # The key may have a newer write by now. If that one's body is only on its way, it is no damage.
+            stores = dict.fromkeys(head.body.store for head in heads if head.body)
+            job.horizon = min([await job.trusted(store) for store in stores])
         damage = await examine(job, heads if can_fetch(job) else await job.unreported(heads))
         try:
             async with asyncio.timeout(_MANY_S if len(damage.gone) >= _MANY and job.with_peer else None):
