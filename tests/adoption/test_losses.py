@@ -222,7 +222,7 @@ async def test_a_row_that_its_table_cannot_take_is_reported_and_placed_later(app
     async with app.guard(app.standby) as standby:
         with pytest.raises(guard.Unavailable, match="short"):
             await standby.expect_read()
-    lose_the_writer(app, outcome="needs_attention")
+    lose_the_writer(app)
     assert (app.report()["cards", "9000"]["finding"], await balances(app, 40, 41)) == ("dangling", [99, 101])
     bring_it_back(app, outcome="needs_attention")
     await app.sql(app.writer, "ALTER TABLE cards DROP CONSTRAINT short")
@@ -263,7 +263,7 @@ async def test_adopt_does_not_overwrite_a_value_that_arrived_under_its_column_s_
     await app.everywhere("ALTER TABLE drafts RENAME words TO text")
     app.lab.resume(*auditors)
     await app.until(lambda: app.rows(app.standby, "TABLE siteswitch_tables.unplaced"))
-    lose_the_writer(app, outcome="needs_attention")
+    lose_the_writer(app)
     reason = bring_it_back(app, outcome="needs_attention")["reason"]
     assert "lacks the column words" in reason and "give-up" not in reason
     assert "lacks the column words" in app.must("adopt", outcome="needs_attention")["problems"][0]
