@@ -90,12 +90,12 @@ async def test_many_callers_that_want_digests_share_one_limit(stores_lab, connec
     await store.install()
     execute, open_queries, most = store._execute, 0, 0
 
-    async def counted(*query):
+    async def counted(*query, **options):
         nonlocal open_queries, most
         open_queries += 1
         most = max(most, open_queries)
         try:
-            return await execute(*query)
+            return await execute(*query, **options)
         finally:
             open_queries -= 1
 
