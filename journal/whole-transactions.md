@@ -86,6 +86,9 @@ On the same site `clearsessions` deleted 200,000 sessions in 17 s, and the stand
 - A transaction that stayed open through a failover and a move back committed on top of a row that had been undone (seeds 19 and 1096). We first took that for a fault of the
   simulated application, which makes no read check. It was real, and such a transaction is now refused.
 - The scribe listed what it left out at its own site alone, so a failover just then listed it again (seed 54). Waiting until the outcome was safe did not help. Now whoever sets such a row aside lists it.
+- An independent check failed over between the two steps of widening a column. The new writer served the rows that it could not replace, took transfers on top of them, and the
+  balances no longer added up. We had kept the old rule that a misfit holds nothing else up. Now its transaction and all later ones wait, and the site serves no tables meanwhile.
+  Only the placing waits. Stopping the follower instead would hold up every delete of a page, and the failover itself.
 - Rows that trade unique values were retried only 100 at a time, which left the others out of the standby's table for two seconds.
 - An undone row falls back on its earlier revision, and during a table's first copy it may have none. So rows of a table that is still being filled are put back, as the copies are.
 

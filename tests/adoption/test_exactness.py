@@ -39,10 +39,11 @@ async def test_a_value_that_the_standby_would_round_is_not_placed(app):
     await app.sql(app.writer, widen)
     assert "only west has price numeric(10,2)" in refusal(app)
     await app.write("INSERT INTO app_prices VALUES (1, 1.2345), (2, 7.5)")
-    assert await app.until(lambda: app.rows("west", "SELECT id, price::text FROM app_prices")) == [(2, "7.50")]
+    await app.until(lambda: app.rows("west", "TABLE siteswitch_tables.unplaced"))
+    assert await app.rows("west", "TABLE app_prices") == []
     assert "price would not hold its value exactly" in refusal(app)
 
-    app.fail_over()
+    app.fail_over(outcome="needs_attention")
     assert app.report()["app_prices", "1"]["finding"] == "dangling"
     await app.sql("west", widen)
     await app.until(lambda: app.rows("west", "SELECT FROM app_prices WHERE id = 1"))

@@ -215,19 +215,42 @@ async def test_a_large_transaction_holds_up_no_other_and_survives_a_failover(app
     assert len(await app.agree("cards")) == 21
 
 
-async def test_a_row_that_its_table_cannot_take_is_reported_and_placed_later(app):
-    await app.sql(app.standby, "ALTER TABLE cards ADD CONSTRAINT short CHECK (length(note) < 9)")
-    await app.write("INSERT INTO cards VALUES (9000, NULL, 'far too long')", transfer(40, 41))
-    await app.until(lambda: app.rows(app.standby, "SELECT FROM accounts WHERE id = 41 AND balance = 101"))
-    async with app.guard(app.standby) as standby:
+async def fail_over_past_a_row_that_does_not_fit(app, card, first):
+    """Neither its transaction nor a later one shows, at the standby or once that is the writer."""
+    await app.sql(app.standby, "ALTER TABLE cards ADD CONSTRAINT short CHECK (length(note) < 9) NOT VALID")
+    await app.write(f"INSERT INTO cards VALUES ({card}, NULL, 'far too long'); {transfer(first, first + 1)}")
+    await app.write(transfer(first + 1, first + 2))
+    await app.until(lambda: app.rows(app.standby, f"SELECT FROM siteswitch_tables.unplaced WHERE name = '{first + 2}'"))
+    async with app.guard(app.standby) as opened:
         with pytest.raises(guard.Unavailable, match="short"):
-            await standby.expect_read()
-    lose_the_writer(app)
-    assert (app.report()["cards", "9000"]["finding"], await balances(app, 40, 41)) == ("dangling", [99, 101])
+            await opened.expect_read()
+        await asyncio.to_thread(lose_the_writer, app, outcome="needs_attention")
+        with pytest.raises(guard.Unavailable, match="short"):
+            await opened.expect_read()
+    with pytest.raises(guard.Unavailable):
+        await app.write(transfer(first, first + 3))
+    assert await balances(app, *range(first, first + 4)) == [100] * 4
+    assert app.report()["cards", str(card)]["finding"] == "dangling"
+
+
+async def test_a_row_that_its_table_cannot_take_is_reported_and_placed_later(app):
+    await fail_over_past_a_row_that_does_not_fit(app, 9000, 40)
     bring_it_back(app, outcome="needs_attention")
     await app.sql(app.writer, "ALTER TABLE cards DROP CONSTRAINT short")
     await app.agree(*TABLES)
     app.must("reconcile")
+    await app.write(transfer(40, 43))
+    assert await balances(app, 40, 41, 42, 43) == [98, 100, 101, 101]
+
+
+async def test_giving_up_on_such_a_row_lets_the_site_go_on_with_the_others(app):
+    await fail_over_past_a_row_that_does_not_fit(app, 9001, 44)
+    assert app.must("reconcile", "--give-up-on", app.standby)["counts"] == {"given_up": 1, "restored": 3}
+    await app.write(transfer(44, 47))
+    assert await balances(app, 44, 45, 46, 47) == [98, 100, 101, 101]
+    await app.sql(app.writer, "ALTER TABLE cards DROP CONSTRAINT short")
+    bring_it_back(app)
+    await app.agree(*TABLES)
 
 
 async def adopt_another(app, table):
@@ -264,6 +287,8 @@ async def test_adopt_does_not_overwrite_a_value_that_arrived_under_its_column_s_
     app.lab.resume(*auditors)
     await app.until(lambda: app.rows(app.standby, "TABLE siteswitch_tables.unplaced"))
     lose_the_writer(app)
+    with pytest.raises(guard.Unavailable):
+        await app.write("UPDATE drafts SET text = text || '!' WHERE id = 1")
     reason = bring_it_back(app, outcome="needs_attention")["reason"]
     assert "lacks the column words" in reason and "give-up" not in reason
     assert "lacks the column words" in app.must("adopt", outcome="needs_attention")["problems"][0]

@@ -231,7 +231,8 @@ async def test_a_site_whose_table_keeps_a_deleted_row_serves_nothing(app):
         await app.write("DELETE FROM users WHERE id = 3000", "UPDATE users SET visits = 77 WHERE id = 3001")
         with pytest.raises(guard.Unavailable, match="row 3000 of users does not fit: kept"):
             await standby.expect_read()
-        await app.until(lambda: app.rows("west", "SELECT FROM users WHERE visits = 77 AND id = 3001"))
+        await app.until(lambda: app.rows("west", "SELECT FROM siteswitch_tables.unplaced WHERE name = '3001'"))
+        assert await app.rows("west", "SELECT FROM users WHERE visits = 77 AND id = 3001") == []
         await app.sql("west", "DROP FUNCTION keep CASCADE")
         await app.until(standby.expect_read)
     await app.agree("users")

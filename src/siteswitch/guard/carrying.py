@@ -91,7 +91,7 @@ class Transactions:
         """Returns the sealing key."""
         await self._floors()
         if self._refused:
-            await self.expect_whole()
+            await self.expect_whole(gaps_too=True)
             self._refused = False
         deadline = clock.now() + 2 * FENCED_S
         while not self._key or clock.now() - self._key_read_at > _KEY_KEPT_S:
@@ -111,12 +111,12 @@ class Transactions:
             raise Unavailable("This process has not heard from the keepers yet.")
         return self._writer.floors()
 
-    async def expect_whole(self) -> None:
+    async def expect_whole(self, *, gaps_too: bool = False) -> None:
         """Raises while the database lacks rows, or whole tables and their triggers."""
         if tables := self._site.stores.tables():
             with asking_the_database():
                 standing = await tables.standing()
-            if problem := standing.shortfall(self._writer.floors()):
+            if problem := standing.shortfall(self._writer.floors(), flawed=gaps_too and standing.gaps):
                 raise Unavailable(problem)
 
     async def begin_sequel(self, name: str) -> None:

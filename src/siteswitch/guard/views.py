@@ -56,10 +56,7 @@ class Viewer:
             standing = await tables.standing(deletes)
             unapplied = [delete for delete in deletes if delete.version in standing.unapplied]
             rows = [delete for delete in unapplied if delete.part]
-            # At the writer, a report lists the rows that did not fit.
-            problem = standing.shortfall(
-                floors, flawed=standing.undead or (standing.gaps and state.writer != site.name)
-            )
+            problem = standing.shortfall(floors, flawed=standing.undead or standing.gaps)
             if not problem:
                 if not rows:
                     break

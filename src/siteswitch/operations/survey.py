@@ -77,10 +77,15 @@ class Survey:
     async def hindrances(self, of: str) -> list[Problem]:
         """What keeps its stores or its guards from serving, though the writes that were tried went through.
 
-        A failover's report already lists what its adopted tables lack.
+        A failover's report already lists what its adopted tables lack, so that counts only if it keeps them from use.
         """
         answers = await self._answers[of].get(0, _BRIEF_S, _FIRST_S) or Answers()
         problems = [found for found in answers.problems if found.where != "adopt.tables"]
+        with contextlib.suppress(*FAULTS):
+            if (tables := self._site.stores_of(of).tables()) and (standing := await tables.standing()).gaps:
+                fix = f"Change the table, or run `reconcile --give-up-on {self._site.config.peer_of(of)}`."
+                why = f"The tables can be neither read nor changed, since {standing.misfit}."
+                problems.append(Problem("adopt.tables", why, fix, "blocker"))
         return [found for found in problems if found.severity == "blocker" or found.where == f"{of} guards"]
 
     async def try_site(self, of: str) -> Verdict:

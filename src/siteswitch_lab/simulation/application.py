@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from typing import Any, Literal
 
 from siteswitch.guard import OutcomeUnknown, Refused, carrying
-from siteswitch.protocol.cases import LOST
+from siteswitch.protocol.cases import LOST, newest_by_key
 from siteswitch.protocol.keys import Key, Revision
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch.runtime.faults import FAULTS
@@ -110,7 +110,7 @@ async def watch_tables(world: World) -> None:
             continue
         for name, site in sites.items():
             rows = site.rows[0]
-            faults = [why for _, why in _broken(world, rows)] if state.sites[name].standing == "member" else []
+            faults = [why for *_, why in _broken(world, rows)] if state.sites[name].standing == "member" else []
             if rows.tables.writable and state.writer == name and state.epoch == rows.tables.epoch:
                 faults += [why for r, why in _lacking(world, rows) if epoch_of(r.version) < state.epoch]
             if faults:
@@ -122,7 +122,7 @@ def _has(rows: MemoryRows, key: Key, version: Version) -> bool:
     return not version or bool(head and head.version >= version and version not in rows.tables.losses)
 
 
-def _broken(world: World, rows: MemoryRows) -> Iterator[tuple[Key, str]]:
+def _broken(world: World, rows: MemoryRows) -> Iterator[tuple[Key, Version, str]]:
     """The rows that are older than a transaction that the table shows had left them, or had seen them."""
     shown = {head.version for name in _NAMES if (head := rows.head((KIND, name)))}
     for transaction in world.transactions:
@@ -130,7 +130,7 @@ def _broken(world: World, rows: MemoryRows) -> Iterator[tuple[Key, str]]:
             first = show(transaction.revisions[0].version)
             for key, version in (*transaction.built_on.items(), *((r.key, r.version) for r in transaction.revisions)):
                 if not _has(rows, key, version):
-                    yield key, f"transaction {first} is kept without {key[1]} {show(version)}"
+                    yield key, version, f"transaction {first} is kept without {key[1]} {show(version)}"
 
 
 def _lacking(world: World, rows: MemoryRows) -> Iterator[tuple[Revision, str]]:
@@ -147,11 +147,11 @@ def offences(world: World) -> Iterator[str]:
         return
     findings = [f for site in sites.values() for f in site.findings() if f.key[0] == KIND and f.finding in LOST]
     excused = state.voids or world.storage.voids() or any(site.rows[0].restores for site in sites.values())
-    listed = {finding.key for finding in findings} if excused else set()
+    listed = newest_by_key(findings) if excused else {}
     for name, site in sites.items():
         rows = site.rows[0]
-        for key, why in (*_broken(world, rows), *((r.key, why) for r, why in _lacking(world, rows))):
-            if key not in listed:
+        for key, version, why in (*_broken(world, rows), *((r.key, r.version, w) for r, w in _lacking(world, rows))):
+            if version > listed.get(key, 0):
                 yield f"at {name}, {why}"
         for transaction in world.transactions:
             if transaction.outcome == "refused" and any(

@@ -60,6 +60,8 @@ async def _settle(
 
 async def _unplaced(means: Means, found_at: dict[Key, Version], _at_peer: bool) -> dict[Key, Ending]:
     tables = means.site.stores.tables()
+    if tables and means.give_up and found_at.keys() & await tables.unplaced():
+        await tables.call("waive", timeout_s=_WRITE_S)
     unplaced = found_at.keys() & await tables.unplaced() if tables and found_at else ()
     return dict.fromkeys(unplaced, Ending("given_up", "its table cannot take it") if means.give_up else OPEN)
 

@@ -62,7 +62,7 @@ class Fitness(Struct, frozen=True):
     unfilled: frozenset[str] = frozenset()
     """The kinds of the tables that have yet to get their rows. Until then not even the writer serves any."""
     gaps: bool = False
-    """A table could not take rows, so it shows only parts of their transactions."""
+    """A table could not take rows, so it is not as the writer left it."""
     undead: bool = False
     """A table would not let go of a deleted row."""
 

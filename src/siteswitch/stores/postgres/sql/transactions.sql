@@ -39,7 +39,7 @@ END $$;
 -- The lock keeps out a second auditor with the same transactions, and whoever would record one of them as lost.
 CREATE FUNCTION apply_whole(versions bigint[], keys bytea[], values_ bytea[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM lock_housekeeping();
+    PERFORM lock_housekeeping(), set_config('siteswitch.whole', 'on', true);
     PERFORM make_durable(), add_rows(ARRAY(
         SELECT ROW(v, k, d = '', false, NULL, NULL, NULL, '\x90', d, NULL, NULL)::revisions
         FROM unnest(versions, keys, values_) a (v, k, d)

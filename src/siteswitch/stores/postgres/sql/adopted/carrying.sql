@@ -52,6 +52,15 @@ BEGIN
     IF EXISTS (SELECT FROM adopted WHERE NOT whole AND kind = ANY (kinds)) OR NOT add_rows(arrivals) THEN
         RETURN false;
     END IF;
+    -- It may have read a row that is out of date, or would overwrite a value that the table has no column for.
+    IF EXISTS (SELECT FROM unplaced) AND (EXISTS (SELECT FROM gaps) OR EXISTS (
+        SELECT FROM unnest(arrivals) r WHERE NOT deleted AND EXISTS (
+            SELECT FROM unplaced u LEFT JOIN waived w USING (kind, name)
+            WHERE u.kind = ANY (kinds) AND u.name = name_in(r.key) AND key_of(u.kind, u.name) = r.key AND w.kind IS NULL
+            OFFSET 0)))
+    THEN
+        RETURN false;
+    END IF;
     WITH done AS (DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed' RETURNING kind, name)
     DELETE FROM unplaced u USING done d WHERE (u.kind, u.name) = (d.kind, d.name);
     INSERT INTO pending SELECT 'removed', unnest(removed) UNION ALL SELECT 'changed', kinds[1];

@@ -207,16 +207,67 @@ BEGIN
     END LOOP;
 END $$;
 
-CREATE FUNCTION place_arrivals() RETURNS void LANGUAGE plpgsql AS $$
+-- Rows that kept each other out have all lost their older forms by now, and must be back before anyone looks.
+CREATE FUNCTION place_crowded() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM pg_advisory_xact_lock(21335, -20);
-    PERFORM place(kind, array_agg(DISTINCT name)) FROM pending
-    WHERE xid = pg_current_xact_id() AND what = 'arrived' GROUP BY kind;
-    -- Rows that kept each other out have all lost their older forms by now, and must be back before anyone looks.
     PERFORM place(kind, array_agg(name)) FROM (
         SELECT * FROM unplaced WHERE state = 'crowded' ORDER BY tried DESC
         LIMIT 100 + (SELECT count(*) FROM unplaced WHERE state = 'crowded' AND tried >= now())) newest
     GROUP BY kind;
+END $$;
+
+CREATE FUNCTION keep_waiting(kinds text[], names text[], misfits unplaced[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO unplaced SELECT * FROM unnest(misfits)
+    ON CONFLICT (kind, name) DO UPDATE SET problem = excluded.problem, state = excluded.state;
+    INSERT INTO unplaced
+    SELECT *, 'it waits for a row of the same or an earlier transaction', 'waiting' FROM unnest(kinds, names)
+    ON CONFLICT DO NOTHING;
+END $$;
+
+-- The rows of whole transactions go in all together, or else they all wait.
+CREATE FUNCTION place_arrivals() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    whole boolean := current_setting('siteswitch.whole', true) IS NOT DISTINCT FROM 'on';
+    misfits unplaced[] := '{}';
+BEGIN
+    PERFORM pg_advisory_xact_lock(21335, -20);
+    BEGIN
+        IF whole AND EXISTS (SELECT FROM stuck) THEN
+            RAISE SQLSTATE 'SW002';
+        END IF;
+        PERFORM place(kind, array_agg(DISTINCT name)) FROM pending
+        WHERE xid = pg_current_xact_id() AND what = 'arrived' GROUP BY kind;
+        PERFORM place_crowded();
+        IF whole AND EXISTS (SELECT FROM stuck) THEN
+            misfits := ARRAY(SELECT ROW(s.*)::unplaced FROM stuck s);
+            RAISE SQLSTATE 'SW002';
+        END IF;
+    EXCEPTION WHEN SQLSTATE 'SW002' THEN
+        PERFORM keep_waiting(array_agg(kind), array_agg(name), misfits) FROM pending
+        WHERE xid = pg_current_xact_id() AND what = 'arrived';
+    END;
+END $$;
+
+-- All or none. A few of the rows at fault are tried first, since very many may be waiting.
+CREATE FUNCTION place_stuck() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    began timestamptz := clock_timestamp();
+    misfits unplaced[];
+BEGIN
+    PERFORM place(kind, array_agg(name)) FROM (SELECT * FROM stuck WHERE state <> 'waiting' LIMIT 100) few GROUP BY kind;
+    IF NOT EXISTS (SELECT FROM stuck WHERE tried >= began) THEN
+        PERFORM place(kind, array_agg(name)) FROM stuck GROUP BY kind;
+        PERFORM place_crowded();
+    END IF;
+    misfits := ARRAY(SELECT ROW(s.*)::unplaced FROM stuck s WHERE tried >= began);
+    IF misfits <> '{}' THEN
+        RAISE SQLSTATE 'SW002';
+    END IF;
+EXCEPTION WHEN SQLSTATE 'SW002' THEN
+    UPDATE unplaced u SET state = 'waiting' FROM stuck s
+    WHERE (u.kind, u.name) = (s.kind, s.name) AND s.state IN ('older', 'absent');
+    PERFORM keep_waiting(NULL, NULL, misfits);
 END $$;
 
 -- Tries those that have waited longest, and returns how many of them fit now.
@@ -224,13 +275,26 @@ CREATE FUNCTION place_again(most integer) RETURNS integer LANGUAGE plpgsql WITH 
 DECLARE
     due unplaced[];
 BEGIN
-    IF EXISTS (SELECT FROM unplaced) THEN
+    IF EXISTS (SELECT FROM unplaced) OR EXISTS (SELECT FROM waived) THEN
         PERFORM pg_advisory_xact_lock(21335, -20);
-        due := ARRAY(SELECT u FROM unplaced u ORDER BY tried LIMIT most);
-        PERFORM place(kind, array_agg(name)) FROM unnest(due) GROUP BY kind;
+        PERFORM place_stuck();
+        IF NOT EXISTS (SELECT FROM stuck) THEN
+            due := ARRAY(SELECT u FROM unplaced u ORDER BY tried LIMIT most);
+            PERFORM place(kind, array_agg(name)) FROM unnest(due) GROUP BY kind;
+        END IF;
+        DELETE FROM waived w WHERE NOT EXISTS (SELECT FROM unplaced u WHERE (u.kind, u.name) = (w.kind, w.name));
     END IF;
     RETURN (SELECT count(*) FROM unnest(due) d
             WHERE NOT EXISTS (SELECT FROM unplaced u WHERE (u.kind, u.name) = (d.kind, d.name)));
+END $$;
+
+-- On an operator's word, the site goes on with the rows that fit. The others are still tried again.
+CREATE FUNCTION waive() RETURNS void LANGUAGE plpgsql WITH SETTINGS AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock(21335, -20);
+    PERFORM place(kind, array_agg(name)) FROM stuck GROUP BY kind;
+    PERFORM place_crowded();
+    INSERT INTO waived SELECT kind, name FROM unplaced ON CONFLICT DO NOTHING;
 END $$;
 
 CREATE TRIGGER siteswitch_tables AFTER INSERT OR UPDATE OR DELETE ON siteswitch.heads
@@ -252,7 +316,7 @@ BEGIN
                FROM removals FULL JOIN (SELECT kind FROM adopted WHERE enforced) kinds USING (kind));
     unfinished := ARRAY(SELECT kind FROM adopted WHERE (enforced OR relation IS NULL) AND NOT whole ORDER BY kind);
     problem := (SELECT format('row %s of %s does not fit: %s', name, substr(kind, 7), u.problem)
-                FROM unplaced u ORDER BY tried LIMIT 1);
-    gaps := EXISTS (SELECT FROM unplaced WHERE state IN ('crowded', 'absent', 'older'));
+                FROM unplaced u ORDER BY state, tried LIMIT 1);
+    gaps := EXISTS (SELECT FROM siteswitch_tables.gaps);
     undead := EXISTS (SELECT FROM unplaced WHERE state = 'deleted');
 END $$;

@@ -46,6 +46,7 @@ CREATE INDEX ON pending (xid, what);
 --   crowded  nothing, since another row holds one of its unique values
 --   absent   nothing
 --   deleted  a row that was deleted
+--   waiting  what it had before a transaction that does not fit, which holds back its own rows and all later ones
 CREATE TABLE unplaced (
     kind text,
     name text,
@@ -56,6 +57,18 @@ CREATE TABLE unplaced (
 );
 CREATE INDEX ON unplaced (tried);
 CREATE INDEX ON unplaced (state, tried);
+
+-- Those of them that an operator has given up on.
+CREATE TABLE waived (kind text, name text, PRIMARY KEY (kind, name));
+
+-- While there are any, the tables are not as the writer left them, so the site serves no reads and takes no commits.
+CREATE VIEW gaps AS
+SELECT * FROM unplaced u
+WHERE state <> 'partial' AND NOT EXISTS (SELECT FROM waived w WHERE (w.kind, w.name) = (u.kind, u.name) OFFSET 0);
+
+-- Those that hold back later transactions. The others are put right by rows that are yet to come, or by `adopt`.
+CREATE VIEW stuck AS
+SELECT * FROM gaps g WHERE state <> 'crowded' AND (SELECT whole AND enforced FROM adopted a WHERE a.kind = g.kind);
 
 -- Each backend counts in rows of its own, so that observing makes no transaction wait for another.
 CREATE TABLE bypasses (

@@ -1,0 +1,1 @@
+CREATE TABLE waived (kind text, name text, PRIMARY KEY (kind, name));
