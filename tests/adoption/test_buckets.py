@@ -50,11 +50,13 @@ async def test_a_read_that_fetches_a_file_again_makes_no_conflict(app, bucket):
     names = "read.txt", "changed.txt", "twice.txt"
     for name in names:
         await obstore.put_async(bucket, name, b"original")
+    # Nobody fetches this one again. The next test's `adopt` must not take it for one that old code has written.
+    await obstore.put_async(bucket, "unread.txt", b"original")
     app.lab.stall("rows")
     try:
         async with app.guard() as opened:
             await opened.get("media", "read.txt")
-            for name in names[1:]:
+            for name in (*names[1:], "unread.txt"):
                 await opened.put("media", name, body=guard.Payload(b"changed!"))
         app.fail_over()
         async with app.guard() as opened:

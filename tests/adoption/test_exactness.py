@@ -149,6 +149,21 @@ async def test_no_number_is_issued_twice_after_a_sequence_is_set(app, meddling):
     await app.until(mended)
 
 
+async def test_rows_that_a_migration_has_changed_travel_in_the_journal(app):
+    """Replication could bring one ahead of the transaction that had last changed it."""
+    await app.write("INSERT INTO app_notes SELECT generate_series(10, 300)")
+    await app.agree("app_notes")
+    await app.everywhere("ALTER TABLE app_notes ADD luck float8 DEFAULT random()")
+    async with app.connect() as busy:
+        await busy.execute("BEGIN; SELECT FROM app_notes WHERE id = 20 FOR UPDATE")
+        replicated = "SELECT count(*) FROM siteswitch.revisions WHERE source = 'commit' AND key > 'table:app_notes'"
+        [(before,)] = await app.rows(app.standby, replicated)
+        adopting = asyncio.create_task(asyncio.to_thread(app.must, "adopt"))
+        await asyncio.sleep(4)
+    assert (await adopting)["tables"]["app_notes"]["copied"] == len(await app.agree("app_notes"))
+    assert (await app.rows(app.standby, replicated))[0][0] <= before
+
+
 async def test_a_failover_s_report_is_incomplete_while_a_table_is_forgotten(app):
     await app.everywhere("CREATE TABLE app_late (id int PRIMARY KEY)")
     await app.write("INSERT INTO app_late VALUES (1)")

@@ -123,8 +123,10 @@ class FirstCopy:
         etags = [original.etag for revision in history if (original := original_of(revision.data))]
         if item["e_tag"] in etags or (not etags and len(history) >= site.config.retention.revisions):
             return
-        found = await self._bucket.read(key[1])
-        if found and not any(revision.body and found[1].matches(revision.body) for revision in history):
+        # A failover may have lost that copy, and only its replacement is replayed.
+        digests = await tables.lost_digests(key) if (tables := site.stores.tables(key)) else []
+        digests += [revision.body.digest for revision in history if revision.body]
+        if (found := await self._bucket.read(key[1])) and found[1].digest not in digests:
             self._note("clash", key[1])
 
     async def _follow_deletes(self, listed: Counter[int]) -> None:

@@ -6,12 +6,14 @@ running it again resumes it, audits it, or carries a schema change's new values 
 
 import json
 from collections import deque
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
+from typing import Any
 
 from siteswitch.adoption.checks import chosen_tables
 from siteswitch.adoption.job import Job, Refusal, patiently
+from siteswitch.guard import transactions
 from siteswitch.guard.carrying import Transactions
 from siteswitch.guard.transactions import check_name
 from siteswitch.network.calls import Unreachable
@@ -31,6 +33,7 @@ _PAGE_BYTES = 16 << 20
 _CHUNKS = 10
 _MENDED_AT_ONCE = 200
 _CHUNKS_AT_ONCE = 5
+_CARRY_S = 30.0
 _PAGES_AHEAD = 3
 """Of the standby. Live writes queue behind the copy, and are at risk for that much longer."""
 
@@ -150,6 +153,22 @@ async def _copy(job: Job, kind: str) -> None:
             raise Unreachable(f"{job.site.name}'s database takes no writes just now")
         tally["copied"] += len(used)
 
+    async def carry(names: Sequence[str]) -> None:
+        """A copy would reach the standby out of the journal's order, with part of the transaction that it had read."""
+
+        async def on_loop(step: Callable[[Transactions], Awaitable[Any]]) -> Any:
+            return await step(journal)
+
+        async with job.here.database.session(_CARRY_S) as connection:
+            await transactions.begin(connection)
+            [(taken, busy)] = await connection.fetch("SELECT * FROM siteswitch_tables.take_rows($1, $2)", kind, names)
+            await transactions.commit(connection, on_loop)
+        tally["copied"] += taken
+        if busy:
+            raise Unreachable(f"the application keeps {busy:,} rows of {table_of(kind)} locked")
+
+    served = all([(await patiently(tables.adopted))[kind].whole for tables in job.sites.values()])
+    send = carry if served else copy
     async for rows, differing, headless in _compared(job.here, kind):
         # In the order of their locks, so that each chunk holds up few of the application's commits.
         names = sorted([*differing, *headless], key=lambda name: stripe(from_key((kind, name))))
@@ -159,7 +178,7 @@ async def _copy(job: Job, kind: str) -> None:
             if len(sent) >= _PAGES_AHEAD:
                 await job.pace("rows", sent.popleft())
             chunks = batches(names, -(-rows // _CHUNKS))
-            await each(chunks, lambda chunk: patiently(partial(copy, chunk)), _CHUNKS_AT_ONCE)
+            await each(chunks, lambda chunk: patiently(partial(send, chunk)), _CHUNKS_AT_ONCE)
             sent.append(job.site.journal.tip.last)
         tally["rows"] += rows
         job.progress(f"{table_of(kind)}: {tally['rows']:,} rows read, {tally['copied']:,} copied")

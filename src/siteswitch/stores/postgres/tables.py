@@ -171,6 +171,11 @@ class Tables:
                                 AND version + 0 > coalesce((SELECT version FROM heads WHERE key = $1), 0))"""
         return bool(await self.database.value(sql, from_key(key)))
 
+    async def lost_digests(self, key: Key) -> list[bytes]:
+        """Of the bodies of all the key's writes that were ever lost."""
+        sql = "SELECT digest FROM losses WHERE key = $1 AND digest IS NOT NULL"
+        return [row[0] for row in await self.database.fetch(sql, from_key(key))]
+
     async def survey(self) -> dict[str, Table]:
         rows = await self.database.fetch(script("adopted/survey"), timeout_s=6 * TIMEOUT_S)
         return {row["name"]: msgspec.convert(dict(row), Table) for row in rows}

@@ -73,7 +73,7 @@ BEGIN
     INTO last, rows, bytes, differing, headless USING of_kind, after, most;
 END $$;
 
--- Revisions for rows as they now stand. It locks no row, so the application never waits for the journal on its
+-- For a first copy: revisions for rows as they now stand. It locks no row, so the application never waits for the journal on its
 -- account: a row that the application changes meanwhile is passed over, or overtaken. Returns the versions used.
 CREATE FUNCTION copy_rows(of_kind text, names text[], first bigint, tombstones_floor bigint, rows_floor bigint)
 RETURNS bigint[] LANGUAGE plpgsql WITH SETTINGS AS $$
@@ -91,6 +91,25 @@ BEGIN
         refusal := record(changes, tombstones_floor, rows_floor);
     END IF;
     RETURN CASE WHEN refusal IS NULL THEN ARRAY(SELECT version FROM unnest(changes)) END;
+END $$;
+
+-- Makes these rows part of the caller's transaction, as if it had changed them, unless they are as their heads say by now.
+-- It waits for no lock, and so cannot deadlock the application. Returns how many it took, and how many were busy.
+CREATE FUNCTION take_rows(of_kind text, names text[], OUT taken bigint, OUT busy bigint) LANGUAGE plpgsql WITH SETTINGS AS $$
+DECLARE
+    of regclass := relation_of(of_kind);
+    locked text[];
+    differing text[];
+BEGIN
+    EXECUTE format('SELECT ARRAY(SELECT s.name FROM unnest($1) s (name) JOIN %s t ON %s FOR NO KEY UPDATE OF t SKIP LOCKED)',
+                   of, (key_sql(of)).matching)
+    INTO locked USING names;
+    differing := ARRAY(SELECT name FROM unnest(names, images(of, names)) r (name, image)
+                       WHERE image IS NOT NULL AND image IS DISTINCT FROM head_image(of_kind, name));
+    INSERT INTO pending SELECT 'changed', of_kind, name FROM unnest(differing) name WHERE name = ANY (locked);
+    GET DIAGNOSTICS taken := ROW_COUNT;
+    busy := cardinality(differing) - taken;
+    PERFORM watch();
 END $$;
 
 CREATE FUNCTION place_names(of_kind text, names text[]) RETURNS void LANGUAGE plpgsql WITH SETTINGS AS $$
