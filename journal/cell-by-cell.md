@@ -60,6 +60,9 @@ PostgreSQL cannot say who blocked a call once it has been cancelled. So when a c
 and the error quotes the answer. We first asked as the call was given up. That passed its test, and named nothing in a real failover of 270 s: asyncpg
 cancels the query before our code hears of the timeout, so the question found a waiter only by luck. We end no prepared transaction: only its coordinator knows which way it should go.
 
+On a small lab with one shard locked by a prepared transaction, the failover answered after 270.5 s and named it. The report was whole 1.1 s after the
+rollback. The load average was about 140.
+
 ## A forced failover
 
 It asks the databases whether they know more than the keepers, and with no witness every failover is forced. It builds on the shards that answer within 2 s.
@@ -67,4 +70,4 @@ If the silent one knew more, those versions lie in the voided range, and are set
 
 ## Not done
 
-A repair needs every shard of both sites.
+A repair needs every shard of both sites. Nor have we yet measured what the new division of work does to the times of a report and a repair.
