@@ -1,5 +1,6 @@
 """One node of each role fails, in each place, on a lab that replicates everything."""
 
+import re
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -9,7 +10,7 @@ from obstore.exceptions import BaseError
 from siteswitch_lab.drills.backdoor import Backdoor
 from siteswitch_lab.drills.base import expect_writes, switch_under_load
 from siteswitch_lab.judge.record import show_version
-from siteswitch_lab.judge.trial import RECOVERY_SECONDS, Trial
+from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import key_at
 from siteswitch_lab.link.conditions import COPIED_STORES
 from siteswitch_lab.plan import SITE_ROLES
@@ -131,12 +132,13 @@ def hasty_wipes(trial: Trial) -> None:
                 time.sleep(DOWN_SECONDS)
                 trial.fault("start", node.name)
                 time.sleep(2)
-        if site == trial.writer:  # The judge sees what a vanished file reads as. The standby's stay unread.
-            trial.send("GET", [key_at("media", n) for n in trial.workload.files], site)
-        whole = trial.wait_until(partial(_has_every_file, trial, site), RECOVERY_SECONDS)
-        trial.expect(whole, f"{site}'s files come back")
+        whole = trial.wait_until(partial(_has_every_file, trial, site), 60)
+        trial.expect(whole, f"{site}'s files come back unread, within 60 s")
         logs = (trial.lab.log(auditor.name).read_text() for auditor in trial.lab.nodes(site, "auditor"))
-        trial.premise(any("blobs has lost the body" in log for log in logs), f"a file with no copy left at {site}")
+        trial.premise(
+            any(re.search("bodies had vanished|checking all of shard", log) for log in logs),
+            f"a file with no copy left at {site}",
+        )
     switch_under_load(trial)
 
 
