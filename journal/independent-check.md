@@ -20,7 +20,7 @@ python journal/independent-check/doctor.py record.jsonl    # shows that the chec
 | `switch_loses_nothing` | After a switch, the writer shows less than anyone had been told or shown, or lacks a body. |
 | `switch_pause` | With only stores trailing, writes pause for longer than `--max-pause-s`, or the outcome names the wrong site. |
 | `report_omits_nothing` | After a failover, the writer shows less or says "missing", and the report as first read has no line at that version or above. No line excuses losing what both sites had shown. |
-| `report_in_time` | A report takes over 5 minutes, or is incomplete without `--confirm-down` or an unfinished `adopt`. |
+| `report_in_time` | A report takes over 5 minutes, is not verified a minute after its site lost files, or is incomplete without `--confirm-down` or an unfinished `adopt`. |
 | `deletes_last` | A read at either site that began after a delete was acknowledged returns an older body, under any version. |
 | `no_wrong_data` | A body is not, byte for byte, one that was sent to that key. A version names two writes. A site denies a key that both sites had, even one that is reported lost. |
 | `page_needs_its_file` | A page is served between two reads that find its file missing. |
@@ -29,10 +29,10 @@ python journal/independent-check/doctor.py record.jsonl    # shows that the chec
 | `at_most_once` | A write takes a second version, though its first was in no report. |
 | `old_disk_hides_nothing` | After its database goes back, the writer ever shows less than it had acknowledged, and `report --operation damage` has no line at that version or above. |
 | `bodies_return` | A third of one bucket's files are removed, and a current one is still away 2 minutes later, with no command given. |
-| `transactions_whole` | The writer's tables are not what the transactions present in them imply, but for the delete of one that is reported. A failover keeps a transaction above one that it lost. Of two lost ones that share a row, only one is replayed. |
-| `transactions_kept` | The writer lacks a transaction that was acknowledged or read, and no report lists it. Either site lacks one that both had. |
+| `transactions_whole` | Either site's tables are not what the transactions present in them imply. A failover keeps a transaction above one that it lost. Of two lost ones that share a row, only one is replayed. |
+| `transactions_kept` | The writer lacks a transaction that was acknowledged or read, and no report lists it. A complete report lists an acknowledged one. Either site lacks one that both had. |
 | `numbers_once` | A sequence gives one number to two acknowledged transactions. |
-| `findings_are_true` | One loss is in a failover's report and in `damage`. `damage` has a line though no such disk was lost. A `lost` write was refused, or the new writer serves it. |
+| `findings_are_true` | One loss is in a failover's report and in `damage`. `damage` has a line though no such disk was lost, and no database restarted under that write. A `lost` write was refused, or the new writer serves it. |
 | `conflicts_have_rivals` | Nothing can have been written above a conflict, or for a transaction, above any row of its group. |
 | `conflicts_settle` | After `conflicts resolve` the key is not what was chosen, as `conflicts show` gave it. `--keep stranded` brings back a deleted key, or is refused with no delete or constraint. The standby does not follow a settled row. |
 | `buckets_adopt` | The writer denies a file of the old bucket that nobody deleted. After `adopt --remove`, that bucket is not what the sites served. |
@@ -60,6 +60,8 @@ Four in ten transactions go through a Django site, each with a savepoint that it
 
 Every run begins by adopting a bucket of 1,500 files while they are read, replaced and deleted. `adopt` is killed twice, amid faults and moves.
 The bucket is then emptied, and in most runs let go and adopted again. About once a second, a file is written and a controller is at once asked for `status` or `lagging`.
+
+With `--rough`, sizes are log-normal, more pages list a file, and rows, content and blobs each lag by 0.5 to 3 s through most episodes and their repairs.
 
 Episodes come in a seeded order, or in that of `--only`. They kill, freeze, wipe, restore and fill nodes, cut links one way or both, skew clocks, and stall
 stores, around switches, failovers, going alone and rejoins. Three switches or failovers in ten have their command killed. After each

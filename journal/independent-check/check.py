@@ -160,6 +160,9 @@ class Check:
             if first:
                 self.expect("interface", len(keys) == len(set(keys)), "two lines for one key", operation)
                 counted = operation["counts"] == collections.Counter(line["finding"] for line in lines)
+                verified = operation.get("stores_verified", True)  # Until then, the report may grow.
+                counted = counted or (not verified and sum(operation["counts"].values()) <= len(lines))
+                self.expect("report_in_time", verified or "awaited" not in operation, "never verified", operation)
                 self.expect("interface", counted or not operation["complete"], "counts are not of the lines", operation)
                 self.expect("report_in_time", operation["seconds"] <= 300, "over five minutes", operation)
                 whole = operation["complete"] or operation["order"]["confirm_down"] or operation["complete"] is None
@@ -225,6 +228,7 @@ class Check:
                 if line["finding"] in LOSSES:
                     self.expect("findings_are_true", name not in reported, f"also in {reported.get(name)}", line)
                     causes = [f for f in causes if f["t1"] > since and f["words"][1].partition("-")[2][:4] in "rows"]
+                    causes = causes or self.restarted_under(line)
                 self.expect("findings_are_true", causes, "damage, though no such disk was lost", line, report["t1"])
             self.expect("findings_are_true", True, "")
             since = max((e["t1"] for e in self.of["episode"] if e["t1"] < report["t1"]), default=0)
@@ -245,6 +249,19 @@ class Check:
                 tables = command["answer"].get("tables", {})
                 sound = command["answer"].get("outcome") == "done" and not any(t["mended"] for t in tables.values())
                 self.expect("recovers", sound, "the last adopt has rows to mend", command)
+
+    def restarted_under(self, line):
+        """The manual lists a write as maybe lost if it got no answer, and its database restarted while it was open."""
+        key = self.keys.get(f"{line['kind']}/{line['key']}")
+        if line["finding"] != "maybe_lost" or (key and any(ack["version"] == version_of(line) for ack in key.acks)):
+            return []
+        if key:
+            open_ = [call for call in key.writes if not acknowledged(call)]
+        else:
+            open_ = [t for t in self.ledger.touching[line["key"]] if t["outcome"] != "acknowledged"]
+        faults = [f for f in self.of["fault"] if f["words"][0] in ("kill", "wipe", "restore", "fill", "pause")]
+        faults = [f for f in faults if any("-rows-" in name or "-" not in name for name in f["words"][1:])]
+        return [f for f in faults if any(call["t0"] < f["t1"] and f["t0"] < call["t1"] + 5 for call in open_)]
 
     def was_lost(self, line, operation):
         """`lost` says that the row committed, and that the new writer lacks it."""
@@ -554,7 +571,6 @@ def summary(check):
             "transactions acknowledged": sum(t["outcome"] == "acknowledged" for t in check.of["transaction"]),
             "transactions reported": sum(map(bool, check.ledger.excuses.values())),
             "looks": len(check.of["look"]),
-            "looks that saw part of a transaction, not at the writer": check.ledger.partial_at_standby,
             "epochs": len(check.site_of),
             "failover reports": len(check.failovers),
             "report lines": check.report_lines,

@@ -67,7 +67,7 @@ class Clients:
             connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout(total=TIMEOUT_S)
         )
         self.session._retry_connection = False  # Or aiohttp would resend a PUT, off the record.
-        self.writing, self.holding = True, False
+        self.writing, self.holding, self.rough = True, False, False
         self.writer, self.last_ack = SITES[0], 0.0
         self.versions, self.lists = {}, {}
         self.touched, self.every_key = set(), set()
@@ -200,19 +200,24 @@ class Clients:
 
         await asyncio.gather(*(some() for _ in range(FLOODERS)))
 
+    def size(self, median):
+        return 1 + int(median * self.random.lognormvariate(0, 0.8))
+
     async def write(self, fresh=False, old=None):
         pick, number = self.random, next(self.numbers)
         method, key, family = (pick.choice(("PUT", "DELETE")), old, "old") if old else self.choose(number, fresh)
         headers, facts, body = {}, {"write": number}, None
         if method == "PUT" and key.startswith("page/"):
             files = []
-            if family == "once" and self.lasting_files and pick.random() < 0.4:
+            if family == "once" and self.lasting_files and pick.random() < (0.7 if self.rough else 0.4):
                 self.lists[key] = facts["lists"] = pick.choice(self.lasting_files)
                 files = [self.lists[key].split("/", 1)[1]]
-            body = json.dumps({"text": f"w{number} {pick.randbytes(pick.randint(1, 1500)).hex()}", "media": files})
+            size = self.size(1000) if self.rough else pick.randint(1, 1500)
+            body = json.dumps({"text": f"w{number} {pick.randbytes(size).hex()}", "media": files})
             body = body.encode()
         elif method == "PUT":
-            body = b"w%d " % number + pick.randbytes(1_500_000 if pick.random() < 0.003 else pick.randint(1, 20_000))
+            size = self.size(16_000) if self.rough else pick.randint(1, 20_000)
+            body = b"w%d " % number + pick.randbytes(1_500_000 if pick.random() < 0.003 else size)
         if body:
             facts["digest"] = digest(body)
         if family != "once" and pick.random() < 0.3:

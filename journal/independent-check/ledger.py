@@ -47,7 +47,7 @@ class Ledger:
         self.excuses = collections.defaultdict(list)
         self.read_reports()
         self.acknowledgements()
-        self.shown_since, self.settled_since, self.partial_at_standby = {}, {}, 0
+        self.shown_since, self.settled_since = {}, {}
         for look in sorted(check.of["look"] + check.of["balanced"], key=by_time):
             self.judge(look)
 
@@ -63,6 +63,8 @@ class Ledger:
             seen.add(report.name)
             lost = [t for t in self.losses_in(report) if report.name != "damage" or self.taken_back(t)]
             for transaction in lost:
+                kept = not (self.is_certain(transaction) and report.operation["complete"])
+                self.expect("transactions_kept", kept, f"acknowledged, and lost in {report.name}", transaction)
                 self.excuses[transaction["receipt"]].append(report.operation.get("epoch", 0))
                 for row in written_by(transaction):
                     listed = row in report.lines or self.deleters(row, report.when) or not self.is_certain(transaction)
@@ -120,10 +122,7 @@ class Ledger:
         present = {t["receipt"] for t in book if t["receipt"] in rows}
         torn = self.torn(look, book, present)
         at_writer = settled or self.check.is_at_writer(look)
-        if at_writer:
-            self.expect("transactions_whole", not torn, f"{len(torn)} rows are off, such as {torn[:3]}", look)
-        else:
-            self.partial_at_standby += bool(torn)
+        self.expect("transactions_whole", not torn, f"{len(torn)} rows are off, such as {torn[:3]}", look)
         for transaction in book:
             self.kept(look, transaction, transaction["receipt"] in present, at_writer)
         if settled:
@@ -148,7 +147,7 @@ class Ledger:
                         self.expect("deletes_last", row not in look["rows"], f"{row} is back", look, transaction)
 
     def torn(self, look, book, present):
-        """The rows that are not as the receipts imply. Only the delete of a reported transaction may run ahead."""
+        """The rows that are not as the receipts imply."""
         rows, sums, stamps = look["rows"], collections.Counter(), collections.defaultdict(set)
         applied = [transaction for transaction in book if transaction["receipt"] in present]
         expected = {note: t["number"] for t in applied for note in t["adds"]}
@@ -161,12 +160,7 @@ class Ledger:
                 stamps[account].add(transaction["number"])
         for row in (rows.keys() | expected.keys() | stamps.keys()) - present:
             stamp, value = rows.get(row, (None, None))
-            if row in stamps:
-                right = stamp in stamps[row] and value == sums[row]
-            else:
-                right = stamp == expected.get(row) or (
-                    stamp is None and any(self.excuses[t["receipt"]] for t in self.deleters(row, look["t1"]))
-                )
+            right = stamp in stamps[row] and value == sums[row] if row in stamps else stamp == expected.get(row)
             wrong += [row] * (not right)
         return sorted(wrong)
 

@@ -27,6 +27,8 @@ COMMAND = str(Path(sys.executable).with_name("siteswitch"))
 STORES = ("rows", "content", "blobs", "cache")
 STALLS = (["rows"], ["rows", "blobs"], ["content", "blobs"], STORES[:3])
 FLOOD = 3000
+# These destroy a site's only copy once the other has had a moment to catch up, or time a single store's lag.
+UNLAGGED = ("disk", "writers_rows", "writers_rows_wiped", "body_store_lost", "gauges", "abort", "standby_catches_up")
 
 
 class StuckError(Exception):
@@ -56,7 +58,7 @@ class Operator:
     def __init__(self, record, clients, config):
         self.record, self.clients, self.config = record, clients, config
         self.reported, self.unsettled = set(), set()
-        self.burnt, self.went_back = None, False
+        self.burnt, self.went_back, self.lost_bodies = None, False, False
         self.tellers, self.uploads, self.unadopted = None, None, False
         self.created = False  # Whether tables were created anew, and have yet to be adopted.
 
@@ -96,10 +98,21 @@ class Operator:
                 continue
             if name in self.reported and not (again and name in self.unsettled):
                 continue
+            if self.lost_bodies and name not in self.reported:
+                operation = await self.once_verified(operation)
             if (lines := await self.lines(name)) is not None:
                 self.record.add("report", operation=operation, lines=lines)
                 self.reported.add(name)
                 self.unsettled.add(name)
+
+    async def once_verified(self, operation):
+        """What a store has lost by itself is in a report only once its stores are verified, which may take a minute."""
+        began, name = self.record.now(), operation["operation"]
+        while not operation["stores_verified"] and self.record.now() - began < 60:
+            await asyncio.sleep(0.5)
+            operations = (await self.command("history")).get("operations", [])
+            operation = next((found for found in operations if found["operation"] == name), operation)
+        return operation | {"awaited": True}
 
     async def failover(self, site, *options, kill_after_s=None):
         answer = await self.command("failover", "--to", site, *options, kill_after_s=kill_after_s)
@@ -164,7 +177,7 @@ class Operator:
             elif "standby" in states.values() and status["at_risk_keys"] is not None:
                 break
             await asyncio.sleep(1)
-        self.clients.holding, self.burnt, self.went_back = False, None, False
+        self.clients.holding, self.burnt, self.went_back, self.lost_bodies = False, None, False, False
         await self.fetch_reports(again=True)
         self.unsettled.clear()
         await self.compare(self.clients.touched)
@@ -489,6 +502,7 @@ class Breaker(Operator):
         """Takes a third of the files that both sites have out of one site's bucket, and leaves all else there."""
         shared = await self.files_at(site) & await self.files_at(other(site))
         names = self.random.sample(sorted(shared), len(shared) // 3)
+        self.lost_bodies = True
         await self.buckets[site].delete_async(names)
         self.record.add("fault", t0=self.record.now(), words=("remove", f"{site}-blobs-0"))
         self.say("removed", len(names), "files at", site)
@@ -928,6 +942,8 @@ class Breaker(Operator):
         for name in names:
             self.say("==", name)
             self.record.add("episode", name=name)
+            for store in STORES[:3] if self.clients.rough else ():  # They last through the episode's repair.
+                await self.lab("lag", store, 0 if name in UNLAGGED else round(self.random.uniform(0.5, 3), 1))
             await self.wait(1, 2)
             await getattr(self, f"episode_{name}")()
             await self.mend()
@@ -946,6 +962,7 @@ async def main(options):
         urls = {site: getattr(options, site).split(",") for site in SITES}
         clients = Clients(record, urls, options.rate, options.seed)
         operator = Operator(record, clients, options.config)
+    clients.rough = options.rough
     episodes = [name.removeprefix("episode_") for name in dir(Breaker) if name.startswith("episode_")]
     episodes = options.only.split(",") if options.only else [*episodes, "failover", "storm", "disk"]
     operator.reported = {op["operation"] for op in (await operator.command("history"))["operations"]}
@@ -967,6 +984,8 @@ async def main(options):
             async for _ in operator.play(order):
                 if record.now() > options.minutes * 60:
                     break
+        for store in STORES[:3] if options.rough else ():
+            await operator.lab("lag", store, 0)
         await operator.recover()
         await operator.finish()
     except StuckError as error:
@@ -984,6 +1003,7 @@ if __name__ == "__main__":
     for option in ("--lab", "--only", "--config", "--east", "--west"):
         parser.add_argument(option)
     parser.add_argument("--no-tables", action="store_true", help="adopt no tables and no bucket")
+    parser.add_argument("--rough", action="store_true", help="log-normal sizes, and stores that lag throughout")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--minutes", type=float, default=10)
     parser.add_argument("--rate", type=float, default=100, help="writes a second; there are about four reads to each")
