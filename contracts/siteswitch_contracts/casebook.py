@@ -41,7 +41,6 @@ async def test_findings_are_filtered_and_paged(casebook):
     assert await casebook.findings(states=["removed", "conflict"]) == [lines[1]]
     assert await casebook.findings(keys=[B, C]) == lines[2:]
     assert await casebook.findings(keys=[]) == []
-    assert await casebook.findings(search="%_") == [lines[2]]
     assert await casebook.findings(after=(A, "one"), limit=2) == lines[1:3]
     assert await casebook.counts("one") == {("lost", "open"): 2}
 

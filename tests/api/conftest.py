@@ -90,11 +90,11 @@ class ScriptedDesk:
         found = self.operations.get(operation or "f1")
         return found and (found, Counter((line.finding, line.state) for line in self.lines))
 
-    async def findings(self, operation, states=(), *, search="", after=None, limit=10_000):
+    async def findings(self, operation, states=(), *, after=None, limit=10_000):
         found = []
         start = bisect.bisect(self.lines, after[0], key=lambda line: line.key) if after else 0
         for line in map(self.lines.__getitem__, range(start, len(self.lines))):
-            if search in line.key[1] and (not states or line.state in states):
+            if not states or line.state in states:
                 found.append(line)
             if len(found) == limit:
                 break

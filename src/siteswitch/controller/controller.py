@@ -267,11 +267,10 @@ class Controller:
         operation: str | None,
         states: Sequence[FindingState] = (),
         *,
-        search: str = "",
         after: tuple[Key, str] | None = None,
         limit: int = 10_000,
     ) -> list[Finding]:
-        return await self._reports.findings(operation, states, search, after, limit)
+        return await self._reports.findings(operation, states, after, limit)
 
     async def conflict(self, key: Key, version: Version | None) -> conflicts.Sides:
         return await conflicts.show_conflict(self._site, key, version)

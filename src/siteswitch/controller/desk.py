@@ -40,7 +40,6 @@ class Desk(Protocol):
         operation: str | None,
         states: Sequence[FindingState] = (),
         *,
-        search: str = "",
         after: tuple[Key, str] | None = None,
         limit: int = 10_000,
     ) -> list[Finding]:

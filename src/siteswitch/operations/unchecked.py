@@ -40,12 +40,12 @@ class Reports:
         return dict(counts + Counter({("maybe_lost", "open"): len(unchecked)}))
 
     async def findings(
-        self, id_: str | None, states: Sequence[FindingState], search: str, after: tuple[Key, str] | None, limit: int
+        self, id_: str | None, states: Sequence[FindingState], after: tuple[Key, str] | None, limit: int
     ) -> list[Finding]:
         stored, unchecked = await self._sources(await self._site.stores.casebook.operation(id_) if id_ else None)
-        lines = await stored.findings(id_, states, search=search, after=after, limit=limit) if stored else []
+        lines = await stored.findings(id_, states, after=after, limit=limit) if stored else []
         start = bisect_right(unchecked, after, key=_place) if after else 0
-        wanted = (line for line in unchecked[start:] if search in line.key[1] and (not states or line.state in states))
+        wanted = (line for line in unchecked[start:] if not states or line.state in states)
         return list(itertools.islice(heapq.merge(lines, wanted, key=_place), limit))
 
     async def _sources(self, operation: Operation | None) -> tuple[Casebook | None, list[Finding]]:

@@ -346,11 +346,10 @@ class Casebook(Protocol):
         states: Sequence[FindingState] = (),
         *,
         keys: Sequence[Key] | None = None,
-        search: str = "",
         after: tuple[Key, str] | None = None,
         limit: int = 10_000,
     ) -> list[Finding]:
-        """In the order of (key, operation), starting behind `after`. `search` is part of a name."""
+        """In the order of (key, operation), starting behind `after`."""
 
     async def counts(self, operation: str | None = None) -> dict[tuple[str, FindingState], int]:
         """Lines by (finding, state). Quick at any size."""

@@ -153,7 +153,6 @@ class Casebooks:
         states: Sequence[FindingState] = (),
         *,
         keys: Sequence[Key] | None = None,
-        search: str = "",
         after: tuple[Key, str] | None = None,
         limit: int = 10_000,
     ) -> list[Finding]:
@@ -161,7 +160,7 @@ class Casebooks:
 
         async def read(cell: int) -> list[Finding]:
             book = await self._book(cell)
-            return await book.findings(operation, states, keys=by_cell[cell], search=search, after=after, limit=limit)
+            return await book.findings(operation, states, keys=by_cell[cell], after=after, limit=limit)
 
         lines = heapq.merge(*await together(map(read, by_cell)), key=lambda line: (line.key, line.operation))
         return list(itertools.islice(lines, limit))

@@ -65,7 +65,6 @@ class PostgresCasebook:
         states: Sequence[FindingState] = (),
         *,
         keys: Sequence[Key] | None = None,
-        search: str = "",
         after: tuple[Key, str] | None = None,
         limit: int = 10_000,
     ) -> list[Finding]:
@@ -82,8 +81,6 @@ class PostgresCasebook:
             where("state = ANY ({})", states)
         if keys is not None:
             where("key = ANY ({})", [from_key(key) for key in keys])
-        if search:
-            where(r"position({} IN substr(key, position('\x00'::bytea IN key) + 1)) > 0", search.encode())
         if after:
             where("key >= {0} AND (key > {0} OR operation > {1})", from_key(after[0]), after[1].encode())
         sql = f"SELECT packed FROM findings WHERE {' AND '.join(clauses)} ORDER BY key, operation LIMIT $1"

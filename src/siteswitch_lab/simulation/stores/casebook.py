@@ -56,7 +56,6 @@ class MemoryCasebook:
         states: Sequence[FindingState] = (),
         *,
         keys: Sequence[Key] | None = None,
-        search: str = "",
         after: tuple[Key, str] | None = None,
         limit: int = 10_000,
     ) -> list[Finding]:
@@ -66,7 +65,6 @@ class MemoryCasebook:
             if operation in (None, finding.operation)
             and (not states or finding.state in states)
             and (keys is None or finding.key in keys)
-            and search in finding.key[1]
             and (after is None or line > after)
         )
         return list(itertools.islice(matching, limit))
