@@ -363,6 +363,8 @@ async def test_money_is_conserved_through_a_switch_and_a_killed_site_under_load(
 
 async def test_what_a_site_wrote_alone_is_kept_as_conflicts(app):
     await caught_up(app)
+    if app.writer != "east":  # Of two sites that were each told to go on unseen, west draws the higher epoch.
+        app.switch()
     lone, other = app.writer, app.standby
     app.lab.kill(other, "witness")
     confirm = "--confirm-down", other, "--confirm-down", "witness"
