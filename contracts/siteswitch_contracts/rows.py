@@ -326,6 +326,13 @@ async def test_retiring_removes_what_is_deleted_or_superseded_and_no_more(rows):
     assert body_of(B, 6) in await rows.garbage("content", 10)
 
 
+async def test_a_key_s_last_delete_outlasts_a_later_one_that_is_undone(rows):
+    await rows.copy_in([tombstone(A, 1), revision(A, 2), revision(A, 3), tombstone(A, 4)])
+    await rows.retire(v(3), v(3), keep=1, limit=100)
+    await rows.strand([Loss(Intent(A, v(4), deleted=True), certain=False)])
+    assert await head(rows, A) == Head(A, v(3), False, v(1), BODY, ())
+
+
 async def test_a_revision_that_arrives_late_under_a_tombstone_is_retired_too(rows):
     await rows.copy_in([tombstone(A, 2)])
     await rows.retire(v(9), v(9), keep=3, limit=100)

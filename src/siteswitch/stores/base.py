@@ -192,6 +192,7 @@ class Rows(Protocol):
 
         A revision goes if it is below a tombstone that is at most `deleted_through`, or if its key has `keep` higher
         revisions that are at most `superseded_through`. The cost follows the recent writes, not the number of keys.
+        Its newest tombstone stays, and so does its newest that is at most `deleted_through`.
         The `spared` keys keep their superseded revisions, until a later call that does not name them.
         It also forgets requests and `settle`'s refusals that are over two hours old.
         """

@@ -163,6 +163,3 @@ def offences(world: World) -> Iterator[str]:
             yield f"the sites differ in {key[1]}"
     if not excused and (conflict := next((finding for finding in findings if finding.stranded), None)):
         yield f"{conflict.key[1]} {show(conflict.version)} became a conflict"
-    for keeper, disk in world.disks.items():
-        if entry := next((entry for entry in disk.entries(0) if entry.pieces), None):
-            yield f"{keeper} still holds values in entry {show(entry.version)}"

@@ -56,6 +56,9 @@ async def _insist(operator: Operator, order: Callable[[], cases.AnyOrder], good:
 
 def _untidy(world: World) -> Iterator[str]:
     sites = world.storage.sites
+    for keeper, disk in world.disks.items():
+        if entry := next((entry for entry in disk.entries(0) if entry.pieces), None):
+            yield f"{keeper} still holds a transaction's values in entry {show(entry.version)}"
     for key in KEYS:
         heads = [site.shard(key).head(key) for site in sites.values()]
         if heads[0] != heads[1]:

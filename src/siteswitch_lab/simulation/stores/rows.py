@@ -260,7 +260,7 @@ class MemoryRows:
         for key in tables.versions:
             higher, last_delete, buried = 0, 0, False
             for revision in self._history(key):
-                stays = revision.deleted and not last_delete
+                stays = revision.deleted and (not last_delete or (not buried and revision.version <= deleted_through))
                 if retired < limit and not stays and (buried or higher >= keep):
                     self._drop(revision)
                     self._discard_body(key, revision.version, revision.body, again=buried)

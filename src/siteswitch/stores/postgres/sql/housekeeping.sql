@@ -33,12 +33,14 @@ BEGIN
     RETURN to_timestamp(steady / 1000.0);
 END $$;
 
--- A key's newest tombstone stays for good, so that a copy of the key's revisions carries its last delete.
+-- A key's newest tombstone stays for good, so that a copy of the key's revisions carries its last delete. So does
+-- its newest settled one, since a failover may yet undo a later one with its transaction.
 CREATE FUNCTION retire(deleted_through bigint, superseded_through bigint, keep integer, most integer, spared bytea[])
 RETURNS integer LANGUAGE plpgsql AS $$
 DECLARE
     due record;
     newest_delete bigint;
+    settled_delete bigint;
     cut bigint;
     gone record;
     removed integer := 0;
@@ -57,19 +59,19 @@ BEGIN
              ORDER BY version LIMIT 1000 + 2 * most)) queued
         GROUP BY key ORDER BY bool_or(for_delete) DESC, min(version)
     LOOP
-        SELECT last_delete, greatest(
-            CASE WHEN last_delete <= deleted_through THEN last_delete ELSE
-                (SELECT max(version) FROM history WHERE key = due.key AND version <= deleted_through AND deleted)
-            END,
+        SELECT last_delete, CASE WHEN last_delete <= deleted_through THEN last_delete ELSE coalesce(
+            (SELECT max(version) FROM history WHERE key = due.key AND version <= deleted_through AND deleted), 0) END
+        INTO newest_delete, settled_delete FROM heads WHERE key = due.key;
+        cut := greatest(settled_delete,
             (SELECT version FROM history WHERE key = due.key AND version <= superseded_through
                AND due.key <> ALL (spared)
-             ORDER BY version DESC OFFSET keep - 1 LIMIT 1))
-        INTO newest_delete, cut FROM heads WHERE key = due.key;
+             ORDER BY version DESC OFFSET keep - 1 LIMIT 1));
 
         IF cut > 0 THEN
             FOR gone IN
                 DELETE FROM revisions WHERE ctid = ANY (ARRAY(
-                    SELECT place FROM history WHERE key = due.key AND version < cut AND version <> newest_delete
+                    SELECT place FROM history
+                    WHERE key = due.key AND version < cut AND version NOT IN (newest_delete, settled_delete)
                     ORDER BY version LIMIT most - removed))
                 RETURNING version, (version, key, store)::body_name AS body
             LOOP
