@@ -1,13 +1,16 @@
 """What a report must and must not list when failovers follow each other, or meet resends and stalled caches."""
 
 import asyncio
+from dataclasses import replace
 from functools import partial
 from unittest.mock import patch
 
 import pytest
 
+from siteswitch.guard.admission import Admission
 from siteswitch.operations import failover as failing_over
 from siteswitch.protocol.cases import Audit, Failover, Reconcile, Rejoin
+from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.versions import show
 from siteswitch.replication.rows import settle_absent_rows
 from siteswitch.stores.base import StoreError
@@ -215,3 +218,31 @@ async def rehearse_on_the_operators_word(down, world, clients, faults, operator)
 @pytest.mark.parametrize("down", [("east",), ("east", "witness")])
 def test_a_dry_run_says_whether_the_report_would_be_incomplete(down):
     assert run_script(partial(rehearse_on_the_operators_word, down), Layout()).offences == []
+
+
+async def fail_over_twice_past_a_conditional_delete(world, clients, faults, operator):
+    east = world.storage.sites["east"]
+    first = await clients.write(clients.new_put(PAGE), "east")
+    await asyncio.sleep(2)
+    with faults.lagging("rows", 30), patch.object(Admission, "settle"):
+        with faults.hung(east.servers["content"]):
+            writing = asyncio.create_task(clients.write(clients.new_put(PAGE), "east"))
+            await asyncio.sleep(0.2)
+            delete = replace(clients.new_put(PAGE), deleted=True, condition=Condition(one_of=(first.version,)))
+            with patch.object(east.rows[0], "commit", side_effect=StoreError("no answer")):
+                assert (await clients.write(delete, "east")).outcome == "unknown"
+        put = await writing
+        assert put.outcome == "acknowledged"
+        with faults.isolated("east"):
+            assert (await operator.order(Failover("west"))).counts == {"maybe_lost": 1}
+            world.kill("west-controller-0")  # So east never hears of that report.
+    assert (await clients.write(clients.new_put(PAGE), "west")).outcome == "acknowledged"
+    await asyncio.sleep(2)
+    await operator.order(Failover("east"))
+    world.start("west-controller-0")
+    await operator.order(Rejoin("west"))
+    assert {f.state for f in east.findings() if f.version == put.version} == {"conflict"}
+
+
+def test_a_delete_that_a_failover_applied_does_not_make_a_put_that_it_never_expected_moot():
+    assert run_script(fail_over_twice_past_a_conditional_delete, Layout()).offences == []

@@ -34,8 +34,10 @@ async def _is_moot(site: Site, window: Window, loss: Loss, held: Version) -> boo
     """A later write of its own epoch arrived. One of a later epoch may have been made in ignorance of it."""
     key, lost = loss.intent.key, loss.intent.version
     later = [held] if held > lost else []
-    if later and epoch_of(held) != epoch_of(lost):
-        later = [revision.version for revision in await site.stores.shard(key).history(key) if revision.version > lost]
+    if later and (epoch_of(held) != epoch_of(lost) or key not in window.written):
+        # A conditional delete may have been applied by a failover, and its tombstone does not say what it expected.
+        history = await site.stores.shard(key).history(key)
+        later = [r.version for r in history if r.version > lost and not (r.deleted and r.conditional)]
     if key in window.beneath:
         gone = {other.intent.version for other in window.lost[key]}
         later += [_replaces_below(intent) for intent in window.beneath[key] if intent.version not in gone]
