@@ -89,6 +89,7 @@ class Judge:
         """One process's looks. A transaction is present if its receipt is."""
         rows, live, present, wrong, loose, owed, told, extras = {}, {}, set(), set(), set(), set(), 0, False
         commands = [e for e in self.of["command"] if e["words"][0] == "adopt"]
+        commands = commands[:1] + [e for e in commands if "--observe" not in e["words"]]
         for look in looks:
             touched, came, went = set(look["changed"]), set(), set()
             for key, text in look["changed"].items():
@@ -184,7 +185,7 @@ class Judge:
     def operations(self):
         for event in self.of["command"]:
             self.require("commands", event["outcome"] in event["expect"], event, event["words"], event["reason"])
-            if event["words"][0] == "failover":
+            if event["words"][0] == "failover" and event["t0"] > self.adopted:
                 self.require("commands", event["answer"].get("complete"), event, "incomplete")
         for event in self.of["recovery"]:
             self.require("recovers", event["recovered"], event)

@@ -1,6 +1,6 @@
 """The operator and the faults: python run.py LAB RECORD [--gap-s S] [--minutes N] EPISODE...
 
-Give it a fresh lab. The first episode must be `adopt`. It writes everything down and judges nothing.
+Give it a fresh lab. `adopt` comes first, or after `lost_before_the_copy`. It judges nothing.
 """
 
 import argparse
@@ -216,6 +216,23 @@ class Operator:
                 began = now()
                 await self.bucket.delete_async(name)
                 self.record.add("old", t0=began, name=name, digest=None)
+
+    async def lost_before_the_copy(self):
+        """The manual's way out of a failover during the first copy: rejoin, and switch back."""
+        await self.command("adopt", "--observe")
+        await self.fault("stall", "rows")
+        await sleep(6)
+        self.note("moving")
+        await asyncio.gather(self.fault("cut", "east", "west"), self.fault("cut", "east", "witness"))
+        failover = await self.move("failover", expect=("needs_attention",))
+        await self.report("failover", failover["operation"])
+        for words in (["unstall", "rows"], ["heal"]):
+            await self.fault(*words)
+        await sleep(6)  # The new writer's readers fetch old files whose replacements were lost.
+        await self.command("rejoin", "--site", "east")
+        await self.report("rejoin", failover["operation"])
+        await self.move("switch")
+        await self.recover(["east"])
 
     async def adopt(self):
         await self.command("adopt", "--observe")
