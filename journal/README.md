@@ -91,6 +91,7 @@ To see why the system has its shape, read the first four.
 | --- | --- |
 | [checker](checker.md) | The promises are judged from what clients saw. |
 | [independent-check](independent-check.md) | A second checker, written without the source, covers the first one's blind spots. |
+| [independent-check-adoption](independent-check-adoption.md) | Adopted tables, buckets and schema changes, checked from the manual alone. |
 | [strict-checks](strict-checks.md) | The judge and the simulator excuse only what must stop a site, and what that then showed |
 | [loads](loads.md) | Loads with real sizes and lags, whose every answer is still checked |
 | [simulator](simulator.md) | The simulator replaces the event loop, and not the code. |
