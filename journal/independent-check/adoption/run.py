@@ -360,7 +360,7 @@ class Operator:
         else:
             await self.fault(how, old)
             self.signal(signal.SIGKILL if how == "kill" else signal.SIGSTOP, old)
-        failover = await self.move("failover")
+        failover = await self.move("failover", expect=("needs_attention",) if before else ("done",))
         await self.report("failover", failover["operation"])
         for store in ("rows", "blobs"):
             await self.fault("unstall", store)
