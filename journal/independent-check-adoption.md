@@ -62,3 +62,20 @@ A transaction is *present* in a look if its receipt is.
 
 **One rule was changed after it fired, because it was wrong.** In the first attempt `numbers_once` counted 9 numbers that refused transactions drew at the standby from a new table,
 between steps 2 and 3. That table was not adopted yet, so nothing was promised. Only those are excused.
+One expectation followed a change to the manual, before it could fire: a failover to a table that is too narrow now ends as `needs_attention`.
+
+## What it found
+
+**A failover in the middle of a widening lost acknowledged transfers for good.** The standby had put aside the rows that it would have rounded, and applied the rest.
+As the new writer it served 54 transactions in part, and took commits on the rows that it had put aside, from their old values. One balance went from -65.55 to -63.0732 at
+the old site, and then from -65.55 to -69.74 at the new. After `rejoin` every finding said `restored` and the sites were equal, but the balances summed to 5.0155.
+Only the invariant showed it by then. Such a writer now takes no commits until its table is changed.
+
+**The standby showed part of a transaction that had a row which did not fit.** It refused reads from then on, but one request had passed `expect_read` 0.2 s earlier.
+The whole transaction now waits, with all later ones.
+
+**The standby showed one row of a live transfer while step 3's `adopt` ran.** It was seen once. A changed table's rows now go through the journal.
+
+**After a failover during the first copy, `adopt` never finished.** A file had been fetched and then replaced, and the failover lost the replacement. `rejoin` put it back, but `adopt` then said of 11 such files
+that they had been written in the bucket too, which was false. So no switch was possible, and its advice would have put the old bytes over an acknowledged replacement.
+
