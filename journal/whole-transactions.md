@@ -89,6 +89,7 @@ On the same site `clearsessions` deleted 200,000 sessions in 17 s, and the stand
 - An independent check failed over between the two steps of widening a column. The new writer served the rows that it could not replace, took transfers on top of them, and the
   balances no longer added up. We had kept the old rule that a misfit holds nothing else up. Now its transaction and all later ones wait, and the site serves no tables meanwhile.
   Only the placing waits. Stopping the follower instead would hold up every delete of a page, and the failover itself.
+- A first key that was made while the other site was fenced never reached it. A failover back to that site could then read no values, and applied only the deletes (seeds 7001620 and 7001804). Transactions now wait until a fenced site has the key too, or has been given up on.
 - Only a key's newest tombstone was kept for good. When a failover undid that one, the old site had forgotten the delete before it (six seeds, such as 7000627). The rows were right, but the heads differed.
 - Rows that trade unique values were retried only 100 at a time, which left the others out of the standby's table for two seconds.
 - An undone row falls back on its earlier revision, and during a table's first copy it may have none. So rows of a table that is still being filled are put back, as the copies are.

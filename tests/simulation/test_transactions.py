@@ -5,13 +5,14 @@ import copy
 
 import pytest
 
+from siteswitch.auditor import auditor
 from siteswitch.guard import WrongSite, carrying
 from siteswitch.journal import chain
 from siteswitch.protocol.cases import Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Revision, Write
 from siteswitch.replication import follower
-from siteswitch.replication.transactions import apply_transactions
+from siteswitch.replication.transactions import apply_transactions, share_keys
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.application import KIND, transact, watch_tables
 from siteswitch_lab.simulation.layout import SITES, Layout
@@ -293,3 +294,22 @@ async def lose_the_writer_as_it_leaves_a_transaction_out(world, clients, faults,
 def test_a_transaction_that_a_restore_took_back_is_listed_once():
     """Seen in seed 54."""
     assert run_script(lose_the_writer_as_it_leaves_a_transaction_out, Layout()).offences == []
+
+
+def test_the_first_key_reaches_a_fenced_site_before_it_is_used(monkeypatch):
+    async def script(world, clients, faults, operator):
+        assert (await operator.order(Failover("west"))).outcome == "done"
+        moved.append(True)
+        await asyncio.sleep(5)
+        transaction = await transact(world, "west-web-0", ["row-0", "row-1"])
+        assert transaction.outcome == "acknowledged"
+        await operator.order(Failover("east"))
+        assert all(shows(world, "east", transaction))
+
+    async def only_after_the_move(site):
+        if moved:
+            await share_keys(site)
+
+    moved = []
+    monkeypatch.setattr(auditor, "share_keys", only_after_the_move)
+    run(script)

@@ -36,11 +36,17 @@ async def apply_transactions(site: Site, transactions: Sequence[Carried], above:
 
 
 async def share_keys(site: Site) -> None:
-    """Gives this site the other's sealing keys. The writer makes the first, which the standby has before it is used."""
+    """Gives this site the other's sealing keys. The writer makes the first, which the standby has before it is used.
+
+    That goes for a fenced site too, since a failover may choose it before it has rejoined.
+    """
     if not can_carry(site.stores):
         return
     own, theirs, state = carrying(site.stores), carrying(site.peer), site.journal.state
-    beside = state.sites[site.peer_name].standing in ("member", "rejoining")
+    standing = state.sites[site.peer_name].standing
+    if standing == "fenced" and await own.sealing_keys():
+        return
+    beside = standing != "abandoned"
     if not await own.sealing_keys(await theirs.sealing_keys() if beside else ()) and state.writer == site.name:
         key = sealing.new_key()
         await own.sealing_keys(await theirs.sealing_keys([key]) if beside else [key])
