@@ -140,6 +140,13 @@ def _lacking(world: World, rows: MemoryRows) -> Iterator[tuple[Revision, str]]:
                 yield revision, f"{revision.key[1]} {show(revision.version)} was acknowledged, and is not there"
 
 
+def _was_replaced(world: World, rows: MemoryRows, key: Key, version: Version) -> bool:
+    """By a later transaction of its own epoch that was kept. As with any key, such a loss needs no line."""
+    later = (r.version for one in world.transactions for r in one.revisions if r.key == key and r.version > version)
+    kept = (other for other in later if other in world.storage.committed and other not in rows.tables.losses)
+    return any(epoch_of(other) == epoch_of(version) for other in kept)
+
+
 def offences(world: World) -> Iterator[str]:
     """Once all has settled. Only a void range or a restored database can cost a transaction, and never unlisted."""
     state, sites = world.state(), world.storage.sites
@@ -151,7 +158,7 @@ def offences(world: World) -> Iterator[str]:
     for name, site in sites.items():
         rows = site.rows[0]
         for key, version, why in (*_broken(world, rows), *((r.key, r.version, w) for r, w in _lacking(world, rows))):
-            if version > listed.get(key, 0):
+            if version > listed.get(key, 0) and not (excused and _was_replaced(world, rows, key, version)):
                 yield f"at {name}, {why}"
         for transaction in world.transactions:
             if transaction.outcome == "refused" and any(
