@@ -6,7 +6,11 @@ from functools import partial
 import pytest
 
 from siteswitch.protocol.cases import Failover, Rejoin
+from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import key_hash
+from siteswitch.protocol.messages.recovery import Share
+from siteswitch.recovery.report.window import read_window
+from siteswitch.replication.tombstones import lose
 from siteswitch_lab.simulation.clients import FILES, PAGES, Change
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -151,3 +155,19 @@ async def delete_a_file_before_the_report_ends(world, clients, faults, operator)
 
 def test_a_late_report_does_not_miss_the_bytes_of_a_key_that_has_been_deleted_since():
     assert run_script(delete_a_file_before_the_report_ends, Layout(shards=SHARDS)).offences == []
+
+
+async def lose_a_new_write_before_the_report_ends(world, clients, faults, operator):
+    key, auditor = keys_of(0)[0], "west-auditor-0"
+    with faults.stopped("east"), faults.hung(database(world, 1)):
+        await operator.order(Failover("west"), 60)
+        replaced, _ = [await clients.write(clients.new_put(key), "west") for _ in range(2)]
+        site, failover = world.services[auditor]._site, world.state().failover
+        await world.ask(auditor, lose(site, [Loss(Intent(key, replaced.version), certain=False, moot=True)]), 10)
+        await asyncio.sleep(1)
+        reading = read_window(site, Share(0, SHARDS), failover, failover.since)
+        assert key not in (await world.ask(auditor, reading, 10)).lost
+
+
+def test_a_late_report_leaves_out_what_the_new_site_has_lost_of_its_own_writes():
+    assert run_script(lose_a_new_write_before_the_report_ends, Layout(shards=SHARDS)).offences == []

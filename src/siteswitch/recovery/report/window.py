@@ -76,7 +76,8 @@ async def read_window(site: Site, share: Share, failover: PendingFailover, since
             if intent.version < failover.opened and share.has(intent.key):
                 window.add_write(intent)
         for loss in batch.losses:
-            if share.has(loss.intent.key):
+            # One of this site's own later writes was lost by a restore, and is listed as damage.
+            if loss.intent.version < failover.opened and share.has(loss.intent.key):
                 window.add_loss(loss)
         if batch.state and batch.state.opened >= failover.opened:
             if not batch.state.failover or batch.state.failover.opened != failover.opened:
