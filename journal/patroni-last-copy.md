@@ -25,6 +25,13 @@ With three nodes, an empty one cannot know that a silent third has nothing bette
 
 ## What we got wrong
 
-- An idle primary that is killed has not diverged, and simply follows. The test freezes the replica and writes 50 MB first.
+- An idle primary that is killed has not diverged, and simply follows. The test first freezes the process that sends its log, and writes a little.
+- Our first test wrote 50 MB instead. On a whole lab, Patroni then refused to promote the synchronous replica, which lacked no commit, because of `maximum_lag_on_failover` (1 MB), and
+  the shard waited until the old primary came back. We left that setting, since it also keeps an old disk from being promoted.
 - A former primary may have fetched the new timeline's history before Patroni saw that it had diverged. PostgreSQL does not start with a later timeline that it has
   left behind, so the script removes that file. We reasoned this from PostgreSQL's rule, and did not run the test without it.
+
+## Result
+
+On a whole `ha` lab, in memory, the new primary was wiped as soon as the old one had unlinked its data. The site took writes again 4.5 s after the wiped node was started, served the
+five pages that we read, and then switched. That is one run.

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import os
+import signal
 
 import asyncpg
 import pytest
@@ -11,7 +13,7 @@ from siteswitch_lab.servers.patroni import Patroni
 pytestmark = pytest.mark.long
 
 
-async def query(lab, statement, **node):
+async def query(lab, statement):
     """At east's primary, as soon as there is one."""
     shard = lab.config().places["east"].rows[0]
     async with asyncio.timeout(90):
@@ -23,7 +25,7 @@ async def query(lab, statement, **node):
                 asyncpg.TargetServerAttributeNotMatched,
             ):
                 options = {"password": shard.password.reveal(), "target_session_attrs": "primary", "timeout": 2}
-                connection = await asyncpg.connect(shard.primary, **options, **node)
+                connection = await asyncpg.connect(shard.primary, **options)
                 try:
                     return await connection.fetchval(statement)
                 finally:
@@ -50,12 +52,10 @@ async def test_a_shard_outlives_the_loss_of_its_new_primary_while_the_old_one_is
     for moment in ("Removing data directory", "replica has been created"):
         old, new = names(lab)
         seen = lab.log(old).stat().st_size
-        lab.pause(new)  # So that the old primary dies with a log that the new one lacks.
-        [node] = lab.folder.plan.targets(old)
-        padding = "SELECT pg_logical_emit_message(false, 'padding', repeat('x', 50000000), true)"
-        await query(lab, padding, host=node.host, port=node.port())
+        # The old primary dies with a little log that the new one lacks. With over 1 MB, Patroni would promote nobody.
+        os.kill(await query(lab, "SELECT pid FROM pg_stat_replication"), signal.SIGSTOP)
+        await query(lab, "SELECT pg_logical_emit_message(false, 'unsent', 'unsent', true)")
         lab.kill(old)
-        lab.resume(new)
         lab.start(old)
         await until(lambda: moment.encode() in lab.log(old).read_bytes()[seen:])  # noqa: B023
         lab.wipe(new)
