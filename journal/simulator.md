@@ -164,3 +164,16 @@ Those seeds are held to fewer rules. As an experiment the other rules were appli
 The first detour for [a put with no fate](pulse.md) broke nothing in 40 seeds with the pulse switched off: the marks moved after its backup, and gave
 the restore away. With the auditors stopped first, 3 of 24 seeds caught it, and none of 100 with the pulse on. One of those 100 found something else.
 A switch had fenced and could not finish, and a failover to the same site waited 57 s for it to give up. The switch now yields within a second.
+
+## The first run under the strict rules
+
+Seeds 7,000,000 to 7,001,999 ran at `2161855`, in 552 s with 30 jobs, and 22 failed. The 200 seeds of the tests had shown none of these.
+
+| Seeds | What broke | Cause |
+| --- | --- | --- |
+| 14, such as 7000627 | The sites' heads differed in `last_delete`. | An older tombstone was collected beneath one that a failover then undid. |
+| 7001054 | An acknowledged put was dropped as never committed. | After two quick failovers, the report took its loss for superseded. |
+| 7001620, 7001804 | A transaction's deletes were kept without its puts. | A fenced site had never been given the first sealing key. |
+| 7001890 | A report listed a write of its own new epoch. | It was still open when that site's database was restored. |
+| 7001272, 7001327, 7001488 | A lost row had no line. | The rule was wrong: a kept transaction of the same epoch had replaced it. |
+| 7000854 | A keeper still held sealed values. | The rule looked before the standby had verified them. |
