@@ -141,10 +141,11 @@ def _lacking(world: World, rows: MemoryRows) -> Iterator[tuple[Revision, str]]:
 
 
 def _was_replaced(world: World, rows: MemoryRows, key: Key, version: Version) -> bool:
-    """By a later transaction of its own epoch that was kept. As with any key, such a loss needs no line."""
-    later = (r.version for one in world.transactions for r in one.revisions if r.key == key and r.version > version)
-    kept = (other for other in later if other in world.storage.committed and other not in rows.tables.losses)
-    return any(epoch_of(other) == epoch_of(version) for other in kept)
+    """By the next transaction that was kept, if that had seen it. One that began after the loss is a lost update."""
+    seen = {r.version: one.built_on[key] for one in world.transactions for r in one.revisions if r.key == key}
+    kept = (v for v in seen if v > version and v in world.storage.committed and v not in rows.tables.losses)
+    following = min(kept, default=0)
+    return bool(following) and epoch_of(following) == epoch_of(version) and seen[following] >= version
 
 
 def offences(world: World) -> Iterator[str]:
