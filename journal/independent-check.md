@@ -231,6 +231,8 @@ which were overloaded (load averages of 15 to 190), and the power cuts on seven 
 | `8fe30f5` | `ha`, until the checker's own request to empty the bucket timed out | 66,850 | 1 | 1 | **`conflicts_have_rivals` broke once.** The rest held. |
 | `8fe30f5` | `ha`, only the bucket and `schema_change` | 135,648 | 2 | 4 | **`conflicts_settle` broke 4 times.** The rest held. |
 | `8fe30f5` | `ha`, in memory, `--no-tables`, ten kinds of episode | 148,441 | 11 | 7 | Held; nine rules were not tested |
+| `2161855` | `small`, in memory, `--rough --no-tables` | 28,181 acknowledged writes | 9 | 3 | Held; eight rules were not tested |
+| `2161855` | `small`, in memory, `--rough`, until the checker itself failed | 192,149 | 4 | 4 | Held; five rules were not tested. `files_vanish_with_the_writer` listed the bucket of the site that it had just frozen, and timed out. That is not fixed. |
 
 The six from `4c7e013` to `166f128` shared a 32-core machine with other work, at load averages of 150 to 260. Their slowest report took 18 s. The one at `166f128` repeats the two kinds of episode in which
 `recovers` broke, with fewer other labs on the disk, and its rejoins took 36 s at most. Neither earlier `ha` run reached a switch with only
