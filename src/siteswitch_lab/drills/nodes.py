@@ -15,7 +15,6 @@ from siteswitch_lab.judge.workload import key_at
 from siteswitch_lab.link.conditions import COPIED_STORES
 from siteswitch_lab.plan import SITE_ROLES
 from siteswitch_lab.servers import server_for
-from siteswitch_lab.servers.garage import Garage
 from siteswitch_lab.servers.patroni import Patroni
 
 DOWN_SECONDS = 3
@@ -45,11 +44,6 @@ def _go_without(trial: Trial, name: str, fault: str, cure: str) -> None:
     time.sleep(DOWN_SECONDS)
     expect_writes(trial, f"without {name}")
     trial.fault(cure, name)
-    if fault == "wipe" or cure == "restore":
-        # Or the next node would take the last copies with it, as in `hasty_wipes`.
-        for node in trial.lab.nodes(role="blobs"):
-            if node.name == name:
-                Garage(trial.lab.folder, node).refill()
 
 
 def killed_nodes(trial: Trial) -> None:

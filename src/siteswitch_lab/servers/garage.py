@@ -1,10 +1,8 @@
 """Garage: one separate cluster in each site, with a copy of each object on up to three nodes."""
 
 import hashlib
-import re
 import sqlite3
 import sys
-import time
 from contextlib import closing
 from pathlib import Path
 from typing import Any
@@ -140,30 +138,6 @@ class Garage(ClusterMember):
     def _set_workers(self) -> bool:
         settings = ({"variable": variable, "value": value} for variable, value in _FREEING.items())
         return all(self._admin("SetWorkerVariable?node=self", setting)["success"] for setting in settings)
-
-    def refill(self) -> None:
-        """Copy back what this node has lost, which Garage by itself begins only within ten minutes."""
-
-        def has_tables() -> bool:
-            theirs = [Garage(self.folder, peer)._table_sizes() for peer in self._members if peer != self.node]
-            if all(size >= sizes[table] for table, size in self._table_sizes().items() for sizes in theirs):
-                return True
-            self._admin("LaunchRepairOperation?node=*", {"repairType": "tables"})
-            time.sleep(1)
-            return False
-
-        self.wait("to have its peers' tables", has_tables)
-        time.sleep(3 * _RPC_TIMEOUT_MS / 1000)  # It asks for a block two timeouts after hearing of it.
-        self.wait("to have its peers' blocks", lambda: self._is_idle("resync"))
-
-    def _is_idle(self, job: str) -> bool:
-        [workers] = self._admin("ListWorkers?node=self", {})["success"].values()
-        return all(worker["state"] == "idle" for worker in workers if job in worker["name"])
-
-    def _table_sizes(self) -> dict[str, int]:
-        [statistics] = self._admin("GetNodeStatistics?node=self")["success"].values()
-        found = re.findall(r"^ +(object|version|block_ref) +(\d+)", statistics["freeform"], re.MULTILINE)
-        return {table: int(size) for table, size in found}
 
     def provision(self) -> None:
         if self.node == self._members[0]:
