@@ -78,6 +78,7 @@ The whole transaction now waits, with all later ones.
 
 **After a failover during the first copy, `adopt` never finished.** A file had been fetched and then replaced, and the failover lost the replacement. `rejoin` put it back, but `adopt` then said of 11 such files
 that they had been written in the bucket too, which was false. So no switch was possible, and its advice would have put the old bytes over an acknowledged replacement.
+`9dd75d9` fixed it, and the episode then held on `ha`.
 
 ## Every attempt
 
@@ -90,9 +91,11 @@ and the last two of them had no Cassandra. Each lists its episodes, less `settle
 | `599f5d4` | `small` | `adopt`, `clients_fail`, `half_widened`, `frozen`, `killed` | 11,542 | 2,280, 369, 9 | **`acknowledged_kept`, `whole`, `possible_state` and `invariants` broke:** the first three faults. |
 | `e62a39e` | `small` | `lost_before_the_copy`, `adopt`, `widen` twice, `nodes_fail` | 13,337 | 2,637, 508, 4 | **`commands` and `recovers` broke:** the fourth. It ran out of time. |
 | `9dd75d9` | `ha` | `adopt`, `nodes_fail`, `clients_fail`, `primary_fails`, `switch`, `widen`, `columns`, `killed`, `half_widened` | 40,838 | 7,046, 4,337, 36 | All 20 rules were tested, and held. |
+| `b958d74` | `ha` | `lost_before_the_copy`, `adopt`, `widen`, `frozen`, `cut`, `primary_hangs` | 23,644 | 4,697, 1,062, 18 | All 20 rules were tested, and held. |
 
 ## What it does not cover
 
+- `standby_primary_fails` has never been run.
 - Django's backend, cache and storage; `adopt --remove`; rebuilt, wiped or restored databases; a site that writes alone; `--give-up-on`; a lab with no witness.
 - A failover between the steps of adding or renaming a column, disabled triggers, and transactions of over 2,500 rows.
 - Whether a file's conflict is a true one, and whether an undone transaction that nobody read is listed.
