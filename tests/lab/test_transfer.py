@@ -3,6 +3,7 @@
 import asyncio
 import os
 import time
+from functools import partial
 from urllib.request import Request, urlopen
 
 import pytest
@@ -17,6 +18,7 @@ from siteswitch.site.wiring import open_site
 from siteswitch.stores.object_names import object_of
 from siteswitch_lab.drills.backdoor import Backdoor
 from siteswitch_lab.lab import Lab
+from siteswitch_lab.waiting import wait_for
 
 versions = iter(range(1 << 50, 1 << 51))  # Far ahead of the journal, so that nothing sweeps them.
 
@@ -53,9 +55,17 @@ async def test_each_shard_keeps_its_files_in_its_own_bucket(lab, sites):
     for number in range(10):
         urlopen(Request(f"{lab.urls('east')[0]}/media/New-{number}", b"bytes", method="PUT")).close()
     assert (await asyncio.to_thread(lab.run, "switch", "--to", "west"))[0] == 0
-    for site in sites:
+
+    def listed(site):
+        """Once the sweeper has removed the bodies of the switch's trial writes."""
         buckets = [Backdoor(lab.info(), site.name).bucket(shard).list().collect() for shard in (0, 1)]
         keys = [[found[0] for entry in bucket if (found := object_of(entry["path"]))] for bucket in buckets]
+        return not any(key[1].startswith("siteswitch-trial-") for part in keys for key in part) and keys
+
+    for site in sites:
+        keys = await asyncio.to_thread(
+            wait_for, lab.folder, "the trial's bodies to go", partial(listed, site), seconds=30
+        )
         keys = [[key for key in part if key[1] != "planted"] for part in keys]
         assert [{site.stores.shard_index(key) for key in part} for part in keys] == [{0}, {1}]
         assert sum(map(len, keys)) == 30
