@@ -23,7 +23,7 @@ test: $(INSTALLED) ## Run the tests; TESTS=PATH picks some, WORKERS=N sets how m
 
 # Many drills start an `ha` lab, which takes three times as much as the others.
 drills: $(INSTALLED) ## Run the long fault drills, which `make test` leaves out
-	$(BIN)/pytest -n $$(( ($(WORKERS) + 2) / 3 )) -m long tests/drills tests/stores tests/guard
+	$(BIN)/pytest -n $$(( ($(WORKERS) + 2) / 3 )) -m long
 
 lint: $(INSTALLED) ## Check style, types and the rules on imports
 	$(BIN)/ruff check

@@ -16,15 +16,19 @@ To see why the system has its shape, read the first four.
 | [checksums](checksums.md) | A keeper checks all that it reads, and mends a damaged file from one peer. |
 | [cell-by-cell](cell-by-cell.md) | Each cell is promoted, reported on and repaired by itself, and a failover answers in time whatever hangs. |
 | [read-leases](read-leases.md) | Deletes travel with the read leases, so none waits for a lagging store. |
+| [certain-deaths](certain-deaths.md) | A killed guard's lease and a killed primary's key are given up at once, and never on silence. |
 | [losses](losses.md) | A failover writes its losses into the journal, and `rejoin` does not compare the sites. |
 | [store-states](store-states.md) | Each store of each shard has one state and an incarnation, and a restarted database's word proves no refusal. |
 | [pulse](pulse.md) | Replaced by store states: the scribe wrote to each database ten times a second, to notice one that had gone backwards. |
 | [trade-offs](trade-offs.md) | The handoff and Cassandra's own replication stay, each measured against its alternative. |
 | [the-drain](the-drain.md) | Who copies the last files in a switch, and when to fence |
 | [when-to-fence](when-to-fence.md) | A switch predicts its pause from what is left, and accepts a longer one only as its timeout nears. |
+| [holding-writes](holding-writes.md) | A switch makes a backlog shrink by holding back the largest writes, and not by making them wait for both sites. |
+| [forty-shards](forty-shards.md) | The auditors drain their own cells, and the fence sends the last writers on, so the pause does not grow with the shards. |
 | [going-alone](going-alone.md) | When one site may write with no other place, and what it must then keep |
 | [long-outage](long-outage.md) | What is kept while a site is away, and what happens when the disk fills |
 | [rolling-restart](rolling-restart.md) | How a scribe stops without failing a write |
+| [living-with-it](living-with-it.md) | Missing files in an admin, migrations at the standby, `pg_dump`, and what a report says of each write |
 | [status](status.md) | `status` asks two places, so that its zero is true. |
 | [readiness](readiness.md) | One verdict on a site, who looks for it, and how a move tries its new site |
 | [wire](wire.md) | The nodes speak a small protocol of their own, not gRPC. |
@@ -69,16 +73,19 @@ To see why the system has its shape, read the first four.
 | Page | What it decided |
 | --- | --- |
 | [held-pages](held-pages.md) | Web processes hold their cell's pages and check only versions, and what slow clients may tie up |
+| [notices](notices.md) | Held pages learn through the cache that a file which they list has gone |
+| [cheap-misses](cheap-misses.md) | Cold files, filling by rendering, and counting packets on small machines |
 | [first-working](first-working.md) | The version that later ones are measured against |
 | [figures](figures.md) | The runs behind the published figures, the failed ones, and earlier comparisons |
 | [first-switch](first-switch.md) | Why the first switches pause longest, and why warming the guards was dropped |
+| [bulk-repair](bulk-repair.md) | Missing bodies go back in bulk and cell by cell, and a failover decodes no write twice. One blob store is then the limit. |
 | [transfer](transfer.md) | Every copy takes one path, under a window in bytes, and only if the store's own stream will not bring it. |
 | [limiter](limiter.md) | One limiter for each store of each shard, and a download that breaks off proves nothing. |
 | [catching-up](catching-up.md) | How catching up, failing over and repairing were made quicker |
 | [repairing](repairing.md) | The auditors share reports and repairs, and a repair does not wait for the old site to catch up. |
 | [finding-lag](finding-lag.md) | `lagging` asks the store about each file, and a million files are loaded through LMDB. |
 | [promoting](promoting.md) | Where a failover with many lost rows spends its time, and what was removed or overlapped |
-| [write-cost](write-cost.md) | Where a steady write's CPU time goes, and why the cache client changed |
+| [write-cost](write-cost.md) | Where a steady write's CPU time goes, why the cache client changed, and why larger batches do not halve it |
 | [standby-reads](standby-reads.md) | A read at the standby waits for a body that is on its way. |
 | [write-gaps](write-gaps.md) | What one failed node costs the writers, and what shortened it |
 | [congestion](congestion.md) | Auditors back off from a slow store and keep their progress, and their lanes share one reader. |
@@ -94,10 +101,12 @@ To see why the system has its shape, read the first four.
 | [independent-check-adoption](independent-check-adoption.md) | Adopted tables, buckets and schema changes, checked from the manual alone. |
 | [strict-checks](strict-checks.md) | The judge and the simulator excuse only what must stop a site, and what that then showed |
 | [loads](loads.md) | Loads with real sizes and lags, whose every answer is still checked |
+| [drill-runs](drill-runs.md) | Every run of the long drills on the rewritten recovery, and the cause of each failure |
 | [simulator](simulator.md) | The simulator replaces the event loop, and not the code. |
 | [orders-found-by-seeds](orders-found-by-seeds.md), [repair-found-by-seeds](repair-found-by-seeds.md) | The simulator's finds in commands and in repairs, and the fix for each |
 | [model](model.md) | What the Spin models cover, and the holes that they found |
 | [customary-runbook](customary-runbook.md) | What makes the usual runbook a fair opponent |
+| [the-climb](the-climb.md) | How a run over all keys is checked and lagged, and what four cells on real machines showed |
 | [real-machines](real-machines.md) | What only separate machines and real power cuts showed |
 | [races](races.md) | The kinds of race that make a test fail now and then, and how to make them show |
 

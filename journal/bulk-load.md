@@ -40,6 +40,19 @@ loads, and pages on one machine, still go through the adapters. The price is the
 - The rows pass through a temporary table, since the checksum is the database's. Its `admit` trigger is not needed for a key's first revision.
 - Nothing was run at a cell's full size, where the indexes no longer fit in memory.
 
+On one-core machines a cell then took 350 to 470 s for its rows, and 260 to 470 s for Garage's index. For 660,000 rows, Python and the primary each need about 7 s, and they
+mostly took turns. Making the next batch in a thread, while the database stores the last, took two runs on a busy machine from 15.2 and 13.2 s to 10.9 and 9.3 s. Python's own time was
+lower in those runs too, so against the sum of both the gain is nearer 15%. Starting the query in a task and then making the batch gained nothing; the query had probably not left.
+Garage's index has a flat profile, of hashing, naming and encoding: 20.7 us a file, and 19.0 with the garbage collector off. Much less needs native code.
+
+## Machines that never come
+
+- A replica's machine makes its shard's rows. If it has not listened within 60 s, the primary's does. Doing both is harmless, since the load locks the tables and looks first.
+- Web machines made the uploads of small loads, so one that was missing held the load. The Garage machines, which it needs anyway, now do.
+- With one of three etcd members missing at the first start, Patroni never started. etcd gives its cluster's version as 3.0 until every member has run, and Patroni then calls an API that is gone.
+  The others now drop such a member after 60 s, and it is added again if it comes.
+- We feared that an empty machine in place of Garage's first node would make a second bucket. In ten replacements it never did.
+
 ## Root
 
 PostgreSQL refuses to run as root, and root's cache and pytest's folders are closed to other users. Opening them up is not the

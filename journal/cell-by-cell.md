@@ -70,4 +70,4 @@ If the silent one knew more, those versions lie in the voided range, and are set
 
 ## Not done
 
-A repair needs every shard of both sites. Nor have we yet measured what the new division of work does to the times of a report and a repair.
+A repair needed every shard of both sites, and the new division of work had not been measured. [Both came later](bulk-repair.md).

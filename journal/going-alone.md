@@ -91,3 +91,26 @@ handing back. A key that is newer than the backup has no older revision, and is 
   database that had gone backwards could not refute an open intent, so the intent was taken as committed, and its
   idempotency key with it. The write had in fact been refused, and its resend was told that it had succeeded. Such an
   intent is now *presumed*: it is fetched or reported as before, but a resend stays unknown.
+
+## Both sites are told to go on
+
+Seed 10000385 at `994e3bc`: west went on alone as epoch 1502 and lost power. East and the witness came back, were told to go on, and took deletes as epoch 1002.
+When west restarted, the keepers adopted its chain, the writing moved with nobody's order, and west served a key that east had deleted. Which site won was decided by its name.
+
+| Option | Verdict |
+| --- | --- |
+| Put the wall clock in the epoch | There are 20 bits, and wall clocks may be anything. |
+| Let the running site refuse the rival chain and outbid it | Every keeper, client and lease holder takes the highest version for the newest. And the earlier site's puts would outrank the later site's deletes, since versions follow epochs. |
+| Stop both sites until an operator chooses | Starting a dead machine would cause an outage. |
+| **A site that has been stopped jumps five strides, and one that has not jumps one** | Chosen. `--confirm-down` is true, so whichever site is told later was stopped when the other was told. A site whose keeper has run without a break knows that it is the first. |
+
+If both had been stopped, either may win. With a witness, one of the two then needed `--accept-missed-deletes`, and without one neither took a delete. The loser's writes are listed and replayed.
+
+A script of four alternating orders showed a second fault. The loser's own void range covered writes that the winner had kept, and its watermarks lay above them. After the rejoin it said "not found"
+for those keys. The rejoin now takes its watermarks back to where the histories parted, and sends it those writes, so that they become disputed losses and are replayed under new versions.
+A failover to the loser before that rejoin voids the loser's range in the journal too, says that its report is incomplete, and leaves the listing to the next rejoin.
+Sixty seeds that were steered through such orders then showed two more. The loser's own lone writes got no line if it took over before it had rejoined. And a site whose watermarks had passed a transaction that only it
+knew to have committed never heard that the failover had left it out, so the sites differed for good. That needed no second order, only a forced failover. Every rejoin after a void range now takes the deletes' watermark back to the last published one.
+Two more came from the same runs: losses that the loser had recorded never reached the other site if the loser took over again, and the winner had sometimes collected the row beneath a disputed write. Three are left, from 110 such seeds.
+The loser's failover may have applied an open delete that the winner refused, so the sites' tombstones differ. A disputed key reads as absent for the moment until its older row is back. And one standby was once taken for restored, which we did not trace.
+We considered a store call that takes a void back, which would spare the replay. But a put of the loser's could then be replayed over a later one of the winner's that has a lower version.

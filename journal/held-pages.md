@@ -1,5 +1,7 @@
 # Holding pages in the web process
 
+[Notices](notices.md) have since replaced what this says of a page's files, and [cheap misses](cheap-misses.md) has later figures.
+
 ## The problem
 
 162 machines served 12,000 of the 400,000 reads a second that we need. A one-core web machine stopped at 1,700, and a miss cost the site about 9 ms.

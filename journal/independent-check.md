@@ -5,10 +5,9 @@ brief, the interface and the manual, before any source was read. It uses only Lo
 documented calls and Django settings, the controllers' API, and the stores and process ids that `lab info` gives. Give it a fresh lab.
 
 ```sh
-siteswitch lab up --dir lab --web 2
-python journal/independent-check/run.py record.jsonl --lab lab --seed 1 --minutes 10
-python journal/independent-check/check.py record.jsonl
-python journal/independent-check/doctor.py record.jsonl    # shows that the checker can fail
+journal/independent-check/on_a_lab.sh out "" --rough --seed 1 --minutes 10    # starts a lab, then run.py and check.py
+journal/independent-check/on_a_lab.sh out2 "--size ha --shards 2 --cells" --rough --no-tables    # tables need one shard
+python journal/independent-check/doctor.py out/record.jsonl out2/record.jsonl    # shows that the checker can fail
 ```
 
 ## What is promised
@@ -42,8 +41,11 @@ python journal/independent-check/doctor.py record.jsonl    # shows that the chec
 | `gauges` | `status` counts fewer files than the standby's own stores lack afterwards. A complete `lagging` omits one, or lists one that they had before. |
 | `no_false_alarms` | A version is `stale` or `dangling`, though the new writer served it at its last read before the failover, and lost no disk. |
 | `abort` | A switch that waits for a stalled store is not aborted within 10 s, or one goes ahead that `abort` says it ended. |
+| `stores_verified` | It is true, and a current file that was removed from the new site is neither back nor in a report. A line is added after it was true. |
+| `readiness` | `status`, `check` or `/readable` is content 10 s after a whole store, a shard, the scribes or the web processes have stopped, or a switch to that site is not refused. A site is not ready 2 minutes after all is mended. `ready` and `problems` disagree. The standby's `/writable` answers 200. |
+| `shards_go_on` | While one shard is dead or frozen, another cell's `/readable` fails, or no put or no delete is acknowledged. |
 | `repair` | A lost write ends neither restored, as a listed conflict nor given up. A replay passes over a write that lasted. A key is given up on nobody's word. A transaction's line says otherwise than the tables. |
-| `recovers` | With the faults over, the runbook does not bring both sites to the same answer for every key and row within 5 minutes. A last `audit` finds more than the strays that the manual allows, or a last `adopt` mends a row. |
+| `recovers` | With the faults over, the runbook does not bring every web process of both sites to the same answer for every key and row within 5 minutes. A last `audit` finds more than the strays that the manual allows, or a last `adopt` mends a row. |
 | `interface` | A status, header or exit code is not the documented one, or `counts` does not count the lines. `--dry-run` or a wrong `--expect-epoch` moves the writer. |
 
 The rules on one writer, refusals, omissions, deletes and wrong data also hold for adopted rows and for the old bucket's files. A commit that goes round the guard breaks `one_writer`.
@@ -52,6 +54,10 @@ The rules on one writer, refusals, omissions, deletes and wrong data also hold f
 
 The load is open-loop: pages and files, conditions, deletes, and resends up to 75 s later, at both sites. Over half of the writes go to
 keys that are written once, or that rest during a failover until they are read back, so that no later write hides a loss.
+
+A web process holds each form of a page apart, and has a short way for plain requests. So a read asks at random for JSON, for HTML, with a query, or with `If-None-Match`.
+A 304 counts as a read of the client's own copy, so every rule judges it. Each delete, and each key in a comparison, is read at every process. Before that, a comparison
+asked one process at random and tried again until the sites agreed, so a process that held an old page for good would have passed.
 
 A small bank runs at each site on three adopted tables, with 10 transactions a second and now and then one of up to 1,500 rows. Each adds a receipt that
 nothing changes, and may move money and add, edit or delete notes. So one `SELECT` says which transactions are present, and what every other row must be.
@@ -72,6 +78,9 @@ episode the runbook is followed, writes stop, and every key that was touched is 
 | `writer_goes_back` | With the writer's auditors down, its database, web processes and often its scribe die together. The database returns on a disk a few seconds old. |
 | `files_vanish`, `body_store_lost` | Files are removed from a bucket, all of a body store's nodes are restored, or they are wiped in quick turn. No `audit` is run. |
 | `files_vanish_with_the_writer` | The standby loses a third of its files just before a failover to it. |
+| `readiness` | One of the standby's stores or roles stops for over 10 s, and then both databases of one shard at either site. |
+| `readers_fail` | A web process is killed, frozen, cut off, or two of those in turn. Only a kill may free a delete from its lease. |
+| `old_database_takes_over` | One shard of the standby is restored to a few seconds back, just as the writer is lost. |
 | `harassed_repair` | 3,000 more keys are at risk. Auditors and controllers are killed and frozen during `failover`, `rejoin` and `reconcile`. |
 | `harassed_give_up` | The same, and the old site is wiped and given up on. |
 | `backlog` | The standby's auditors work off 3,000 keys while they and a store fail, and it takes over part of the way. |
@@ -83,8 +92,10 @@ episode the runbook is followed, writes stop, and every key that was touched is 
 | `gauges`, `abort` | With no other writes, one key decides what `status` must say. A switch is aborted in good time, and just as its store catches up. |
 | `writers_rows_wiped` | The writer's database is emptied under the running bank. The tables are created again, and adopted. |
 
-`doctor.py` falsifies a passing record in 54 ways, at least one for each rule. Over six records, since no one record had something for each, 53 are caught.
-None of the six had a switch with a backlog, which the other needs.
+`doctor.py` falsifies a passing record in 64 ways, at least one for each rule. It takes several records, since no one has something for each. Over four records, from `f72d680` to `a80135c`, 58 are caught.
+The other 6 had nothing to forge there: an old disk at the writer, a switch with a backlog, a bucket handed back, a new column, a row's conflict and `abort`.
+Four forgeries were missed at first, and each was the forgery's fault: it chose a record's part that the rule excuses or does not reach.
+No record has a lost acknowledged transaction any more, so the forgeries that need one now add its lines.
 
 It cannot see a lost write that was overwritten before anyone read it, or bytes that stay in a store unserved. It tells a false `stale` or
 `dangling` only of a key that was read, and never for the content store. A delete that got no answer excuses "not found" for writes sent up to 60 s after it. It holds `status` and `lagging` only to files' rows and bodies.
@@ -195,8 +206,51 @@ It was wrong to want the body of a conflict back after it vanished: the manual p
 It was also wrong in wanting a report line for a page that was written after the failover and listed a dangling file. And at
 first its operator never repeated `reconcile --give-up-on`, which had left a finding open at a site that wrote alone.
 
+With cells and two shards, at `a41ade9`, one episode broke two rules. A shard of the standby was restored to 6 s back, the writer was cut off, and the standby took over.
+
+- **A held page was served without its lost file,** 4 times, up to 7 s after the failover had reported both. The same process said "not found" of the file, and the other process 503 of the page.
+  The file's cache entry had outlived its row and vouched for it as the page was loaded. The simulator then reproduced it, and `11bea74` fixed it.
+- **26 findings stayed open through a rejoin and 41 repairs,** which advised giving up on a site that had lost nothing. We guessed at bodies that had been collected beneath the restored rows.
+  In fact they were writes in flight at the cut: a restore at either site kept a `maybe_lost` line open, though only the site that made a write can have had it. `b745e54` fixed it.
+
+Three more such episodes at `8dff48f`, before either fix, showed neither. So a later pass says little, and the simulator's scripts are the evidence for the fixes.
+
+**`adopt` deleted adopted files at both sites, and said `done`.** Only the writer's database remembered that a bucket's copy had ended. After that database was wiped and refilled, `adopt` took what the operator had
+since emptied from the old bucket for deletes by old code. The run at `e059838` showed only that `adopt` was stuck, since it refuses a bucket that is wholly empty. Reading why showed that one remaining object would lift
+that refusal, and `--leftovers 5` then lost the files, with no finding. The fault came with `e3138a3`, after 0.3.0. Since `68cb8cf`, either site's database or blob store may remember.
+
+Two more are not fixed. Neither lost data or gave a client a wrong answer, and the rules stand.
+
+- **One file had two findings,** at `a80135c`. It was `dangling` in a failover's report. During the rejoin the new writer's auditor copied it, called it vanished, and listed it as `restored` in `damage` too, though no disk was lost.
+- **The last audit called three files `resurrected`,** at `3e8f35c`, beside 87 orphans. The two that we traced have versions from the seconds in which the writer's database was wiped, when a put to each was refused.
+  So we take them for the bodies of refused puts, which stayed in the bucket after their keys were deleted. None was served, and the audit removed them.
+
+The runs at `bff09ca` added these. None is traced to its cause, and none is fixed.
+
+- **A conflict with no rival.** A page was put and then deleted, and its put was resent and never answered, just before a second failover. The resend was kept as a conflict.
+- **`adopt` could not get its lock.** A column had been dropped at the standby alone, and a failover to that site left 225 findings open until the tables agree. Five tries of `adopt` under load each ended
+  on a lock timeout at the writer, as did its auditor's installing of the schema.
+- **`reconcile` had not ended after 420 s,** on an `ha` lab at a load average of 130 to 150 on 8 cores, whose stores kept timing out. We judged a copy of that record while the run went on.
+- **In that copy, three reads of one version had no write.** They were within a millisecond of each other, at about the moment of the copy, and a write is recorded only when it ends. So it was probably in flight. The
+  record was not kept, and that is not confirmed.
+
 It missed what the simulator's and the drills' far larger runs found in `83c132c`: rare races among resends, undecided deletes and
 restored databases. A pass here shows that the promises hold in the common faults, not in all.
+
+## What the lab's judge took over
+
+The drills now apply these rules too. `tests/judge/` shows each firing on a planted violation.
+
+| Rule here | In the judge |
+| --- | --- |
+| `gauges`, `readiness` | From the `status` that it already sampled. It needs no look into the stores: a put that was made during a stall, or that a failover then lost, cannot have arrived. |
+| `abort` | With the drill `aborted-switches` |
+| `conflicts_settle` | Every drill resolves up to four of its conflicts after its last reads, one with a wrong `--expect-version`. Those reads are kept from the other rules, which would take the chosen write for one that came back. |
+| `transactions_kept`, `numbers_once`, `django_cache` | Before the example Django site. No line of a complete report excuses an acknowledged transaction. |
+| `transactions_whole` | That site serves a page only as its two rows agree, so part of a transaction is a wrong body. |
+| `buckets_adopt` | The files begin in the old bucket. They are taken as found, since a first read would copy them. |
+
+These stay here alone: `django_files`, since Django's storage gives no versions; `columns_kept`; `lagging`; the bucket after `adopt --remove`; conflicts of rows; and transactions of more than two rows.
 
 ## Results
 
@@ -232,7 +286,25 @@ which were overloaded (load averages of 15 to 190), and the power cuts on seven 
 | `8fe30f5` | `ha`, only the bucket and `schema_change` | 135,648 | 2 | 4 | **`conflicts_settle` broke 4 times.** The rest held. |
 | `8fe30f5` | `ha`, in memory, `--no-tables`, ten kinds of episode | 148,441 | 11 | 7 | Held; nine rules were not tested |
 | `2161855` | `small`, in memory, `--rough --no-tables` | 28,181 acknowledged writes | 9 | 3 | Held; eight rules were not tested |
-| `2161855` | `small`, in memory, `--rough`, until the checker itself failed | 192,149 | 4 | 4 | Held; five rules were not tested. `files_vanish_with_the_writer` listed the bucket of the site that it had just frozen, and timed out. That is not fixed. |
+| `2161855` | `small`, in memory, `--rough`, until the checker itself failed | 192,149 | 4 | 4 | Held; five rules were not tested. `files_vanish_with_the_writer` listed the bucket of the site that it had just frozen, and timed out. It now lists it first. |
+| `994e3bc` | `small`, 2 cells, `--rough --no-tables`; starved, and stopped early | 185,849 | 3 | 2 | **`readiness` and `shards_go_on` broke twice each, and `recovers` once,** at load averages of up to 520, when Cassandra took over 8 minutes to start. The rest held; 12 rules were not tested. |
+| `f72d680` | `ha`, 2 cells, `--rough --no-tables`; stopped in its last comparison | 242,770 | 6 | 4 | Held; 12 rules were not tested |
+| `8dff48f` | `small`, 2 cells, `--rough --no-tables`; `readers_fail`, `readiness` and old databases | 239,679 | 6 | 3 | Held, the three rules above too; 11 rules were not tested |
+| `a41ade9` | `small`, 2 cells, `--rough --no-tables`, on 8 cores | 646,561 | 9 | 5 | **`page_needs_its_file` broke 4 times, and `recovers` once.** Both have fixes. 13 rules were not tested. |
+| `a41ade9` | `ha`, 2 cells, `--rough --no-tables`, on 8 cores at load averages of 50 to 70 | 600,320 | 5 | 2 | Held; 13 rules were not tested |
+| `e059838` | `small`, `--rough`, on 8 cores | 297,727 | 2 | 1 | **`recovers` broke:** `adopt` was stuck. The rest held; 7 rules were not tested. |
+| `8dff48f` | `small`, `--leftovers 5`, only the bucket and `writers_rows_wiped` | 91,395 | 3 | 1 | **Adopted files were deleted:** `buckets_adopt` broke 4,268 times, `no_wrong_data` 763 and `django_files` 21. |
+| `3e8f35c` | `small`, 2 cells, `--rough --no-tables`, on 8 cores | 890,381 | 9 | 6 | **`recovers` broke 3 times:** the three strays above. The rest held; 12 rules were not tested. |
+| `3e8f35c` | `ha`, 2 cells, `--rough --no-tables`, on 8 cores | 475,966 | 4 | 3 | Held; 12 rules were not tested |
+| `a80135c` | `small`, 2 cells, `--rough --no-tables`, on 8 cores | 899,700 | 12 | 7 | Held; 12 rules were not tested |
+| `a80135c` | `small`, `--rough`, on 8 cores | 842,567 | 8 | 2 | **`findings_are_true` broke once:** the false `damage` line above. The rest held; 5 rules were not tested. |
+| `8666798` | `small`, `--leftovers 5`, only the bucket and `writers_rows_wiped` | 99,178 | 3 | 1 | No adopted file was lost, through two wiped databases. **The two open faults came again:** `findings_are_true` broke once, and `recovers` 5 times. The rest held; 6 rules were not tested. |
+| `a292309` | `small`, `--leftovers 5`, only `writers_rows_wiped`, on 8 cores | | | | No adopted file was lost. **`recovers` broke five times,** for stray bodies. |
+| `a80135c` | `ha`, 2 cells, `--rough --no-tables`, on 8 cores | | | | Held |
+| `bff09ca` | `small`, 2 cells, `--rough --no-tables`, seed 2311, on 8 cores | 680,950 | 13 | 7 | **`recovers` broke once,** for a stray body, and **`conflicts_have_rivals` once.** The rest held. |
+| `bff09ca` | `small`, `--rough`, seed 2313, on 8 cores | 507,238 | 3 | 5 | **`recovers` broke:** `adopt` was stuck. The rest held. |
+| `bff09ca` | `ha`, 2 cells, `--rough --no-tables`, seed 2312, on 8 cores, cut short | 529,720 | 4 | 2 | **`interface` broke once, and `no_wrong_data` three times.** See below. |
+| `bff09ca` | The same lab and seed, for 7 minutes on 32 cores that ran little else | 678,428 | 10 | 6 | Held; 10 rules were not tested |
 
 The six from `4c7e013` to `166f128` shared a 32-core machine with other work, at load averages of 150 to 260. Their slowest report took 18 s. The one at `166f128` repeats the two kinds of episode in which
 `recovers` broke, with fewer other labs on the disk, and its rejoins took 36 s at most. Neither earlier `ha` run reached a switch with only
@@ -249,3 +321,22 @@ the slowest report took 4.9 s. A failover that is run again counts as another re
 
 The 12 power cuts dropped unsynced writes on the witness's keeper (2), one other machine (3), a whole site (4), both sites (1) and all
 three places (2). For those, `run.py` is given `--config`, `--east` and `--west`, and only operates.
+
+## The review of changed tests
+
+The checker's author, who wrote no product code, read each change to an existing test or checker from `994e3bc` to `93fa72b`. So too those since 0.3.0 that nobody had read: the judge's, `promises.py`, the node drills,
+`test_upgrade`, `no_fsync` and the search's assertion.
+
+| Change | Verdict |
+| --- | --- |
+| `test_restored_database` took `lost` as well as `maybe_lost` | Weaker: it could pass without its case. Tightened in `ec0857f`. |
+| `promises.py` dropped a rule for a `damage` line with no later restore | Tightened in `ec0857f` |
+| `test_held` ran every script as if the cache were lost | Weaker: none took the usual way. Tightened in `c6fddbb`. |
+| `test_held` stopped a store for its wipe, to avoid a failure | Weaker. The unseen wipe is now its own case, and the manual names the window. The window itself remains. |
+| `no_fsync` also removes the check of an empty journal | As strict: with real syncs, that check does not come into its script. |
+| `test_upgrade` dropped 0.1.0 and 0.2.0 | Stricter for 0.3.0. The manual now says to skip no release. |
+| `test_moves` lets a steady round of 0.8 s be accepted after 4 s, not 2 | It follows a change of policy, which trades that wait for a shorter pause. |
+| Keys that a large run does not read first are taken as loaded | As strict. It lacked a test that it can fire, and now has one. |
+| `test_wagtail` stills its editors while it reads the library | Accepted: we take the 500 for Wagtail's own race between a delete and a thumbnail. We did not try it without the harness. |
+| `bench scale` keeps its edits away from the files that it removes | Accepted, though narrower: the judge goes by a report's first reading, and such a page's line may come later. No run now judges that page. |
+| The others | As strict, or stricter |

@@ -8,8 +8,8 @@
 | The auditors' throttle | A store's delay, and for the other site's stores the link's too | The limiter's window. It now runs beside the store, in the sending auditor, so a lagging link no longer looks like an overloaded store. |
 | The guard's queues | Late writes to each kind of store, over all shards | The limiter's test for a jam, for each shard. One frozen shard of four used to get the others' writes refused. |
 | `shunned_until`, and the replica's own probe | A node that had just failed | `Breaker` |
-| The web process's overload | Its own event loop | It stays. It guards a processor and no store, and must refuse before the key is known. |
-| The sweeper's rest | The other site's Cassandra | It stays, [for the same reasons](congestion.md#two-rules-or-one). |
+| The web process's overload | Its own event loop | Two limiters, for reads and for writes, whose sign of a jam is long turns of the loop |
+| The sweeper's rest | The other site's Cassandra | That store's limiter. A part's turn lasts until a write behind it there is answered, and the first part goes alone, which meets [our earlier objections](congestion.md#two-rules-or-one). |
 
 Live requests and recovery run in different processes, so no queue can order them. We considered leases of capacity from one process for each shard,
 and dropped that: it adds a round trip, or a part that can fail, to every write. Instead both watch the same delay. Recovery backs off at 0.5 s, and live requests are refused at 1.5 s.
@@ -18,6 +18,12 @@ Within a process, recovery goes ahead of scrubbing. Fences, watermarks and probe
 Without the pacer, `saturated-link` gave page writes a p99 of 0.34 s with the witness and 0.24 s without it, against a limit of 0.4 s. In `starved-content` the auditors caught up in 15 s, and 1 write of 152 failed.
 That is at 35% of a core, where the drill stays. At 25% the store bore the writes alone, but 34 of 221 failed beside the auditors, over the limit of one in twenty. At 18% they had not caught up when we stopped it, after about 80 s.
 So the limiter does not yet protect a store that is barely enough. Those two runs were at a load average of 100.
+
+Later, on machines with 8 slow cores and no other work, the store bore the writes alone at 25% and at 18%. The auditors caught up in 20 and 42 s, but 34 of 207 and 182 of 432 writes failed.
+At 25% the writes' median rose to 1 s while the auditors checked, and they failed once sweeping had begun. **So the drill stays at 35%, which is not the lowest share that bears the writes.**
+
+**One frozen shard of four,** on a real lab at 40 writes a second, got none of the other shards' 361 writes refused. At 60 a second the starved machine's one web process was itself overloaded, and refused a fifth to a quarter of them.
+There we saw the frozen shard's stuck writes filling its 64 places. A request that is overdue now takes no place. That process then still refused 16 and 25% in two runs, so the gain is shown only by a unit test.
 
 `Cell.at` takes no deadline, though the sketch had one. Every store call has its own, and `asyncio.timeout` bounds a whole piece of work.
 

@@ -1,6 +1,6 @@
 # Orders that told untruths, and other seeds about moves
 
-Each fix has a script in `tests/simulation/test_orders_found_by_seeds.py`, and each script was seen to fail on the source before it.
+Each fix has a script in `tests/simulation/`, filed by subject, and each script was seen to fail on the source before it.
 
 ## "Nothing changed", after the writer had moved
 

@@ -21,7 +21,7 @@ One module of pure functions (`protocol/readiness.py`) gives the verdict, and ev
 
 **The write after a move** makes its intent safe, stores its body, passes the fence and the floors, and then fails a condition that nothing
 satisfies. A committed one would leave a key or a tombstone among the application's own for good, and would show in later reports and audits.
-The insert that it skips is covered by the trial that rolls its row back. Each auditor makes these writes for its own cells, with a guard of its own. The
+The insert that it skips is covered by the trial that rolls its row back and waits for the disk and the replica, which runs again beside it. Each auditor makes these writes for its own cells, with a guard of its own. The
 application's guards were the other choice, but 240 of them trying 40 cells is 19,200 writes just as the site opens.
 
 ## What it costs

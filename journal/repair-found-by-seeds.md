@@ -5,7 +5,7 @@ on record, at `d1f43e8` and `cc9e027`.
 
 Reading the logs was slow. What worked was to follow one version: after every store call, print where that version is (row, stranded,
 loss, removal queue, body), which marks have passed it, and who made the call. Each seed then took twenty lines. Every fix has a script in
-`tests/simulation/test_repair_found_by_seeds.py`, and each script was seen to fail on the code before.
+`tests/simulation/`, filed by subject, and each script was seen to fail on the code before.
 
 | Seeds | Cause | Now |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Growing to many machines
 
 The goal was 40 million pages, 400 million files, 2,000 writes and 400,000 reads a second on up to 1,000 small machines, with a switch that
-costs what it does on one. [docs/scale.md](../docs/scale.md) has the figures. We reached the pages and the writes, and not the rest.
+costs what it does on one. [The figures](#the-figures-of-030) are below. We reached the pages and the writes, and not the rest.
 
 ## Relays
 
@@ -82,3 +82,42 @@ Next time: ask for spare machines, fetch logs all along, give shards replicas, a
 
 Ten million whole pages would take over 100 GB in a lab, so [keys.py](scale/keys.py) pads with rows. A first run at 10,000 keys gave pauses of 0.25 to 0.32 s, a report in 1.6 s and a repair in 13.9 s;
 the script then crashed in a forked worker, and we ran it all again. [figures.json](scale/figures.json) holds what [plots.py](scale/plots.py) draws.
+
+## The figures of 0.3.0
+
+| | Target | 26 machines | 162 machines | Met at 162 |
+| --- | --- | --- | --- | --- |
+| Pages, files | 40 million, 400 million | 4 million, 30,000 | 40 million, 126,000 | **not the files** |
+| Time to load them | | 3 min 10 s | 4 min 12 s | |
+| Writes a second | 2,000 | 250 | 2,000 | yes |
+| Page write p50, p99 | | 115, 165 ms | 174, 553 ms | |
+| Reads a second beside those, and p99 | 400,000, 50 ms | 3,000, 49 ms | 12,000, 215 ms; even 4,000 had 128 ms | **no** |
+| Reads a second with no writes, and p99 | | 10,000, 140 ms | 16,000, 152 ms; 24,000, 1.1 s | |
+| Planned pause in 5 switches: median, worst | 1 s | 0.27, 0.48 s | 0.84, 1.27 s | **4 of 5** |
+| The whole command | | 1 to 2 s | 8 to 15 s | |
+| Failed reads, failed writes in those switches | no failed read | 0, 0 | 719 of 910,000; 1,191 of 152,000 | **no** |
+| Cores of a site's rows and content: steady, while switching | no stampede | 1.9, 1.9 | 10.3, 11.1 | **only on average:** one second's p99 was 4.5 s |
+| Power cut after 30 s of lag: keys reported | | 7,873 | 66,964 | |
+| Writes open | 5 s | 1.0 s | 2.8 s | yes |
+| The complete report | 10 s | 2.2 s | 9.7 s | yes |
+| Rejoin and repair | sites agree | 20 s, and they agree | not ended after 101 s | **not shown** |
+| 5% of the machines lost in a switch | no promise broken | none | none | yes |
+| Longest gap between writes then | | 22 s | 21 s | |
+| Slowest write, slowest read then, failures included | | 16 s, 1.4 s | 16 s, 5.8 s | |
+
+![Pause, report time and reads against data and machines, and each role's processor time and memory](scale/162-machines.png)
+
+On 26 machines the checker passed every promise. On 162 it passed all but "the sites agree", which needs the repair to end.
+Besides its record, the readers checked 3 million bodies and found none wrong.
+
+### What went wrong on 162 machines
+
+- **Reads were slow.** The caches were nearly cold, with 3 million reads over 40 million keys. The busiest Cassandra machines had
+  no idle time, and the busiest web and relay machines little. At 32,000 reads a second, reads began to fail.
+- **Losing a database and the scribe together stopped all writes.** The nine lost machines held the scribe and three shards with no replicas, and
+  a new epoch needs every shard. The switch aborted. Give each shard a replica, under Patroni.
+- **Then the auditors swamped Cassandra.** Three of its nodes were among the lost. Once they were back, the auditors' checks of 21,000 bodies
+  timed out and began again. Under a tenth of the writes and about half of that site's reads succeeded. It lasted until
+  the read load was stopped, a minute later. This release's auditors [slow down and keep their progress](../docs/storage.md#when-a-store-is-slow).
+  **That is shown on one machine, and has not been run at this size.**
+- **The rejoin stalled.** The returning site's content stayed 7,683 keys behind for the last 50 s. The cause is not known, and may be the same.

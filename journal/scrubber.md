@@ -80,6 +80,25 @@ on a machine so crowded that it needed about 25 us a key, not 16. In the other r
 different auditors, which we have not timed. The last 7 s are a walk through
 the rows for those that list a missing file. It must wait for every cell, since a page's files are in others.
 
+## On real cells
+
+The first run on cells of 11 million keys, with one-core machines, showed three faults that a million keys on one large machine had hidden.
+
+| Seen | Cause | Now |
+| --- | --- | --- |
+| After a planned switch or a cold start, every Cassandra node was at 90 to 100% for minutes, and live puts timed out. | Every comparison ran as fast as it could, and 40 cells made four requests each. | Only an audit and a full copy are urgent. Cells that share a store make one request each, to one replica. |
+| The content's listing never ended. | One page that timed out for 10 s ended it, and every cell began again. | A listing waits out a fault for about as long as it has run. Cassandra's page shrinks fourfold after each failure. |
+| Garage listed 14,000 names a second, with its three machines 67% busy. | That is 143 us of Garage's for each name. By its source, it keeps a file under 3 KiB inside the index, which a listing reads at a quorum, and the lab's files are that small. | Not mended. Those machines could reach about 21,000 (computed), so 10 million such files take 8 minutes at best. |
+
+For the pace we first meant to set a rate. But no rate suits both a lab and 40 one-core Cassandra nodes, so a cell instead rests in proportion to how long its last request took: it keeps a store busy for 3% of the
+time, or 25% after a sign of damage. A site's first 1.5 million names still go briskly, with four requests between all its cells, so that damage among a million keys is listed within a minute of any move.
+We first left a failover's comparison unpaced. On those machines it doubled the puts' median, failed a thousand writes and starved the repair, and still could not end in five minutes. So it too yields: one request
+at a time in each cell, 40% of that on a shared store, and less while a page takes over twice its best. The design's five minutes then needs a store that lists 50,000 names a second to one request. None that we have does.
+A gentle comparison takes hours, so a failover or a sign of damage cancels it and its shared listings.
+
+All our timings had used `File-N`. A name such as `images/Café de Flore, Paris (7).jpg` missed the quick pattern and took 17.7 us to parse, of the 27 that a key may take. One pattern now covers escaped names
+too, and `binascii` decodes them: 4.5 us, and 2.1 for a plain name (100,000 names, processor time, one run each at a load average of 95).
+
 ## At rest
 
 `scrubber/at_rest.py` counts what the standby's auditors receive from their bucket in a minute: 7,192 KiB/s before, and 43 KiB/s now. The slow walk is paced

@@ -12,7 +12,7 @@ seeds would take about 17 hours on 8 cores, and need many machines. About 2,400 
 
 ## Bugs
 
-Each is now a script in `tests/simulation/test_found_by_seeds.py`, and each script was seen to fail without its fix.
+Each is now a script in `tests/simulation/`, filed by subject, and each script was seen to fail without its fix.
 
 | Harm | Cause |
 | --- | --- |
@@ -177,3 +177,30 @@ Seeds 7,000,000 to 7,001,999 ran at `2161855`, in 552 s with 30 jobs, and 22 fai
 | 7001890 | A report listed a write of its own new epoch. | It was still open when that site's database was restored. |
 | 7001272, 7001327, 7001488 | A lost row had no line. | The rule was wrong: a kept transaction of the same epoch had replaced it. |
 | 7000854 | A keeper still held sealed values. | The rule looked before the standby had verified them. |
+
+## The second run
+
+At `994e3bc`, 1,520 seeds from 10,000,000 ran as they come, and 480 from 10,100,000 with `--lose-data`. Six failed.
+
+| Seed | What broke | Cause |
+| --- | --- | --- |
+| 10000385 | A put outranked a later delete. | Each site had been told to go on, and [the earlier order won](going-alone.md#both-sites-are-told-to-go-on). |
+| 10000092 | A transaction was kept without an earlier one. | The writer died between giving its first sealing key away and keeping it. |
+| 10100099 | A `maybe_lost` write had "arrived". | The rule was wrong: the write never committed, and its key was written again before its loss was recorded. |
+| 10100311 | A switch was done, and a write was missing. | The new writer's database was restored after the switch, 20 ms before the operator heard of it. It served nothing. The rule is left as it is. |
+| 10100028, 10100317 | A key read as absent, though an older write had been acknowledged. | A newer write was lost and listed, and the older one had been collected at one site and restored away at the other. The promise allows "not found" for a listed key. The rule is left as it is. |
+
+The check of whole transactions at every moment had been off after any restore or void range. It is now on whenever a site would serve its tables, and excuses only rows in a void range, rows that were given up,
+and, at a standby that was copied in full, rows whose delete the readers are waiting for. With it on, the old code fails [a script](whole-transactions.md#a-database-that-was-restored-past-erased-values).
+
+The profile is still flat. The judge's own looks were the only part that could go without changing what is simulated: eight seeds took 59.8 s of processor time, not 66.5, with the same fingerprints.
+
+Later runs followed the source as it changed.
+
+| Commit | Ordinary | With `--lose-data` | Failed |
+| --- | --- | --- | --- |
+| `cb25f1e` | 400 from 10,300,000 | 150 from 10,400,000 | 10400102, a repair that [read a wiped writer's losses](store-states.md#which-site-can-vouch-for-a-write). 10400093, like 10100311; the rule then judged no move whose new site was restored after it had finished. A review found that too weak, and it now judges what the site held just before the restore. 10400115, like 10100028. 10400108, where the write had been replayed but its line had not yet been copied to the new site. |
+| `b745e54` and `c511407` | | 120 from 10,700,000, and 150 from 10,710,000 | |
+| `0a0b656` | 300 from 10,500,000 | 200 from 10,600,000 | 10600044 and 10600081 list one loss both as damage and in a failover's report. That probably comes from letting a restored writer list its losses while the old site is fenced; it is not mended. 10600120, like 10100028. 10500193 lists a replaced row as `maybe_lost`, and was not traced. |
+
+Plain seeds almost never tell both sites to go on. Steering 110 of them through that found [four faults in twenty minutes](going-alone.md#both-sites-are-told-to-go-on). It is not yet a detour, since three such seeds still fail.

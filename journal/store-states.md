@@ -70,12 +70,41 @@ In the simulator, idle and at 80 ms. The restarts are medians of 20, from the re
 
 On PostgreSQL, reading the floors took 9.5 to 13.1 µs, and 11.7 to 17.5 with the old view (50,000 reads in a loop, three times each in turn, at a load average of 57).
 
-- A restarted database needs a scribe in office before it serves, at the standby too. If the writer is lost as well, the failover admits it.
+- The writer's restarted database needs a scribe in office before it serves, since only a scribe can settle the writes that were in flight. The standby's at first needed one too, so it stopped serving reads just when the writer was lost.
+  It now serves them once it has been searched. Auditors and moves still wait for the announcement, which the failover makes.
 - While no auditor reports a shard of the writer for 0.3 s, the scribe watches it instead, one search at a time. Our first try waited 1 s. The test of a restored old site then closed an
   acknowledged put as never committed, because the mark had stood still since before the backup.
-- A repair still closes a failover's `maybe_lost` write if the old site lacks it and shows no sign of a restore. A backup shows none if it was taken between that write's intent and its commit, and
-  the shard had no later commit that the journal knows of. The pulse covered part of that: a site that outlived the commit by 0.2 to 3 s.
 - A body store has no sign of a restart. One that is restored within a second, to a snapshot less than a second old, is left to the scrubber.
+
+## A put whose guard has died
+
+The pulse had covered one case that the states did not: a site that dies within 3 s of an unreported commit, and comes back from a backup of just before it. A repair closed that put as never committed.
+Rather than a pulse in every shard, the scribe looks for the row of any put that has been open for 0.25 s, and records the commit. That costs no call while guards report in time. The finding is then `lost`, and
+the restore is found by the search at admission. What is left is a scribe that is lost or cut off within 0.4 s of the commit. Nothing can tell that from a crash before the commit, so the repair's note says only that no site has the write.
+We considered leaving such findings open whenever the old site's database had restarted and the body was there. Every rejoin after a power cut under load would then have ended by asking the operator to give up on writes that never happened.
+
+## A writer that is restored before the old site has rejoined
+
+It recorded no loss, and its shard stayed down. We first suspected the other shard, which was waiting. The cause was plainer: a follower neither fetches from a fenced site nor gives up on it, so it waited for the rejoin.
+A failover one second later would have listed the same rows and gone on, so the writer now does that. The old site sets those rows aside when it rejoins, and the repair replays them.
+The follower first waits until the shard has its earlier losses back from the journal, or it would list those twice.
+
+## Which site can vouch for a write
+
+A repair left every `maybe_lost` write open if either site had been restored since, because a finding does not say which site made the write. The independent check restored the standby, failed over to it, and was left with
+26 findings that only giving up could close. The journal does know when each site last stopped writing, so a site that cannot have made the write no longer counts.
+
+Seed 10400102 had a repair read a wiped writer's losses, find none, and replay after the shard had become whole. It so lost each write's idempotency key, and made conflicts of rows that it should have put back. It now waits for the shard first.
+
+## Three faults on a real lab
+
+Only the simulator had shown these. `rare-faults/on_a_lab.py` ran once, on a small lab with two cells, at load averages of 90 to 330 on 32 cores.
+
+| Fault | Seen |
+| --- | --- |
+| A process is killed during a 1 GiB upload, under 100 deletes a second, and then every guard is restarted | They served after 2.0 s at the writer and 3.5 s at the standby. 697 of the 2,500 deletes, or the puts before them, failed at a load of 326; we did not record why. In a second run, at 113, none failed, and the guards served after 2.7 and 3.7 s. |
+| One cache node of two is dead, at each site in turn | The cache's watermark caught up in 3.9 and 3.1 s. |
+| The new site's blob store runs for about one part in a hundred, with 3,000 files above its watermark | The failover answered after 271 s, listed all 3,000 as `maybe_lost`, and named the bucket. Six seconds after the store recovered, the report was complete. It also blamed the content store, which had failed once at the start, so an obstacle is now forgotten when its step succeeds. |
 
 ## Both sites from backups
 

@@ -128,4 +128,4 @@ We did not measure each change by itself. The cases separate them in part: `larg
 ## Departures from the design
 
 A transfer takes pages of wanted items, and not single ones, so that it needs no timer to fill a batch. A follower is still one lane of one slice, since with one shard that is what spreads the
-work over the auditors. The scribe still does a switch's last stretch, because it must read entries that are not safe yet.
+work over the auditors. A switch's last stretch is [apart from the followers](forty-shards.md#who-drains), because it must read entries that are not safe yet.

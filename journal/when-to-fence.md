@@ -30,8 +30,14 @@ after 3 s of draining, twice, so that run did not reach the longer wait.
 The last checks of the stores had a second of their own beyond the allowed pause, and one had no limit. They now share its deadline. The pause that a
 switch reports runs until the new site's databases have opened their fences, not until its epoch has.
 
-## Not done: slowing the writers
+## A backlog that does not shrink
 
 With files at 13.6 Mbit/s on a link of 16, after a stall of 5 s and at a load average of over 100, the backlog never shrank. Release 0.3.0 aborted after
-300 s. This code's rounds grew from 5 to 45 s, and it had not fenced when we stopped the run after four minutes. Only holding back the largest writes
-could end such a switch. A delay of a second in the scribe would not do: it shifts the writes of clients that do not wait for answers, and does not thin them.
+300 s. Waiting could not end such a switch, so it now [holds back the largest writes](holding-writes.md).
+A delay of a second in the scribe would not do: it shifts the writes of clients that do not wait for answers, and does not thin them.
+
+## Waiting for a quicker round
+
+Accepting 0.3 s at once allowed a gap of 0.45 s, when the next round was often half as long. A switch now accepts 0.08 s at once, and twice as much every 0.75 s, up to the second above.
+In 14 switches under the standard and rough loads, the first round took 0.5 to 3.8 s, and the last 0.12 to 0.41 s, the round trip included.
+Open intents no longer count as left, since the [fence sends them on](forty-shards.md#the-fence).

@@ -94,7 +94,21 @@ On the same site `clearsessions` deleted 200,000 sessions in 17 s, and the stand
 - Rows that trade unique values were retried only 100 at a time, which left the others out of the standby's table for two seconds.
 - An undone row falls back on its earlier revision, and during a table's first copy it may have none. So rows of a table that is still being filled are put back, as the copies are.
 
+- A writer gave its first key to the standby, and died before it had kept a copy. The standby took over and sealed with it, and a failover back could open nothing (seed 10000092). The writer now keeps the key first, in a form that seals nothing.
+
+## A database that was restored past erased values
+
+It cannot apply those transactions, and used to apply the later ones and serve the result. With the old site down, that broke the one promise that adoption makes. The simulator did not see it, since its check was off after any restore.
+
+| Option | Verdict |
+| --- | --- |
+| Stop at the first transaction that is lacking, and list all later ones as lost | The state is one that the writer had, but the later ones' acknowledged deletes come back. |
+| Keep the values for longer | A backup can be of any age. |
+| Leave the shard unpromoted | Adoption has one shard, so pages and files would be down too, and a rejoin needs a finished failover. |
+| **Apply the later ones, and serve no tables until the missing rows are back or given up** | Chosen. No commit can have built on the hole, so the repair may put the rows back as they were, and nobody settles conflicts by hand. |
+
+The state is derived from the losses, so it needs no step to clear it, and holds at both sites.
+
 ## What is left
 
-- A new writer whose database was restored past transactions whose values are already erased cannot apply them. It applies the later ones, lists the missing rows, and says that its report is incomplete.
 - A failover that too few places answer cannot know the last outcomes. The deletes of those transactions stand, and their other rows become conflicts.

@@ -83,3 +83,89 @@ offer a constant rate, so it falls only if latency differs at the edges of those
 In seven switches the shares were 102, 100, 97, 98, 102, 99 and 101%, and the least with no switch was 97.5%. The p90 of each quarter
 second's writes was 130 to 170 ms before a switch, and back there when the command ended. Only after the first switch was it
 slower, by up to 30 ms in the second that counts. So we found no lasting dip. We did not reproduce the 91%. Its stall may have been the clients' collector, whose pauses were about that long. The count is unchanged.
+
+## Trying for 5 ms and 130 ms
+
+The targets are 5 ms of CPU time for each standard write, and a page p99 of 130 ms. **Neither was met, and under the standard load neither moved.**
+
+### The floor
+
+`bench steady`, on a virtual machine with 32 threads that ran nothing else. Its host had other tenants, and the last column is how long its processors waited for the host's.
+The first run was on another such machine. CPU time is in ms for each write, and includes the load's reads.
+
+| Commit and load | All | Web | Cassandra | PostgreSQL | Garage | Valkey | Auditors | Journal | Page p50, p99 | One hot page | Waited, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `ed9a5ba`, standard | 10.07 | 2.93 | 2.46 | 1.96 | 1.34 | 0.16 | 0.58 | 0.59 | 119, 158 | 101, 109 | 7 |
+| This code, standard | 9.70 | 2.86 | 2.41 | 1.75 | 1.31 | 0.16 | 0.54 | 0.60 | 135, 186 | 96, 104 | 55 |
+| `ed9a5ba`, standard | 9.68 | 2.84 | 2.42 | 1.79 | 1.31 | 0.16 | 0.56 | 0.55 | 121, 164 | 101, 108 | 31 |
+| This code, rough | 10.47 | 3.53 | 2.29 | 1.76 | 1.37 | 0.19 | 0.66 | 0.59 | 143, 281 | 96, 106 | 24 |
+| This code, heavy | 25.48 | 6.62 | 8.11 | 4.17 | 1.92 | 0.41 | 1.96 | 2.04 | 100, 149 | 99, 140 | 2 |
+
+**The four stores alone take 5.6 ms,** so the target would be missed if the harness and Lorewiki cost nothing. The stores' time is mostly not in what we send them.
+A third of Cassandra's and over two fifths of Garage's is in the kernel, waking threads. Cassandra's idle workers poll, which makes 50,000 to 65,000 wake-ups a second
+for 2,000 writes. Garage takes 26 ms for each file, at both sites together. The web processes' profile is flat: the largest entry, at 13%, is the driver's call to PostgreSQL.
+
+With nothing queued, a write takes 96 ms, which is 5 ms less than it did. The rest of the p99 is queueing for processors: the load keeps 20 of the 32 threads busy, before its clients.
+Our one run of the standard load was slower than both of 0.3.0's. Its host was also the busiest, and one run cannot tell the two apart. A little earlier, on another machine,
+the same code with batched puts had medians of 125 and 135 ms, and p99s of 176 and 188.
+
+### Each change by itself
+
+[variants.py](write-cost/variants.py) changes one setting at a time under an unbroken standard load, for 8 s each. One run, in this order, each row keeping the changes above it.
+Live puts were still batched. The host stalled now and then, so differences under a core, and most of the p99s, say nothing.
+
+| Change | Cores | Of which | Page p50, p99 |
+| --- | --- | --- | --- |
+| None | 20.0 | | 129, 186 |
+| The standby leaves superseded bodies to the writer | 20.0 | Cassandra 3.4 to 4.0, and then 3.5 | 140, 319 |
+| Followers step five times a second | 19.2 | PostgreSQL 3.8 to 3.6, auditors 1.39 to 1.29 | 125, 176 |
+| 16 ms between the journal's entries, for 8 | 20.1 | | 184, 320 |
+| Cassandra's timer slack 2 ms, for 0.4 | 18.2 | Cassandra 3.3 to 2.8, with 38,000 wake-ups | 155, 724 |
+| The slack as it was, and 24 ms between entries | 18.3 | Web 6.0 to 5.7, PostgreSQL 3.6 to 3.1, keepers 0.77 to 0.56 | 145, 191 |
+| 4 ms between entries | 19.8 | | 214, 1,389 |
+| 8 ms again | 19.3 | | 135, 188 |
+| Another lab: huge pages and 32 writers for Cassandra, 4 threads for Garage | 17.2 to 17.7 | Cassandra 2.8 to 3.5, Garage 2.4 to 2.8 | 136 to 184, 261 to 623 |
+
+**Larger batches were our wrong guess.** We expected waves three times as large to save a quarter of the CPU time. They saved 5%, for about 15 ms more at the median, so entries stay 8 ms apart.
+We recommend none of those settings for Cassandra or Garage, since none showed a gain without a worse tail.
+
+| Kept | Gain by itself |
+| --- | --- |
+| Followers that have caught up step five times a second | An idle shard stores 49 watermarks a second, not 160, counted in the simulator. Each is a synced commit. The standby's cache is evicted up to 0.15 s later. |
+| The standby removes a superseded body only if it still finds it | By count, each site's Cassandra gets one removal for each such body and not two. **No gain showed in its CPU time.** Deleted bodies are still removed by both. |
+| No lingering before an intent or a commit, only a least time between calls | Most of the 5 ms above |
+| A write's key and links are looked up in shared calls, the links while the body is stored | One round trip to the database less for a page that lists files. Not timed alone. |
+| Cassandra's driver does not [poll after each request](write-cost/driver_timer.py) | A lone put sleeps 4 times, not 10, and takes 1,040 to 1,200 µs, not 1,220 to 1,490, on a busy machine. |
+| Relays gather intents and outcomes | The scribe gets at most 270 calls a second from each relay, whatever the number of guards. Checked in the simulator. |
+| Watermarks ride the heartbeat, and an auditor watches only one keeper closely | For a site with many auditors. Not measured. |
+| The bucket's check loads the system's authorities once | That was 7% of an auditor's time on a one-core machine. |
+
+Relays pass on only puts, which may be sent twice. So a guard that gets anything but a version simply asks the scribe itself, and a relay needs no rules of its own.
+
+### Batches in Cassandra
+
+An unlogged batch takes the client from 115 to 42 µs for each body, with 200 in flight. Cassandra's own time stayed at about 400 µs at each site, with one node in each.
+We first batched live puts too, and the content stage went from 7 ms to between 13 and 16. [A batch's time grows with its size](write-cost/batch_latency.py), as if the node synced its bodies one after another:
+
+| Bodies | 1 | 3 | 8 | 16 |
+| --- | --- | --- | --- | --- |
+| One batch, ms, two runs | 3.8, 2.8 | 4.1, 4.4 | 8.0, 5.9 | 13.8, 8.9 |
+| A request each | 3.7, 2.7 | 3.9, 3.8 | 4.9, 4.0 | 7.0, 3.8 |
+
+So only copies are batched. At full size a web process has 17 writes a second, and would have had nothing to batch.
+
+A copy still replicates back, because CQL has no write that stays in one datacenter. A second keyspace for each site would do that, but operators would have to make it,
+and every absent body, every removal and every miss after a refill would cost a second read. We did not build it.
+
+### The blocking guard's read
+
+Its CPU time had gone from about 210 to 500 µs between two measurements, the first on a busy machine and the second on an idle one. The same code varies by more than that
+with [where its threads run](write-cost/pinned_guard.sh). Sixteen callers, two runs each, on an idle machine:
+
+| µs of CPU time for a read | Async, free | Async, one core | Blocking, free | Blocking, one core |
+| --- | --- | --- | --- | --- |
+| `ed9a5ba` | 35, 45 | 32, 31 | 208, 205 | 49, 53 |
+| This code | 60, 55 | 28, 25 | 209, 221 | 89, 117 |
+
+Three quarters of a blocking read in 0.3.0 is the price of handing Python's lock between cores, each of which has to be woken. On a busy machine they are awake already. We take that for the cause,
+since the async read had also become four times dearer in the second measurement. We did not get 500 µs again. On one core this code is twice as dear as 0.3.0, and we did not trace that.

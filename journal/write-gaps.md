@@ -129,3 +129,16 @@ nearly all of the 100 files by their end.
 | The drill refills each node before the next, and `hasty-wipes` shows that `audit` repairs the other case | Chosen for 0.2.0 |
 
 That left a report with omissions. [Vanished bodies](vanished-bodies.md) has what replaced it.
+
+## Before 0.2.0
+
+The worst of two or three runs at about `04ed870`, on 8 AMD EPYC cores that the lab did not saturate, in seconds. A client that committed straight to
+PostgreSQL in the same runs saw gaps at most 0.3 s shorter.
+
+| One node | Killed | Frozen | Wiped | Old disk |
+| --- | --- | --- | --- | --- |
+| Keeper, auditor or controller | 0.30 | 0.37 | 0.38 | 0.31 |
+| Web process: pages and files; deletes | 0.36; 3.00 | 0.36; 3.12 | 0.61; 3.02 | 0.57; 2.98 |
+| Content node; blob node | 0.27; 0.27 | 0.34; 1.13 | 0.29; 0.33 | 0.43; 0.33 |
+| Scribe; cache node | 2.37; 0.60 | 2.20; 0.56 | 2.46; 0.41 | 2.33; 0.41 |
+| The writer's database; the standby's | 20.9; 0.21 | 22.8; 0.29 | 20.9; 0.41 | 20.9; 0.34 |

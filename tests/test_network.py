@@ -2,8 +2,12 @@
 
 import asyncio
 import functools
+import pickle
+import signal
 import socket
 import ssl
+import subprocess
+import sys
 from contextlib import asynccontextmanager, suppress
 
 import pytest
@@ -11,13 +15,13 @@ import trustme
 import uvloop
 
 from siteswitch.config import Config, ConfigError, Node, Place, RowsConfig, Secret, Tls
-from siteswitch.network import caller, frames
+from siteswitch.network import caller, frames, wills
 from siteswitch.network.answerer import serve
 from siteswitch.network.caller import TlsNetwork
 from siteswitch.network.calls import Failed, NotDelivered, Restarting, Unreachable
 from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.controllers import Sync
-from siteswitch.protocol.messages.keepers import AwaitCleared, Renew
+from siteswitch.protocol.messages.keepers import AwaitCleared, Ended, Renew
 from siteswitch.protocol.messages.moves import Inherit, Progress, Seize
 from siteswitch.stores.base import Busy, NotSent, StoreError
 
@@ -170,7 +174,7 @@ async def test_a_refused_connection_delivers_nothing_and_is_tried_again(tls):
     node, handler = free_node(), Recorder()
     net = TlsNetwork(config := config_for(node, tls))
     for _ in range(2):
-        with pytest.raises(NotDelivered, match="ConnectionRefused"):
+        with pytest.raises(NotDelivered, match="connection refused"):
             await net.call("peer", Ping(), PATIENCE_S)
     async with serve(config, node, handler):
         await asyncio.sleep(2 * caller.RECONNECT_S)
@@ -342,3 +346,53 @@ async def test_a_caller_with_no_certificate_or_another_wire_gets_nothing(tls, ca
 def test_a_node_needs_a_certificate(tls):
     with pytest.raises(ConfigError, match="cert_file"):
         TlsNetwork(config_for(free_node(), Tls(ca_file=tls.ca_file)))
+
+
+TESTATOR = """
+import asyncio, pickle, sys, uvloop
+from siteswitch.network.caller import TlsNetwork
+from siteswitch.protocol.messages.keepers import Ended
+
+async def main(network):
+    will = asyncio.create_task(network.leave_will("peer", Ended("holder", "east")))
+    await asyncio.get_running_loop().run_in_executor(None, sys.stdin.readline)
+    will.cancel()
+    await asyncio.sleep(60)
+
+uvloop.run(main(TlsNetwork(pickle.loads(bytes.fromhex(sys.argv[1])))))
+"""
+
+
+@pytest.mark.parametrize("event", ["killed", "frozen and killed", "withdrawn", "cut by a proxy"])
+@on_uvloop
+async def test_a_will_is_carried_out_only_when_its_process_has_ended(tls, monkeypatch, event):
+    handler, node, link, arrived = Recorder(), free_node(), Link(), asyncio.Event()
+    accept, executors, proxied = wills.Executor.accept, [], []
+    monkeypatch.setattr(wills.Executor, "accept", lambda *a: arrived.set() or executors.append(a[0]) or accept(*a))
+
+    async def relay(reader, writer):
+        proxied.append(writer)
+        await link.relay(node.address, reader, writer)
+
+    async with serve(config_for(node, tls), node, handler), await asyncio.start_server(relay, "127.0.0.1", 0) as proxy:
+        dialled = Node(address=f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}") if "proxy" in event else node
+        config = pickle.dumps(config_for(dialled, tls)).hex()
+        process = await asyncio.create_subprocess_exec(sys.executable, "-c", TESTATOR, config, stdin=subprocess.PIPE)
+        try:
+            await asyncio.wait_for(arrived.wait(), PATIENCE_S)
+            if "frozen" in event:
+                process.send_signal(signal.SIGSTOP)
+                await asyncio.sleep(1)
+            assert handler.calls == []
+            if "killed" in event:
+                process.kill()
+            elif event == "withdrawn":
+                process.stdin.write(b"\n")
+            else:
+                proxied[0].close()
+            await asyncio.wait_for(asyncio.gather(*executors[0].tasks._running), PATIENCE_S)
+            assert handler.calls == [Ended("holder", "east")] * ("killed" in event)
+        finally:
+            with suppress(ProcessLookupError):
+                process.kill()
+            await process.wait()

@@ -8,6 +8,7 @@ import pytest
 
 from siteswitch.payload import CHUNK_BYTES, Payload
 from siteswitch.protocol.versions import pack
+from siteswitch.stores.base import NEAREST_BYTES
 
 AWKWARD_NAMES = ["x", "x/y", "/", ".", "..", "a b+c%2F?#=41", "\0\n'\"", "é" * 127, "\0" * 255, "X"]
 
@@ -38,9 +39,9 @@ async def test_a_body_reads_back_whole(bodies, object_, size):
     await bodies.put(object_, payload)
     assert (await bodies.get(object_)).read() == payload.read()
     assert await bodies.digests([object_]) == [payload.digest]
-    if get_nearest := getattr(bodies, "get_nearest", None):
-        assert (await get_nearest(object_)).read() == payload.read()
-        assert await get_nearest((object_[0], 1)) is None
+    if (get_nearest := getattr(bodies, "get_nearest", None)) and size <= NEAREST_BYTES:
+        found, absent = await get_nearest([object_, (object_[0], 1)])
+        assert (found.read(), absent) == (payload.read(), None)
     assert await bodies.size(object_) == size
 
 
@@ -53,6 +54,14 @@ async def test_gets_made_together_each_have_their_own_answer_though_one_is_cance
     await asyncio.sleep(0)
     cancelled.cancel()
     assert [found and found.read() for found in await asyncio.gather(*gets)] == [stored.get(each) for each in asked]
+
+
+async def test_many_bodies_may_be_put_at_once(bodies, kind):
+    sizes = [0, 20_000, 300_000, *range(1_000, 4_000, 50)]
+    many = [(((kind, f"{size}"), pack(3, 7)), Payload(random.Random(size).randbytes(size))) for size in sizes]
+    put_all = getattr(bodies, "put_all", None)
+    await (put_all(many) if put_all else asyncio.gather(*(bodies.put(*body) for body in many)))
+    assert await bodies.digests([object_ for object_, _ in many]) == [payload.digest for _, payload in many]
 
 
 async def test_names_and_versions_never_collide_and_a_scan_returns_each(bodies, kind):
@@ -73,7 +82,12 @@ async def test_a_scan_resumes_behind_any_page(bodies, kind):
     assert len(pages) > 1
     assert sorted(pages[0][1] + rest) == sorted(((kind, str(number)), 1) for number in range(1100))
     if hasattr(bodies, "list_quickly"):
-        await bodies.list_quickly((listed := []).extend)
+        listed = []
+
+        async def take(page):
+            listed.extend(page)
+
+        await bodies.list_quickly(take)
         assert sorted(found for found in listed if found[0][0] == kind) == sorted(pages[0][1] + rest)
 
 

@@ -1,6 +1,7 @@
 """What `Cache` promises. It needs the fixture `cache`."""
 
 from siteswitch.protocol.versions import pack
+from siteswitch.stores.base import NOTICE_ID_BYTES, NOTICES_KEPT
 
 A, B = ("page", "a\0é"), ("media", "b")
 # Neighbours that a double cannot tell apart.
@@ -25,10 +26,26 @@ async def test_the_versions_are_those_of_the_entries(cache):
     await fill(cache, A, HIGH, b"a" * 100)
     await fill(cache, B, 0, b"")
     await cache.advance(0, LOW)
-    assert await cache.versions([A, ("page", "absent"), B, A]) == (LOW, [HIGH, None, 0, HIGH])
+    assert await cache.versions([A, ("page", "absent"), B, A], b"") == (LOW, [HIGH, None, 0, HIGH], [])
     await cache.evict([(A, HIGH + 1)])
-    assert await cache.versions([A]) == (LOW, [None])
-    assert await cache.versions([]) == (LOW, [])
+    assert await cache.versions([A], b"") == (LOW, [None], [])
+    assert await cache.versions([], b"") == (LOW, [], [])
+
+
+async def test_a_reader_gets_the_notices_that_it_has_not_heard(cache):
+    async def news(heard):
+        return (await cache.versions([A], heard[:NOTICE_ID_BYTES]))[2]
+
+    notices = [number.to_bytes(NOTICE_ID_BYTES) + b"\0\xff" for number in range(NOTICES_KEPT + 1)]
+    await cache.advance(0, LOW)
+    for notice in (*notices[:3], notices[0]):
+        await cache.post(notice)
+    assert [await news(heard) for heard in (b"", notices[0], notices[2])] == [notices[2::-1], notices[2:0:-1], []]
+    for notice in notices[3:]:
+        await cache.post(notice)
+    assert await news(notices[0]) == notices[:0:-1]
+    await cache.reset(LOW)
+    assert await news(notices[5]) == []
 
 
 async def test_readers_share_a_ticket_until_an_eviction_voids_it_for_good(cache):

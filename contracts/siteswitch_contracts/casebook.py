@@ -45,6 +45,13 @@ async def test_findings_are_filtered_and_paged(casebook):
     assert await casebook.counts("one") == {("lost", "open"): 2}
 
 
+async def test_an_operation_is_unsettled_while_it_has_an_open_line_or_a_conflict(casebook):
+    await casebook.record([finding(A), finding(B, "two", state="conflict"), finding(C, "three", state="removed")])
+    assert await casebook.unsettled() == {"one", "two"}
+    await casebook.record([finding(A, state="restored")])
+    assert await casebook.unsettled() == {"two"}
+
+
 async def test_following_the_changes_misses_nothing(casebook):
     cursor, operations, findings = "", {}, {}
     for revision, state in enumerate(["open", "restored"]):

@@ -202,6 +202,12 @@ async def test_copies_arrive_in_any_order_and_any_number_of_times_past_the_fence
     assert await head(rows, A) == Head(A, v(3), False, v(2), BODY, ())
 
 
+async def test_a_write_overwrites_only_a_revision_that_is_no_tombstone(writer):
+    await writer.copy_in([revision(B, 2), tombstone(B, 4), revision(B, 6)])
+    assert await writer.overwrites([(A, v(9)), *((B, v(n)) for n in range(1, 8))]) == {v(3), v(4), v(7)}
+    assert await writer.overwrites([]) == set()
+
+
 async def test_applying_adds_tombstones_and_requests_but_not_those_of_losses(writer):
     await writer.strand([loss(C, 4, b"lost")])
     intents = [Intent(A, v(2), deleted=True), Intent(B, v(3), request=b"b"), Intent(C, v(4), request=b"lost")]

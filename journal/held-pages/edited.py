@@ -11,9 +11,8 @@ import uvloop
 from lorewiki.app import Lorewiki
 from siteswitch.guard import connect
 from siteswitch.guard.http.connection import Connections
-from siteswitch_lab.bench.checked_reads import Keys, start_editing
+from siteswitch_lab.bench.checked_reads import BROWSER, Keys, start_editing
 from siteswitch_lab.lab import Lab
-from siteswitch_lab.scale.reader import BROWSER
 
 lab, keys = Lab(Path(sys.argv[1])), Keys(2000, 2000)
 

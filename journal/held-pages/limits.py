@@ -18,7 +18,7 @@ from siteswitch_lab.bench import checked_reads
 from siteswitch_lab.bench.usage import cpu_seconds
 from siteswitch_lab.lab import Lab
 
-PAGES, READS = 5000, 150_000
+PAGES, READS = 5000, 100_000
 NGINX = """
 daemon off; master_process off; pid {root}/pid; error_log stderr; worker_rlimit_nofile 20000;
 events {{ worker_connections 1000; }}

@@ -12,6 +12,7 @@ import sys
 from pathlib import Path
 
 import extras
+import health
 from ledger import LOSSES, Ledger, version_of
 
 PROMISES = (
@@ -42,6 +43,9 @@ PROMISES = (
     "gauges",
     "no_false_alarms",
     "abort",
+    "stores_verified",
+    "readiness",
+    "shards_go_on",
     "repair",
     "recovers",
     "interface",
@@ -106,7 +110,7 @@ class Check:
         self.ledger = Ledger(self)
         self.false_findings()
         self.resolutions()
-        for rule in extras.RULES:
+        for rule in extras.RULES + health.RULES:
             rule(self)
 
     def expect(self, promise, holds, what, *evidence):
@@ -327,7 +331,7 @@ class Check:
         last = collections.defaultdict(dict)
         for read in self.of["read"]:
             if "sweep" in read:
-                last[read["sweep"], read["key"]][read["site"]] = read
+                last[read["sweep"], read["key"]][read["site"], read.get("process")] = read
         checkpoints = {event["t0"] for event in self.of["checkpoint"]}
         read_backs = {event["t0"] for event in self.of["read_back"]}
         switched = {event["t0"] for event in self.of["switched"]}
@@ -341,11 +345,11 @@ class Check:
             if sweep in checkpoints:
                 shown = {(read["status"], read.get("version"), read.get("digest")) for read in reads}
                 agree = len(shown) == 1 and reads[0]["status"] in (200, 404)
-                self.expect("recovers", agree, "the sites differ, or the key stays unavailable", *reads)
+                self.expect("recovers", agree, "two processes differ, or the key stays unavailable", *reads)
                 if agree:
                     self.settled[key].append(max(reads, key=lambda read: read["t1"]))
-            elif sweep in read_backs and reads[0]["status"] == 503 and "missing" in (reads[0]["detail"] or ""):
-                self.missing[key].append(reads[0])
+            elif sweep in read_backs:
+                self.missing[key] += [r for r in reads if r["status"] == 503 and "missing" in (r["detail"] or "")][:1]
 
     def trios(self):
         trios = collections.defaultdict(list)
@@ -570,6 +574,7 @@ def summary(check):
             "transactions": len(check.of["transaction"]),
             "transactions acknowledged": sum(t["outcome"] == "acknowledged" for t in check.of["transaction"]),
             "transactions reported": sum(map(bool, check.ledger.excuses.values())),
+            "reads not modified": sum("not_modified" in read for read in check.of["read"]),
             "looks": len(check.of["look"]),
             "epochs": len(check.site_of),
             "failover reports": len(check.failovers),

@@ -70,6 +70,10 @@ class Clients:
         self.writing, self.holding, self.rough = True, False, False
         self.writer, self.last_ack = SITES[0], 0.0
         self.versions, self.lists = {}, {}
+        self.copies, self.bodies = (
+            {},
+            {},
+        )  # What a browser would have kept of each key; each page's digest, by its text.
         self.touched, self.every_key = set(), set()
         self.recent, self.deleted = collections.deque(maxlen=1500), collections.deque(maxlen=400)
         self.doomed, self.lasting_files = collections.deque(maxlen=400), collections.deque(maxlen=30)
@@ -121,11 +125,12 @@ class Clients:
         finally:
             self.writing = True
 
-    async def call(self, site, method, key, headers, body=None, base=None):
+    async def call(self, site, method, key, headers, body=None, base=None, query=""):
         kind, name = key.split("/", 1)
         base = base or self.random.choice(self.urls[site])
-        url = URL(f"{base}/{'pages' if kind == 'page' else 'media'}/{quote(name, safe='')}", encoded=True)
+        url = URL(f"{base}/{'pages' if kind == 'page' else 'media'}/{quote(name, safe='')}{query}", encoded=True)
         seen, data = {"t0": self.record.now(), "site": site, "method": method, "key": key, "status": "silence"}, b""
+        seen["process"] = self.urls[site].index(base)
         self.in_flight[site] += 1
         try:
             async with self.session.request(method, url, headers=headers, data=body, allow_redirects=False) as reply:
@@ -154,8 +159,19 @@ class Clients:
         return seen, data
 
     async def read(self, site, key, base=None, **marks):
-        seen, data = await self.call(site, "GET", key, {"Accept": "application/json"}, base=base)
-        if seen["status"] == 200:
+        """A process holds each form of a page apart, and has a short way for plain requests. So ask in every way."""
+        way = self.random.choice(("json", "json", "html", "html", "query", "if_changed"))
+        headers = {} if way == "html" else {"Accept": "application/json"}
+        if copy := way == "if_changed" and self.copies.get(key):
+            headers["If-None-Match"] = '"{}-{}"'.format(*copy["version"])
+        seen, data = await self.call(site, "GET", key, headers, base=base, query="?a=b" * (way == "query"))
+        seen["way"] = way
+        if seen["status"] == 304 and copy:  # The browser shows its copy, so that is what every rule judges.
+            seen |= {"status": 200, "not_modified": True, "parts_agree": seen["version"] == copy["version"], **copy}
+        elif seen["status"] == 200 and way == "html" and key.startswith("page/"):
+            texts = re.findall(rb"<p>(w\d+ [0-9a-f]+)</p>", data)
+            seen["digest"] = self.bodies.get(digest(b"".join(texts)), digest(data))
+        elif seen["status"] == 200:
             if key.startswith("page/"):
                 page = json.loads(data)
                 seen["parts_agree"] = (
@@ -165,14 +181,18 @@ class Clients:
                 )
                 data = json.dumps({"text": page["text"], "media": page["media"]}).encode()
             seen["digest"] = digest(data)
+            self.copies[key] = {"version": seen["version"], "digest": seen["digest"]}
         self.record.add("read", **seen, **marks)
         return seen
 
-    async def read_with_files(self, site, key, **marks):
+    def processes(self, sites=SITES):
+        return [(site, base) for site in sites for base in self.urls[site]]
+
+    async def read_with_files(self, site, key, base=None, **marks):
         """Reads a page between two reads of the file that it lists, all through one process."""
         if key not in self.lists:
-            return await self.read(site, key, **marks)
-        base, trio = self.random.choice(self.urls[site]), next(self.numbers)
+            return await self.read(site, key, base, **marks)
+        base, trio = base or self.random.choice(self.urls[site]), next(self.numbers)
         await self.read(site, self.lists[key], base, trio=trio)
         seen = await self.read(site, key, base, trio=trio, **marks)
         await self.read(site, self.lists[key], base, trio=trio)
@@ -213,8 +233,9 @@ class Clients:
                 self.lists[key] = facts["lists"] = pick.choice(self.lasting_files)
                 files = [self.lists[key].split("/", 1)[1]]
             size = self.size(1000) if self.rough else pick.randint(1, 1500)
-            body = json.dumps({"text": f"w{number} {pick.randbytes(size).hex()}", "media": files})
-            body = body.encode()
+            text = f"w{number} {pick.randbytes(size).hex()}"
+            body = json.dumps({"text": text, "media": files}).encode()
+            self.bodies[digest(text.encode())] = digest(body)
         elif method == "PUT":
             size = self.size(16_000) if self.rough else pick.randint(1, 20_000)
             body = b"w%d " % number + pick.randbytes(1_500_000 if pick.random() < 0.003 else size)
@@ -264,7 +285,7 @@ class Clients:
     async def after_success(self, method, key, family):
         if method == "DELETE":
             self.deleted.append(key)
-            await asyncio.gather(*(self.read(site, key) for site in SITES))
+            await asyncio.gather(*(self.read(site, key, base) for site, base in self.processes()))
             return
         if family == "once":
             lasting = key.startswith("media/") and self.random.random() < 0.6
@@ -273,12 +294,12 @@ class Clients:
             await self.read_with_files(self.random.choice(SITES), key)
 
     async def sweep(self, sites, keys, patience_s, name):
-        """Reads the keys until the sites give one clear answer, or patience runs out."""
+        """Reads the keys until every process of those sites gives one clear answer, or patience runs out."""
         began, left, room = self.record.now(), sorted(keys), asyncio.Semaphore(32)
 
         async def is_clear(key):
             async with room:
-                answers = [await self.read_with_files(site, key, sweep=began) for site in sites]
+                answers = [await self.read_with_files(site, key, at, sweep=began) for site, at in self.processes(sites)]
             shown = {(seen["status"], seen.get("digest"), str(seen.get("version"))) for seen in answers}
             return len(shown) == 1 and answers[0]["status"] in (200, 404)
 

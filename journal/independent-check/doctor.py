@@ -1,11 +1,12 @@
-"""Shows that the checker can fail: python doctor.py RECORD
+"""Shows that the checker can fail: python doctor.py RECORD...
 
 It takes a record that passes, falsifies one thing at a time, and expects the matching promise to break.
+What one record has nothing for, it tries on the next.
 """
 
+import gc
+import multiprocessing
 import sys
-from concurrent.futures import ProcessPoolExecutor
-from functools import partial
 
 from check import Check, acknowledged, load, refused
 from clients import other
@@ -224,15 +225,15 @@ def last_balance(check, transaction):
     return [look for look in check.of["balanced"] if look["book"] == transaction["book"]][-1]["rows"]
 
 
-def committed(check, reported):
+def committed(check):
     for transaction in check.of["transaction"]:
-        if transaction["outcome"] == "acknowledged" and bool(check.ledger.excuses[transaction["receipt"]]) == reported:
+        if transaction["outcome"] == "acknowledged" and not check.ledger.excuses[transaction["receipt"]]:
             yield transaction
 
 
-def lone(check, reported):
+def lone(check):
     """Acknowledged transfers whose rows nothing else wrote."""
-    for transaction in committed(check, reported):
+    for transaction in committed(check):
         if transaction["moves"] and all(len(check.ledger.touching[row]) == 1 for row in rows_of(transaction)):
             yield transaction
 
@@ -243,47 +244,52 @@ def erase(check, transaction):
             (look["rows"] or {}).pop(row, None)
 
 
-def lines_of(check, rows):
-    return [line for report in check.of["report"] for line in report["lines"] if line["key"] in rows]
-
-
-def drop_lines(check, rows):
+def call_lost(check, state="restored", rows=rows_of):
+    """A failover keeps every acknowledged transaction, so a record has no such lines to falsify. This adds them."""
+    operation = next(operation for operation in check.failovers.values() if operation["complete"])
+    earlier = [t for t in lone(check) if t["version"] and t["version"][0] < operation["epoch"]]
+    transaction = earlier[-3]  # Its book is balanced after the report, and some transactions come after it.
+    line = {"kind": "table:x", "version": "{}-{}".format(*transaction["version"]), "finding": "lost", "state": state}
     for report in check.of["report"]:
-        report["lines"] = [line for line in report["lines"] if line["key"] not in rows]
+        if report["operation"]["operation"] == operation["operation"]:
+            report["lines"] += [line | {"key": row} for row in rows(transaction)]
+    return transaction
 
 
 def transfer_is_applied_twice(events, check):
-    transaction = next(lone(check, reported=False))
+    transaction = next(lone(check))
     for account, amount in transaction["moves"].items():  # The sum of all balances stays right.
         last_balance(check, transaction)[account][1] += amount
 
 
-def part_of_a_batch_is_replayed(events, check):
-    batch = next(t for t in committed(check, reported=True) if len(t["adds"]) > 250)
+def part_of_a_batch_is_lost(events, check):
+    batch = next(t for t in committed(check) if len(t["adds"]) > 250)
     for note in batch["adds"][:250]:
         last_balance(check, batch).pop(note, None)
 
 
 def failover_keeps_a_later_transaction(events, check):
-    drop_lines(check, rows_of([t for t in lone(check, reported=True) if t["version"]][-1]))
+    call_lost(check)
+
+
+def failover_loses_a_transaction_and_says_so(events, check):
+    erase(check, call_lost(check))
 
 
 def transaction_vanishes_unreported(events, check):
-    erase(check, next(lone(check, reported=False)))
+    erase(check, next(lone(check)))
 
 
 def report_omits_a_row_of_a_transaction(events, check):
-    drop_lines(check, [min(next(lone(check, reported=True))["moves"])])
+    call_lost(check, rows=lambda transaction: [transaction["receipt"]])
 
 
 def restored_transaction_is_absent(events, check):
-    erase(check, next(lone(check, reported=True)))
+    erase(check, call_lost(check))
 
 
 def transaction_conflicts_with_nothing(events, check):
-    erase(check, transaction := next(lone(check, reported=True)))
-    for line in lines_of(check, rows_of(transaction)):
-        line["state"] = "conflict"
+    erase(check, call_lost(check, "conflict"))
 
 
 def refused_transaction_is_seen(events, check):
@@ -301,12 +307,19 @@ def commit_goes_round_the_guard(events, check):
 
 
 def number_is_given_twice(events, check):
-    first, *_, last = committed(check, reported=False)
+    first, *_, last = committed(check)
     last["serial"] = first["serial"]
 
 
 def one_loss_is_reported_twice(events, check):
-    check.of["damage"][-1]["lines"].append(lines_of(check, [next(lone(check, reported=True))["receipt"]])[-1])
+    check.of["damage"][-1]["lines"].append(
+        next(
+            line
+            for r in check.of["report"]
+            for line in r["lines"]
+            if line["finding"] == "lost" and line["kind"] == "page"
+        )
+    )
 
 
 def kept_write_is_called_lost(events, check):
@@ -386,7 +399,8 @@ def django_opens_a_deleted_file(events, check):
         call["name"] for call in check.of["file"] if call["method"] == "POST" and call.get("saved_as") != call["name"]
     }
     delete = next(call for call in django_calls(check, "DELETE") if call["name"] not in asked)
-    events.append(delete | {"method": "GET", "text": "", "t0": delete["t1"] + 0.001, "t1": delete["t1"] + 0.002})
+    text = next(call["text"] for call in check.of["file"] if call.get("saved_as") == delete["name"])
+    events.append(delete | {"method": "GET", "text": text, "t0": delete["t1"] + 0.001, "t1": delete["t1"] + 0.002})
 
 
 def cache_outlives_a_move(events, check):
@@ -394,7 +408,7 @@ def cache_outlives_a_move(events, check):
 
 
 def new_column_loses_its_value(events, check):
-    next(t for t in committed(check, reported=False) if t.get("memo") and t["receipt"] in memos(check))["memo"] += 1
+    next(t for t in committed(check) if t.get("memo") and t["receipt"] in memos(check))["memo"] += 1
 
 
 def memos(check):
@@ -417,7 +431,7 @@ def lagging_omits_a_write(events, check):
 
 
 def whole_file_is_called_dangling(events, check):
-    report = check.of["report"][0]
+    report = check.of["report"][-1]  # The first may follow a removal of files, which would excuse it.
     for read in check.of["read"]:
         if read["status"] == 200 and read["key"].startswith("media/once") and read["t1"] < report["t1"]:
             line = {"kind": "media", "key": read["key"][6:], "version": "{}-{}".format(*read["version"])}
@@ -426,6 +440,53 @@ def whole_file_is_called_dangling(events, check):
 
 def abort_is_ignored(events, check):
     next(event for event in check.of["aborted"] if event["draining"])["switch"]["outcome"] = "done"
+
+
+def one_process_holds_an_old_page(events, check):
+    """The other processes of its site are right."""
+    for key, settled in check.settled.items():
+        if settled and settled[-1]["status"] == 200 and len(older := [a for a in puts(check) if a["key"] == key]) > 1:
+            reads = [read for read in check.calls[key] if read.get("sweep") == settled[-1]["sweep"]]
+            stale = [read for read in reads if read["process"] == 0][-1]
+            return stale.update(version=older[0]["version"], digest=older[0]["digest"])
+    raise StopIteration
+
+
+def not_modified_names_another_version(events, check):
+    next(read for read in check.of["read"] if read.get("not_modified"))["parts_agree"] = False
+
+
+def verified_report_omits_a_removed_file(events, check):
+    event = next(event for event in check.of["verified"] if event["away"])
+    event["lines"] = event["damage"] = []
+
+
+def verified_report_grows(events, check):
+    first = next(r for r in check.of["report"] if r["operation"]["stores_verified"] and r["operation"]["complete"])
+    line = {"kind": "page", "key": "x", "version": "1-1", "finding": "dangling", "state": "restored", "stores": []}
+    events.append(first | {"lines": [*first["lines"], line]})
+
+
+def crippled_site_is_ready(events, check):
+    next(iter(check.of["crippled"]))["status"].update(ready=True, problems=[])
+
+
+def switch_goes_to_a_crippled_site(events, check):
+    next(event for event in check.of["crippled"] if "switch" in event)["switch"] = "done"
+
+
+def mended_site_is_never_ready(events, check):
+    check.of["mended"][-1]["sites"]["west"].update(ready=False, problems=["Something is wrong."])
+
+
+def standby_says_it_is_writable(events, check):
+    for event in check.of["writable"]:
+        event["answers"] = [200]
+
+
+def dead_shard_fails_every_cell(events, check):
+    event = next(event for event in check.of["crippled"] if event["role"] == "rows" and len(event["cells"]) > 1)
+    event["cells"] = [[503]] * len(event["cells"])
 
 
 FORGERIES = {
@@ -454,8 +515,9 @@ FORGERIES = {
     sites_differ_in_the_end: "recovers",
     answer_names_another_site: "interface",
     transfer_is_applied_twice: "transactions_whole",
-    part_of_a_batch_is_replayed: "transactions_whole",
+    part_of_a_batch_is_lost: "transactions_whole",
     failover_keeps_a_later_transaction: "transactions_whole",
+    failover_loses_a_transaction_and_says_so: "transactions_kept",
     transaction_vanishes_unreported: "transactions_kept",
     report_omits_a_row_of_a_transaction: "report_omits_nothing",
     restored_transaction_is_absent: "repair",
@@ -483,29 +545,42 @@ FORGERIES = {
     lagging_omits_a_write: "gauges",
     whole_file_is_called_dangling: "no_false_alarms",
     abort_is_ignored: "abort",
+    one_process_holds_an_old_page: "recovers",
+    not_modified_names_another_version: "no_wrong_data",
+    verified_report_omits_a_removed_file: "stores_verified",
+    verified_report_grows: "stores_verified",
+    crippled_site_is_ready: "readiness",
+    switch_goes_to_a_crippled_site: "readiness",
+    mended_site_is_never_ready: "readiness",
+    standby_says_it_is_writable: "readiness",
+    dead_shard_fails_every_cell: "shards_go_on",
 }
 
 
-def offences_after(path, forge):
-    events = load(path)
+def offences_after(forge):
+    """It runs in a fork of its own, so it may change the record."""
     try:
-        if forge:
-            forge(events, Check(events))
-    except StopIteration:
+        forge(EVENTS, CHECK)
+    except (StopIteration, IndexError, ValueError):
         return None
-    return {promise: len(offences) for promise, offences in Check(events).offences.items()}
+    return len(Check(EVENTS).offences[FORGERIES[forge]])
 
 
-def main(path):
-    missed = 0
-    with ProcessPoolExecutor(4) as pool:
-        before, *after = pool.map(partial(offences_after, path), [None, *FORGERIES])
-    for (forge, promise), counts in zip(FORGERIES.items(), after, strict=True):
-        outcome = "NOTHING TO FORGE" if not counts else "caught" if counts[promise] > before[promise] else "MISSED"
-        missed += outcome != "caught"
-        print(f"{forge.__name__:42} {promise:26} {outcome}")
-    return 1 if missed else 0
+def main(paths):
+    global EVENTS, CHECK
+    gc.disable()
+    outcomes = dict.fromkeys(FORGERIES, "NOTHING TO FORGE")
+    for path in paths:
+        CHECK = Check(EVENTS := load(path))
+        left = [forge for forge, outcome in outcomes.items() if outcome != "caught"]
+        with multiprocessing.get_context("fork").Pool(3, maxtasksperchild=1) as pool:
+            for forge, count in zip(left, pool.map(offences_after, left, 1), strict=True):
+                if count is not None:
+                    outcomes[forge] = "caught" if count > len(CHECK.offences[FORGERIES[forge]]) else "MISSED"
+    for forge, outcome in outcomes.items():
+        print(f"{forge.__name__:42} {FORGERIES[forge]:26} {outcome}")
+    return int({*outcomes.values()} != {"caught"})
 
 
 if __name__ == "__main__":
-    sys.exit(main(sys.argv[1]))
+    sys.exit(main(sys.argv[1:]))

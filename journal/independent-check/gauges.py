@@ -27,19 +27,38 @@ class Gauges:
         self.files = collections.deque(maxlen=12)
 
     async def run(self):
+        self.clients.spawn(self.watch_health())
         while True:
             await asyncio.sleep(self.random.uniform(0.5, 1.5))
             if self.clients.writing:
                 await self.probe()
 
+    async def health(self, site, path):
+        """What each of the site's web processes tells a load balancer."""
+        answers = []
+        for url in self.clients.urls[site]:
+            try:
+                async with self.clients.session.get(f"{url}/{path}") as reply:
+                    answers.append(reply.status)
+            except (aiohttp.ClientError, TimeoutError):
+                answers.append(None)
+        return answers
+
+    async def watch_health(self):
+        while True:
+            began, site = self.record.now(), self.random.choice(SITES)
+            self.record.add("writable", t0=began, site=site, answers=await self.health(site, "writable"))
+            await asyncio.sleep(0.25)
+
     async def held(self, site, files):
         """Which of the files' rows and bodies that site has."""
-        rows = self.stores[site]["rows"]
-        connection = await asyncpg.connect(rows["primary"], password=rows["password"], target_session_attrs="primary")
-        try:
-            held = {"rows": [name for (name,) in await connection.fetch(HAS_ROW, list(files), b"media\0")], "blobs": []}
-        finally:
-            connection.terminate()
+        held, database = {"rows": [], "blobs": []}, self.stores[site]["rows"]
+        for rows in database.get("shards", [database]):
+            shard = await asyncpg.connect(rows["primary"], password=rows["password"], target_session_attrs="primary")
+            try:
+                held["rows"] += [name for (name,) in await shard.fetch(HAS_ROW, list(files), b"media\0")]
+            finally:
+                shard.terminate()
         for name, version in files.items():
             with contextlib.suppress(FileNotFoundError):
                 await self.buckets[site].head_async("v1/media/{}.{}-{}".format(name, *version))

@@ -29,6 +29,7 @@ STALLS = (["rows"], ["rows", "blobs"], ["content", "blobs"], STORES[:3])
 FLOOD = 3000
 # These destroy a site's only copy once the other has had a moment to catch up, or time a single store's lag.
 UNLAGGED = ("disk", "writers_rows", "writers_rows_wiped", "body_store_lost", "gauges", "abort", "standby_catches_up")
+NOTICED_S = 10  # The manual gives a verdict 2 s of age, and a store that hangs about 7 s.
 
 
 class StuckError(Exception):
@@ -104,6 +105,11 @@ class Operator:
                 self.record.add("report", operation=operation, lines=lines)
                 self.reported.add(name)
                 self.unsettled.add(name)
+                if "awaited" in operation:
+                    await self.look_for_removed(operation, lines)
+
+    async def look_for_removed(self, operation, lines):
+        """Only those who removed files know which."""
 
     async def once_verified(self, operation):
         """What a store has lost by itself is in a report only once its stores are verified, which may take a minute."""
@@ -172,6 +178,8 @@ class Operator:
                 pass
             elif status["open_findings"]:
                 answer = await self.command("reconcile", *["--give-up-on", self.burnt] * bool(self.burnt))
+                if answer.get("outcome") == "needs_attention":
+                    await self.note_open_findings()
                 if self.went_back and answer.get("outcome") == "needs_attention" and await self.has_caught_up():
                     self.burnt = other(self.clients.writer)
             elif "standby" in states.values() and status["at_risk_keys"] is not None:
@@ -180,7 +188,23 @@ class Operator:
         self.clients.holding, self.burnt, self.went_back, self.lost_bodies = False, None, False, False
         await self.fetch_reports(again=True)
         self.unsettled.clear()
+        await self.until_ready()
         await self.compare(self.clients.touched)
+
+    async def note_open_findings(self):
+        """For whoever has to find out why. No rule reads them."""
+        for name in ("damage", *self.unsettled):
+            lines = [line for line in await self.lines(name) or () if line["state"] == "open"]
+            self.record.add("left_open", operation=name, lines=lines)
+
+    async def until_ready(self):
+        began = self.record.now()
+        while self.record.now() - began < 120:
+            sites = (await self.command("status")).get("sites", {})
+            if sites and all(site["ready"] for site in sites.values()):
+                break
+            await asyncio.sleep(1)
+        self.record.add("mended", t0=began, sites=sites)
 
     async def has_caught_up(self):
         stores = [
@@ -287,7 +311,8 @@ class Breaker(Operator):
         self.folder, self.nodes, self.random = folder, info["nodes"], random.Random(seed)
         self.places = sorted({node["place"] for node in self.nodes})
         self.replicated = any(node["role"] == "etcd" for node in self.nodes)
-        self.undo = []
+        self.undo, self.removed = [], set()
+        self.shards = len(self.named("east", "rows")) // 2
         self.tellers = Tellers(clients, info, seed) if tables else None
         self.config = self.tellers.config if tables else self.config
         self.uploads = Uploads(clients, self.tellers.banks, info, seed) if tables else None
@@ -320,6 +345,10 @@ class Breaker(Operator):
 
     def named(self, place, *roles):
         return [node["name"] for node in self.nodes if node["place"] == place and node["role"] in roles]
+
+    def primary(self, site):
+        """Some shard's first database. Unless Patroni runs them, that is its primary."""
+        return f"{site}-rows-{2 * self.random.randrange(self.shards) if self.shards > 1 else 0}"
 
     def maybe_killed(self):
         return self.random.uniform(0.4, 1.8) if self.random.random() < 0.3 else None
@@ -435,6 +464,20 @@ class Breaker(Operator):
             await self.wait(0, 4)
         await self.wait(2, 5)
 
+    async def episode_readers_fail(self):
+        """A web process is killed, frozen or cut off, or several of those. Each delete is read back at each process."""
+        for hows in self.random.sample((["kill"], ["pause"], ["pause", "cut"], ["cut", "kill"], ["pause", "kill"]), 4):
+            site = self.random.choice(SITES)
+            name = self.random.choice(self.named(site, "web"))
+            for how in hows:
+                await (
+                    self.cut(site, other(site), self.random.random() < 0.5) if how == "cut" else self.stop(how, name)
+                )
+                await self.wait(0, 1.5)
+            await self.wait(0, 4)
+            await self.mend()
+            await self.wait(1, 3)
+
     async def episode_disk(self):
         """A node comes back empty or old. If it has the only copy of something, the standby catches up first."""
         name = self.node(roles=("keeper", "scribe", "auditor", "controller", "rows", "content", "blobs", "cache"))
@@ -446,10 +489,11 @@ class Breaker(Operator):
         await self.switch()
 
     async def episode_writers_rows(self):
-        await self.lose_disk(f"{self.clients.writer}-rows-0")
+        await self.lose_disk(self.primary(self.clients.writer))
 
     async def episode_writers_rows_wiped(self):
-        await self.lose_disk(f"{self.clients.writer}-rows-0", old_share=0)
+        await self.lose_disk(self.primary(self.clients.writer), old_share=0)
+        self.read_old_keys_too()
 
     async def lose_disk(self, name, old_share=0.6):
         place, role, _ = name.split("-")
@@ -464,10 +508,14 @@ class Breaker(Operator):
         await (self.lab("restore", name) if old else self.stop("wipe", name))
         await self.wait(2, 5)
 
-    async def episode_old_standby_takes_over(self):
+    async def episode_old_database_takes_over(self):
+        await self.episode_old_standby_takes_over(roles=("rows",))
+
+    async def episode_old_standby_takes_over(self, roles=("rows", "rows", "blobs", "cache")):
         """One of the standby's stores goes back in time, and the writer is lost before that can be made up for."""
         old = self.clients.writer
-        name = f"{other(old)}-{self.random.choice(('rows', 'rows', 'blobs', 'cache'))}-0"
+        name = f"{other(old)}-{self.random.choice(roles)}-0"
+        name = self.primary(other(old)) if "rows" in name else name
         await self.lab("snapshot", name)
         await self.wait(3, 6)
         self.clients.holding = True
@@ -477,7 +525,7 @@ class Breaker(Operator):
     async def episode_writer_goes_back(self):
         """The writer's database loses its last seconds. No auditor runs, and the web processes die with it."""
         site = self.clients.writer
-        name = self.random.choice(self.named(site, "rows")) if self.replicated else f"{site}-rows-0"
+        name = self.random.choice(self.named(site, "rows")) if self.replicated else self.primary(site)
         self.clients.holding = self.went_back = True
         await self.stop("kill", *(auditors := self.named(site, "auditor")))
         if stalled := self.random.random() < 0.4:
@@ -498,12 +546,15 @@ class Breaker(Operator):
     async def files_at(self, site):
         return {found["path"] for found in await self.buckets[site].list("v1/media").collect_async()}
 
-    async def remove_files(self, site):
-        """Takes a third of the files that both sites have out of one site's bucket, and leaves all else there."""
-        shared = await self.files_at(site) & await self.files_at(other(site))
+    async def shared_files(self):
+        return await self.files_at(SITES[0]) & await self.files_at(SITES[1])
+
+    async def remove_files(self, site, shared):
+        """Takes a third of the files that both sites had out of one site's bucket, and leaves all else there."""
         names = self.random.sample(sorted(shared), len(shared) // 3)
         self.lost_bodies = True
-        await self.buckets[site].delete_async(names)
+        for start in range(0, len(names), 50):  # Garage takes over 30 s to remove 1,000 in one request.
+            await asyncio.gather(*map(self.buckets[site].delete_async, names[start : start + 50]))
         self.record.add("fault", t0=self.record.now(), words=("remove", f"{site}-blobs-0"))
         self.say("removed", len(names), "files at", site)
         return names
@@ -515,7 +566,7 @@ class Breaker(Operator):
     async def episode_files_vanish(self):
         """They must come back with no command, though few of them are read."""
         site = self.random.choice(SITES)
-        left = names = {name for name in await self.remove_files(site) if "/once" in name}
+        left = names = {name for name in await self.remove_files(site, await self.shared_files()) if "/once" in name}
         began = self.record.now()
         while left and self.record.now() - began < 120:
             await asyncio.sleep(3)
@@ -528,10 +579,38 @@ class Breaker(Operator):
     async def episode_files_vanish_with_the_writer(self):
         old = self.clients.writer
         self.clients.holding = True
+        shared = await self.shared_files()  # Once the old site is lost, its bucket may not answer.
         options = await self.lose(old)
-        await self.remove_files(other(old))
+        self.removed = set(await self.remove_files(other(old), shared))
         self.read_old_keys_too()
         await self.failover(other(old), *options)
+
+    async def look_for_removed(self, operation, lines):
+        """The report has just been read, and nothing read back. Which of the removed files are still away?"""
+        if self.removed:
+            away = sorted(self.removed - await self.files_at(operation["writer"]))
+            self.record.add("verified", operation=operation, lines=lines, away=away, damage=await self.lines("damage"))
+            self.removed = set()
+
+    async def episode_readiness(self):
+        """Something that a site cannot do without stops. With several shards, the others must go on."""
+        writer = self.clients.writer
+        first = other(writer), self.random.choice(("blobs", "content", "scribe", "web"))
+        for site, role in (first, (self.random.choice(SITES), "rows")):
+            names, cell = self.named(site, role), self.random.randrange(self.shards)
+            names = names[2 * cell : 2 * cell + 2] if role == "rows" else names
+            await self.stop(self.random.choice(("kill", "pause")), *names)
+            await asyncio.sleep(NOTICED_S)
+            began, facts = self.record.now(), {"site": site, "role": role, "cell": cell, "writes": site == writer}
+            facts["cells"] = [await self.gauges.health(site, f"readable?cell={n}") for n in range(self.shards)]
+            facts["status"] = (await self.command("status")).get("sites", {}).get(site)
+            facts["check"] = (await self.command("check")).get("outcome")
+            if site != writer:
+                facts["switch"] = (await self.command("switch", "--to", site, "--drain-timeout-s", "8")).get("outcome")
+            await asyncio.sleep(3)
+            self.record.add("crippled", t0=began, **facts)
+            await self.mend()
+            await self.until_ready()
 
     async def episode_body_store_lost(self):
         """All of a store's nodes go back together, or are wiped in quick turn. The other site has every body."""
@@ -850,13 +929,13 @@ class Breaker(Operator):
         if ending := self.random.choice(("emptied and removed", "emptied and removed", "removed", "")):
             self.say("the bucket is", ending)
             if "emptied" in ending:
-                await self.uploads.empty()
+                await self.uploads.empty(but=self.leftovers)
             async with self.clients.quiet():
                 await self.clients.sweep(SITES, self.uploads.old, 120, "checkpoint")
                 if (await self.command("adopt", "--remove", "media")).get("outcome") == "done":
                     self.record.add("handed_back", files=await self.uploads.contents(self.uploads.old))
             await self.adopt()
-        await self.uploads.empty()
+        await self.uploads.empty(but=self.leftovers)
         self.clients.every_key.update(self.uploads.old)
         self.clients.touched.update(self.uploads.old)
         await self.move()
@@ -962,7 +1041,7 @@ async def main(options):
         urls = {site: getattr(options, site).split(",") for site in SITES}
         clients = Clients(record, urls, options.rate, options.seed)
         operator = Operator(record, clients, options.config)
-    clients.rough = options.rough
+    clients.rough, operator.leftovers = options.rough, options.leftovers
     episodes = [name.removeprefix("episode_") for name in dir(Breaker) if name.startswith("episode_")]
     episodes = options.only.split(",") if options.only else [*episodes, "failover", "storm", "disk"]
     operator.reported = {op["operation"] for op in (await operator.command("history"))["operations"]}
@@ -1004,6 +1083,7 @@ if __name__ == "__main__":
         parser.add_argument(option)
     parser.add_argument("--no-tables", action="store_true", help="adopt no tables and no bucket")
     parser.add_argument("--rough", action="store_true", help="log-normal sizes, and stores that lag throughout")
+    parser.add_argument("--leftovers", type=int, default=0, help="objects that stay when the old bucket is emptied")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--minutes", type=float, default=10)
     parser.add_argument("--rate", type=float, default=100, help="writes a second; there are about four reads to each")

@@ -68,8 +68,8 @@ class Uploads:
                 found[key] = digest(bytes(await stored.bytes_async()))
         return found
 
-    async def empty(self):
-        names = [found["path"] for found in await self.bucket.list().collect_async()]
+    async def empty(self, but=0):
+        names = [found["path"] for found in await self.bucket.list().collect_async()][but:]
         for start in range(0, len(names), 50):  # Garage takes over 30 s to remove 1,000 in one request.
             await asyncio.gather(*map(self.bucket.delete_async, names[start : start + 50]))
 

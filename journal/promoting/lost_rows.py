@@ -5,7 +5,9 @@ Usage: python journal/promoting/timeline.py FOLDER lost-rows
 
 import os
 import time
+from contextlib import nullcontext
 
+import click
 import uvloop
 
 from siteswitch.protocol.journal import Fate, Intent
@@ -15,7 +17,8 @@ from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.tasks import each
 from siteswitch.site.wiring import open_site
 from siteswitch_lab.bench.base import Benchmark, benchmark
-from siteswitch_lab.judge.workload import Workload, key_at
+from siteswitch_lab.drills.base import unstall
+from siteswitch_lab.judge.workload import Workload, key_at, named_load
 
 KEYS = 60_000
 
@@ -51,3 +54,34 @@ def lost_rows():
         return {"findings": result["counts"]}
 
     return Benchmark(Workload(range(1000), range(0)), script, checks_itself=True)
+
+
+@benchmark
+@click.option("--stall-s", default=30.0)
+@click.option("--stall", multiple=True, default=["content", "blobs"])
+def quick(load, rate, stall_s, stall):
+    """`emergency` without its readings of every key, which take most of its time. It checks no answer."""
+    keys = int(rate * (stall_s + 12))
+    others = 0 if load == "standard" else int(rate * 5)
+
+    def script(trial):
+        trial.draw_lags()
+        with trial.load(pages=range(keys), files=range(keys // 15), zipf=None):
+            time.sleep(3)
+            for store in stall:
+                trial.fault("stall", store)
+            time.sleep(stall_s)
+            trial.fault("kill", trial.writer)
+            trial.command("failover", "--to", trial.standby, "--via", trial.standby)
+        unstall(trial, *stall)
+        trial.fault("start", trial.standby)
+        trial.wait_for_stores(trial.standby)
+        pages, files = trial.workload.pages[keys:], trial.workload.files[keys // 15 :]
+        with trial.load(pages=pages, files=files) if others else nullcontext():
+            trial.rejoin()
+        trial.lift_lags()
+        trial.settle(drained=True)
+        trial.command("reconcile")
+        trial.rejoin()
+
+    return Benchmark(named_load(load, keys + others, keys // 15 + others // 10, rate), script, checks_itself=True)

@@ -6,52 +6,41 @@ Each line is one call of one process, or several: when the first began and the l
 how many there were, and the sum of their times. FOLDER gets every call.
 """
 
-import contextlib
 import functools
+import importlib
 import inspect
 import os
-import pkgutil
 import runpy
 import signal
 import sys
+import threading
 import time
 import traceback
-from collections import defaultdict
+from collections import Counter, defaultdict
 from pathlib import Path
 
 TIMED = """
-operations.failover:_check_failover operations.failover:_report scribe.scribe:Scribe._seal
-scribe.promotion:Promotion.run scribe.promotion:Promotion._take scribe.promotion:Promotion._decide
-scribe.office:Office._open_fence scribe.term:Term.make_safe scribe.term:Term.lose journal.client:Journal.read
-protocol.ledger:Ledger.feed stores.sharded:Stores.holds stores.sharded:Stores.evict stores.sharded:Stores.advance
-stores.sharded:Stores.proven_marks stores.postgres.rows:PostgresRows.strand stores.postgres.rows:PostgresRows.apply
-stores.postgres.rows:PostgresRows.heads stores.postgres.casebook:PostgresCasebook.record
-stores.postgres.casebook:PostgresCasebook.findings operations.report.write:read_window
-operations.report.window:WindowReader.read operations.hand:Hand.handle
-operations.report.examine:missing_bodies operations.report.write:report_vanished operations.run:Run.count
-operations.rejoin:await_peer operations.rejoin:usable_peer operations.rejoin:repair_all operations.rejoin:reconcile
+operations recovery replication scribe.promotion scribe.scribe scribe.office scribe.election stores.sharded
+stores.wholeness stores.postgres.rows stores.postgres.casebook stores.casebooks controller journal.client site
 """
+"""Every coroutine function of these modules and packages."""
+MOST_A_SECOND = 300
 
 
 def timed(name, function, log):
-    def note(began, cpu):
-        log.write(f"{name} {began:.4f} {time.monotonic():.4f} {time.process_time() - cpu:.4f}\n")
+    counts = Counter()
 
+    @functools.wraps(function)
     async def waiting(*args, **options):
-        began, cpu = time.monotonic(), time.process_time()
+        began = time.monotonic()
         try:
             return await function(*args, **options)
         finally:
-            note(began, cpu)
+            counts[int(began)] += 1
+            if counts[int(began)] < MOST_A_SECOND:
+                log.write(f"{name} {began:.4f} {time.monotonic():.4f}\n")
 
-    def plain(*args, **options):
-        began, cpu = time.monotonic(), time.process_time()
-        try:
-            return function(*args, **options)
-        finally:
-            note(began, cpu)
-
-    return functools.wraps(function)(waiting if inspect.iscoroutinefunction(function) else plain)
+    return waiting
 
 
 def sample(path):
@@ -69,15 +58,22 @@ def sample(path):
 
 
 def serve(path):
-    log = path.open("a", buffering=1)
+    log, wrapped = path.open("a"), {}
+    threading.Thread(target=lambda: [log.flush() for _ in iter(lambda: time.sleep(0.5), 0)], daemon=True).start()
     if "PROFILE" in os.environ:
         sample(path.with_suffix(".stacks"))
-    for name in TIMED.split():
-        module, _, inside = name.partition(":")
-        *owners, last = inside.split(".")
-        with contextlib.suppress(AttributeError):  # It runs on older commits too.
-            owner = pkgutil.resolve_name(f"siteswitch.{module}:{'.'.join(owners)}")
-            setattr(owner, last, timed(inside, getattr(owner, last), log))
+    importlib.import_module("siteswitch.node.process")
+    for name in ("auditor.auditor", "scribe.scribe", "controller.controller", "stores.postgres.casebook"):
+        importlib.import_module(f"siteswitch.{name}")
+    modules = [module for name, module in sys.modules.items() if name.startswith("siteswitch.")]
+    prefixes = tuple(f"siteswitch.{name}" for name in TIMED.split())
+    for owner in modules + [c for m in modules for c in vars(m).values() if inspect.isclass(c)]:
+        for name, function in list(vars(owner).items()):
+            if inspect.iscoroutinefunction(function) and function.__module__.startswith(prefixes):
+                label = f"{function.__module__.rpartition('.')[2]}:{function.__qualname__}"
+                if function not in wrapped and not hasattr(function, "__wrapped__"):
+                    wrapped[function] = timed(label, function, log)
+                setattr(owner, name, wrapped.get(function, function))
     runpy.run_module("siteswitch", run_name="__main__")
 
 
@@ -85,24 +81,23 @@ def show(folder, began, ended):
     calls = defaultdict(list)
     for path in folder.glob("*.calls"):
         for name, *times in map(str.split, path.read_text().splitlines()):
-            if len(times) == 3 and began <= float(times[0]) <= ended:
+            if len(times) == 2 and began <= float(times[0]) <= ended:
                 calls[path.stem, name].append([float(value) for value in times])
     for (node, name), spans in sorted(calls.items(), key=lambda item: (item[0][0], min(item[1]))):
-        first, last = min(spans)[0] - began, max(end for _, end, _ in spans) - began
-        total = sum(end - start for start, end, _ in spans)
-        cpu = f" (CPU {spans[0][2]:.2f})" if len(spans) == 1 else ""
-        if total > 0.02:
-            print(f"@@ {node:18} {name:28} {first:6.2f} to {last:6.2f} {len(spans):5} x {total:7.2f}{cpu}", flush=True)
+        first, last = min(spans)[0] - began, max(end for _, end in spans) - began
+        if (total := sum(end - start for start, end in spans)) > 0.02:
+            print(f"@@ {node:18} {name:44} {first:6.2f} to {last:6.2f} {len(spans):5} x {total:7.2f}", flush=True)
 
 
 def measure(folder):
-    from lost_rows import lost_rows
+    from lost_rows import lost_rows, quick
 
     from siteswitch_lab.bench.cli import bench
+    from siteswitch_lab.bench.usage import cpu_seconds
     from siteswitch_lab.judge.trial import Trial
     from siteswitch_lab.servers.product import Harness
 
-    prepare, command = Harness.prepare, Trial.command
+    prepare, command, spans = Harness.prepare, Trial.command, []
 
     def traced(server):
         words = prepare(server)
@@ -110,18 +105,29 @@ def measure(folder):
             return words
         return [words[0], str(Path(__file__).resolve()), str(folder / f"{server.node.name}.calls"), *words[3:]]
 
+    def used(lab):
+        return Counter({node.name: cpu_seconds(pid) for node in lab.nodes() if (pid := lab.pid(node.name))})
+
     def measured(trial, name, *args, **options):
-        began, step = time.monotonic(), command(trial, name, *args, **options)
-        if name in ("failover", "rejoin"):
-            steps = (f"{part['name']}={part['seconds']:.2f};" for part in step.result.get("steps", []))
-            print("@@", name, f"at {began:.4f}:", *steps)
-            show(folder, began, time.monotonic())
+        before, began, step = used(trial.lab), time.monotonic(), command(trial, name, *args, **options)
+        if name in ("failover", "rejoin", "reconcile", "switch"):
+            steps = " ".join(f"{part['name']}={part['seconds']:.2f};" for part in step.result.get("steps", []))
+            title = f"## {name} at {began:.4f}, {step.end - step.start:.2f} s: {steps} {step.result.get('counts')}"
+            spans.append((title, began, time.monotonic()))
+            print(title, f"load average {os.getloadavg()[0]:.0f}")
+            print("## CPU:", *(f"{n}={s:.1f}" for n, s in (used(trial.lab) - before).most_common() if s > 0.1))
         return step
 
     folder.mkdir(parents=True, exist_ok=True)
     Harness.prepare, Trial.command = traced, measured
     bench.add_command(lost_rows)
-    bench()
+    bench.add_command(quick)
+    try:
+        bench()
+    finally:
+        for title, began, ended in spans:
+            print(title)
+            show(folder, began, ended)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Draws docs/scale.png from figures.json. It needs matplotlib."""
+"""Draws 162-machines.png from figures.json. It needs matplotlib."""
 
 import json
 from pathlib import Path
@@ -35,4 +35,4 @@ for panel, title in (("d", "Cores of each role, at the writing site"), ("e", "Mi
     panels[panel].set(title=title, yticks=range(len(ROLES)), yticklabels=ROLES, ylim=(len(ROLES), -1))
 for plot in panels.values():
     plot.legend(fontsize=8, loc="center right" if plot is panels["d"] else "best")
-figure.savefig(HERE.parents[1] / "docs" / "scale.png", dpi=90)
+figure.savefig(HERE / "162-machines.png", dpi=90)

@@ -40,7 +40,7 @@ async def main():
         return asyncio.gather(*(drain(content.scan_part(part, 4, ""), take) for part in range(4)))
 
     await timed("blobs, one", lambda take: drain(blobs.scan(), take))
-    await timed("blobs, four", blobs.list_quickly)
+    await timed("blobs, four", lambda take: blobs.list_quickly(lambda page: asyncio.sleep(0, take(page))))
     await timed("content, one", lambda take: drain(content.scan(), take))
     await timed("content, four", in_four)
     await timed("rows", heads)

@@ -35,9 +35,9 @@ async def count(blobs):
     return sum([len(page) async for _, page in S3Bodies(blobs).scan()])
 
 
-async def write_rate(blobs, files):
+async def write_rate(blobs, files, size=1024, at_once=128):
     store, began = S3Bodies(blobs), time.monotonic()
-    await each(range(files), lambda n: store.put((("rate", str(n)), 1), Payload(seed.file_bytes(n))), 128)
+    await each(range(files), lambda n: store.put((("rate", f"{began}-{n}"), 1), Payload(os.urandom(size))), at_once)
     return files / (time.monotonic() - began)
 
 
@@ -69,4 +69,7 @@ with Lab.up(sys.argv[1], media=(files := int(sys.argv[2])), web=1) as lab:
         print(f"rclone, {transfers} at once: {asyncio.run(count(places['west'].blobs)) / seconds:.0f} files a second")
     empty(lab)
     print(f"the store alone: {asyncio.run(write_rate(places['west'].blobs, 10_000)):.0f} files a second")
+    for at_once in (8, 16, 32, 128, 512):
+        rate = asyncio.run(write_rate(places["west"].blobs, 1_500, 16_000, at_once))
+        print(f"the store alone, with files of 16 KB and {at_once} at once: {rate:.0f} a second", flush=True)
     print("load average", os.getloadavg()[0])

@@ -1,14 +1,12 @@
 """Lorewiki's routes. All that it knows of stores, sites and epochs comes through the guard."""
 
 import asyncio
-import functools
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote
 
-import prometheus_client
 from aiohttp import web
 
-from lorewiki import parsing, views
+from lorewiki import metrics, parsing, views
 from lorewiki.render import render
 from siteswitch.guard import Guard, Payload, Share, WrongSite, epoch_of, http
 from siteswitch.guard.http import READS, WRITES, Problem
@@ -18,17 +16,6 @@ RENDER_IN_PLACE_BYTES = 8 << 10
 _KINDS = {"pages": "page", "media": "media"}
 _FILES_SHARE = 0.1
 """Of the memory for held responses. There are ten files to a page, and few are read twice."""
-_REQUEST_SECONDS = prometheus_client.Histogram(
-    "lorewiki_request_seconds",
-    "Time to answer a request.",
-    ["method", "status"],
-    buckets=(0.002, 0.01, 0.05, 0.1, 0.15, 0.25, 0.5, 1, 5, 30),
-)
-
-
-@functools.cache
-def _request_seconds(method: str, status: int) -> prometheus_client.Histogram:
-    return _REQUEST_SECONDS.labels(method if method in READS + WRITES else "other", status)
 
 
 def _rendered(edit: Payload) -> tuple[bytes, Payload, list[str]]:
@@ -38,18 +25,16 @@ def _rendered(edit: Payload) -> tuple[bytes, Payload, list[str]]:
 
 class Lorewiki(http.Front):
     site_header = "Lorewiki-Site"
+    answered = staticmethod(metrics.note_request)
 
     def __init__(self, guard: Guard, site: str, share: Share | None = None) -> None:
         super().__init__(guard, site)
-        self._html, self._json = self.finished(views.page_as_html), self.finished(views.page_as_json)
+        self._html, self._json = self.finished(views.page_as_html, uses_data=False), self.finished(views.page_as_json)
         self._file = self.finished(views.file, share=_FILES_SHARE)
         if share:
             guard.keep_filled("page", self._html, share)
         # One thread, because a hostile 2 MiB text takes up to 600 MiB to render.
         self._renderer = ThreadPoolExecutor(1, "render")
-
-    def answered(self, method: str, status: int, seconds: float) -> None:
-        _request_seconds(method, status).observe(seconds)
 
     def wrong_site(self, request: web.BaseRequest, error: WrongSite) -> Problem:
         path = quote(request.rel_url.raw_path_qs, safe="%/?:@!$&'()*+,;=", errors="surrogateescape")

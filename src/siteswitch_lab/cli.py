@@ -16,6 +16,7 @@ from siteswitch_lab.errors import LabError, UsageError
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.link.conditions import STORES
 from siteswitch_lab.plan import PLACES, SITES
+from siteswitch_lab.scale.layout import inventory
 
 _PATH = click.Path(path_type=Path)
 _STORE = click.argument("store", type=click.Choice(STORES))
@@ -111,6 +112,18 @@ def up(folder: Path, **options: Any) -> dict[str, Any]:
 def join(folder: Path, inventory: Path, host: str, secrets: Path) -> None:
     """Start this machine's part of a lab that is spread over many. Run it on all of them at once."""
     Lab.join(folder, inventory, host, secrets)
+
+
+@_command(
+    click.option("--cells", type=click.IntRange(1, 256), required=True, help="Each has a million pages."),
+    *(
+        click.option(f"--{place}", required=True, help="The names of its machines, with spaces between.")
+        for place in (*PLACES, "clients")
+    ),
+)
+def layout(cells: int, **machines: str) -> None:
+    """Print an inventory for `bench scale`, from the machines that have come up."""
+    click.echo(inventory(cells, {place: names.split() for place, names in machines.items()}), nl=False)
 
 
 @_command(click.argument("folder", type=click.Path(file_okay=False, path_type=Path)))

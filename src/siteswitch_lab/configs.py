@@ -120,8 +120,6 @@ def _config(folder: Folder, home: str | None, reader: Node | None = None) -> dic
         places[site]["url"] = f"http://{web[reader.index % len(web) if reader else 0].address}"
         places[site] |= stores(folder, site, at, secret)
         if reader and reader.role == "web":
-            if content := places[site].get("content"):
-                content["hosts"] = few_of(content["hosts"], reader.index)
             places[site]["blobs"]["endpoints"] = few_of(places[site]["blobs"]["endpoints"], reader.index)
     return {
         "format": 1,

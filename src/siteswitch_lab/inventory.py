@@ -30,6 +30,7 @@ class _Inventory(Struct, forbid_unknown_fields=True):
     media: Count = 0
     pages_list_files: bool = False
     store_tls: bool = False
+    lags: bool = False
 
 
 def read(path: Path, here: str) -> Plan:
@@ -51,6 +52,7 @@ def read(path: Path, here: str) -> Plan:
             media=inventory.media,
             pages_list_files=inventory.pages_list_files,
             store_tls=inventory.store_tls,
+            lags=inventory.lags,
         )
         plan = Plan(options=options, nodes=nodes, here=addresses[here])
         _check(plan)

@@ -156,15 +156,15 @@ class Lab:
             link.mbit = link.mbit if mbit is None else mbit
 
     def lag(self, store: Store, seconds: float) -> None:
-        with control.changing(self.folder) as link:
+        with control.holding(self.folder) as link:
             link.lags[store] = seconds
 
     def stall(self, store: Store) -> None:
-        with control.changing(self.folder) as link:
+        with control.holding(self.folder) as link:
             link.stalls.add(store)
 
     def unstall(self, store: Store) -> None:
-        with control.changing(self.folder) as link:
+        with control.holding(self.folder) as link:
             link.stalls.discard(store)
 
     def _targets(self, names: tuple[str, ...]) -> Nodes:

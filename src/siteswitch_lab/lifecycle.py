@@ -1,6 +1,7 @@
 """Bringing a lab up, and taking it down."""
 
 import errno
+import itertools
 import math
 import os
 import random
@@ -129,18 +130,20 @@ def _start_new(folder: Folder, link: Conditions | None) -> None:
 
 
 def _load(folder: Folder) -> None:
-    """Hosts of stores and web nodes load their shares, the first controller's finishes, and those that repair wait."""
+    """Hosts load their shares, the first controller's finishes, and those that use the data wait."""
     from siteswitch_lab import loading  # It imports the stores' drivers, which no other command needs.
 
     plan = folder.plan
     leads = plan.here in (None, plan.select(SITES[0], "controller")[0].host)
     roles = {node.role for node in plan.local}
-    if (leads or roles & {"web", "rows", "blobs"}) and (plan.block or not loading.is_loaded(folder)):
+    if (leads or loading.has_a_share(plan)) and (plan.block or not loading.is_loaded(folder)):
         with step(f"Loading {plan.options.pages:,} pages and {plan.options.media:,} files"):
             loading.load(folder, leads=leads)
-    if not leads and roles & {"scribe", "auditor", "controller"}:
+    if not leads and roles & {"scribe", "auditor", "controller", "web"}:
+        # No controller starts sooner. Hundreds of machines that asked the stores would slow the load.
+        controllers = itertools.cycle(Nodes(folder, plan.select(role="controller")).servers)
         with step("Waiting for the data to be loaded"):
-            wait_for(folder, "the load", lambda: loading.is_loaded(folder), seconds=math.inf, pause_seconds=1)
+            wait_for(folder, "the load", lambda: next(controllers).listens(), seconds=math.inf, pause_seconds=1)
 
 
 def _start_again(folder: Folder, link: Conditions | None) -> None:

@@ -29,7 +29,7 @@ class Nodes:
             binaries.fetch()
         if self._folder.ready.exists():  # A `down` during the first `up` is final.
             self._folder.stopped.unlink(missing_ok=True)
-        if self._folder.plan.block:
+        if self._folder.plan.runs_a_link:
             control.start(self._folder)
         stopped = [server for server in self.servers if not processes.pid_of(self._folder, server.node.name)]
         replicas = Nodes(self._folder, [node for server in stopped if server.is_empty() for node in server.followers()])
@@ -61,6 +61,7 @@ class Nodes:
             self._full_mark(server).unlink(missing_ok=True)
         plan = self._folder.plan
         places = [place for place in plan.places if all(n in self._nodes for n in plan.local if n.place == place)]
+        places *= bool(plan.block)  # One machine of many is not the whole of its place.
         control.forget(self._folder, [*places, *(node.name for node in self._nodes)])
 
     def wipe(self) -> None:

@@ -26,6 +26,8 @@ SITE_ROLES: tuple[Role, ...] = ("keeper", "scribe", "auditor", "controller", "we
 TOOL_ROLES: tuple[Role, ...] = ("reader", "meter")
 """What `bench scale` needs on other machines: read load, and a measure of each node's processor time and memory."""
 PRODUCT_ROLES: tuple[Role, ...] = (*HARNESS_ROLES, "web")
+_CARRIERS: tuple[Role, ...] = ("rows", "content", "blobs", "auditor")
+"""What sends or takes the stores' data between the sites."""
 
 # Each role's first port for each service; more nodes of the role on one host count up from there. None is a well-known
 # port, which a server of the machine's own might hold on every address.
@@ -45,9 +47,10 @@ _PORTS: dict[Role, dict[str, int]] = {
     "meter": {"main": 15500},
 }
 _NODES_PER_ROLE_AND_HOST = 100
+_NODES_PER_BLOCK = 253
 
 Count = Annotated[int, Meta(ge=0)]
-Shards = Annotated[int, Meta(ge=1, le=16)]
+Shards = Annotated[int, Meta(ge=1, le=256)]
 
 
 class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -70,6 +73,8 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     web: Annotated[int, Meta(ge=1, le=32)] | None = None
     """Web processes in each site. By default, it follows the number of cores."""
     relays: Annotated[int, Meta(ge=0, le=16)] = 0
+    lags: bool = False
+    """On many machines, what a store gets from the other site then passes a link that can hold it."""
 
 
 class Node(Struct, frozen=True, kw_only=True):
@@ -111,6 +116,15 @@ class Plan(Struct, frozen=True, kw_only=True):
         """The nodes that run on this machine."""
         here = [node for node in self.nodes if self.here in (None, node.host)]
         return [node for node in here if not (self.options.stores_only and node.role in PRODUCT_ROLES)]
+
+    @property
+    def linked(self) -> list[Node]:
+        """On many machines, the nodes that have a link before them."""
+        return [node for node in self.nodes if self.options.lags and node.role in _CARRIERS]
+
+    @property
+    def runs_a_link(self) -> bool:
+        return bool(self.block) or any(node.host == self.here for node in self.linked)
 
     def select(self, place: str | None = None, role: str | None = None) -> list[Node]:
         return [node for node in self.nodes if place in (None, node.place) and role in (None, node.role)]
@@ -201,6 +215,8 @@ def on_one_machine(options: Options, block: tuple[int, int]) -> Plan:
     roles = [(place, role) for place in SITES for role, count in site.items() for _ in range(count)]
     if options.witness:
         roles += [("witness", "keeper")] * site["keeper"]
+    if len(roles) > _NODES_PER_BLOCK:
+        raise UsageError(f"That is {len(roles)} nodes, and a lab on one machine has at most {_NODES_PER_BLOCK}.")
     wanted = [(place, role, f"127.{block[0]}.{block[1]}.{2 + n}") for n, (place, role) in enumerate(roles)]
     return Plan(options=options, nodes=name_nodes(wanted), block=block)
 

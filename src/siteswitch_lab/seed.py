@@ -4,6 +4,7 @@ import functools
 import hashlib
 import random
 
+from lorewiki.render import render
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version, pack
 
@@ -15,7 +16,7 @@ _VOCABULARY = """
     valley voyage warden willow winter the of and in under beyond from with was built ruled lost found crossed named
 """
 _WORDS = _VOCABULARY.split()
-_PROSES = 100_000
+PROSES = 100_000
 """Later pages repeat one under their own title. Drawing the words was most of the work of a large load."""
 _FULL_FILES = 10_000_000
 """Later files are smaller, so that a page of Garage's index holds four instead of two."""
@@ -23,7 +24,22 @@ _FULL_FILES = 10_000_000
 
 def page_text(i: int) -> str:
     """About 2 KB of Markdown."""
-    return f"# Page {i}\n\n{_prose(i % _PROSES)}"
+    return f"# Page {i}\n\n{_prose(i % PROSES)}"
+
+
+def page_html(i: int) -> bytes:
+    """What Lorewiki renders from that, at a twentieth of the cost."""
+    return b"<h1>Page %d</h1>\n%b" % (i, _prose_html(i % PROSES))
+
+
+def listed_files(i: int, files: int) -> range:
+    """The numbers of those that a page lists, where loaded pages list some of so many."""
+    return range(i % files, i % files + 1) if files and i % 5 else range(0)
+
+
+@functools.cache
+def _prose_html(number: int) -> bytes:
+    return render(_prose(number).encode())
 
 
 @functools.cache

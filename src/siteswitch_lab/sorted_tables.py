@@ -15,7 +15,6 @@ from itertools import chain
 from pathlib import Path
 from typing import IO
 
-from lorewiki.render import render
 from siteswitch.runtime.batcher import batches
 from siteswitch.stores.cassandra import TABLES, table_id
 from siteswitch.stores.cassandra_timestamps import PLAIN
@@ -48,7 +47,7 @@ def build(java: list[str], folder: Path, pages: int, after: int, through: int) -
 def _write(java: list[str], folder: Path, number: int, pages: Iterable[int]) -> None:
     table = f"CREATE TABLE {KEYSPACE}.{_TABLE} ({TABLES[_TABLE]})"
     insert = f"INSERT INTO {KEYSPACE}.{_TABLE} (name, part, parts, bytes) VALUES (?, 0, 1, ?) USING TIMESTAMP {PLAIN}"
-    rows = (_framed(_name(i), render(seed.page_text(i).encode())) for i in pages)
+    rows = (_framed(_name(i), seed.page_html(i)) for i in pages)
     with tempfile.TemporaryDirectory(dir=folder.parent) as draft:
         _feed([*java, str(_SOURCE), "write", draft, table, insert], chain(rows, [_framed(b"", b"")]), None)
         for file in Path(draft).iterdir():

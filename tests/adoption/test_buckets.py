@@ -2,8 +2,12 @@
 
 import gzip
 import runpy
+from contextlib import closing
 from functools import partial
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from threading import Thread
 from urllib.parse import quote
 
 import aiohttp
@@ -16,6 +20,7 @@ from siteswitch.stores.s3 import S3Bodies
 from siteswitch_lab.http import put_to_s3
 from siteswitch_lab.lab import Lab
 
+DISPOSITION = 'attachment; filename="résumé.pdf"'
 HEADERS = {"Content-Type": "image/x-own", "Cache-Control": "max-age=9"}
 
 
@@ -99,6 +104,21 @@ async def test_what_old_code_does_to_files_that_the_guard_has_read_is_followed(a
                 await opened.get("media", "deleted.txt")
 
 
+@pytest.mark.parametrize("sites", [["east"], ["east", "west"]], ids=" and ".join)
+async def test_databases_that_forget_the_adoption_do_not_take_an_emptied_bucket_for_deletes(app, bucket, sites):
+    """A database that is wiped and refilled has its keys back, and nothing else."""
+    name = f"emptied from {len(sites)}.txt"
+    for each in (name, "left behind.txt"):
+        await obstore.put_async(bucket, each, b"old")
+    app.must("adopt")
+    await obstore.delete_async(bucket, name)
+    for site in sites:
+        await app.sql(site, "DROP SCHEMA siteswitch_tables CASCADE")
+    app.must("adopt")
+    async with app.guard() as opened:
+        assert (await opened.get("media", name)).body.read() == b"old"
+
+
 async def test_a_file_keeps_the_headers_that_say_how_to_read_it(app, bucket):
     packed, headers = gzip.compress(b"body {}"), {"Content-Type": "text/css", "Content-Encoding": "gzip"}
     await obstore.put_async(bucket, "style", packed, attributes=headers)
@@ -127,6 +147,56 @@ async def test_removal_keeps_headers_and_writes_no_file_over_another(app, bucket
     old, new = [await obstore.get_async(bucket, name) for name in ("old.png", "new.png")]
     assert (old.attributes, new.attributes) == (HEADERS, {"Content-Type": "image/png"})
     assert await old.bytes_async() == b"old"
+
+
+class OtherStore(BaseHTTPRequestHandler):
+    """Garage has no archive, and takes no header that is not ASCII. So this stands before it, and adds both."""
+
+    def forward(self):
+        status, headers, body = 403, {}, b"<Error><Code>InvalidObjectState</Code></Error>"
+        if self.path != "/uploads/frozen.txt":
+            with closing(HTTPConnection(self.server.store)) as store:
+                sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                store.request(self.command, self.path, sent, dict(self.headers))
+                answer = store.getresponse()
+                status, headers, body = answer.status, answer.headers, answer.read()
+        self.send_response_only(status)
+        for name, value in headers.items():
+            if name.lower() != "transfer-encoding":
+                self.send_header(name, value)
+        if ".pdf" in self.path.partition("?")[0]:
+            self.send_header("Content-Disposition", DISPOSITION.encode().decode("latin-1"))
+        self.send_header("Connection", "close")
+        self.end_headers()
+        self.wfile.write(body)
+
+    do_GET = do_HEAD = do_PUT = do_DELETE = forward
+
+
+async def test_an_archived_object_is_named_and_neither_it_nor_an_odd_header_holds_up_the_rest(app, config, bucket):
+    for name in ("frozen.txt", "résumé +.pdf"):
+        await obstore.put_async(bucket, name, name.encode(), attributes={"Content-Type": "text/plain"})
+    direct = app.path.read_text()
+    with ThreadingHTTPServer(("127.0.0.1", 0), OtherStore) as other:
+        other.store = config.endpoints[0].removeprefix("http://")
+        Thread(target=other.serve_forever, daemon=True).start()
+        app.path.write_text(direct.replace(other.store, f"127.0.0.1:{other.server_port}"))
+        result = app.adopt()
+        other.shutdown()
+    [problem] = result["problems"]
+    assert problem.startswith("1 objects in media's bucket are archived, such as 'frozen.txt'")
+    assert result["buckets"]["media"]["copied"] == 1
+    app.path.write_text(direct)
+    assert app.must("adopt")["buckets"]["media"]["copied"] == 1
+    async with app.guard(app.standby) as opened:
+        found = await opened.get("media", "résumé +.pdf")
+    assert found.body.read().decode() == "résumé +.pdf"
+    assert found.headers == {"Content-Type": "text/plain", "Content-Disposition": DISPOSITION}
+
+    await obstore.delete_async(bucket, "résumé +.pdf")
+    app.must("adopt", "--remove")
+    given_back = (await obstore.get_async(bucket, "résumé +.pdf")).attributes
+    assert given_back["Content-Disposition"] == 'attachment; filename="r%C3%A9sum%C3%A9.pdf"'
 
 
 def test_an_object_that_is_listed_under_another_name_is_not_passed_over(app, config):

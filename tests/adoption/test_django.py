@@ -12,9 +12,56 @@ import aiohttp
 import pytest
 
 from siteswitch.guard import NotFound
+from siteswitch_lab import binaries
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "django_site"
 TOKEN = "t" * 32
+LISTINGS = """
+from django.core.cache import cache
+from django.http import HttpResponse
+from django.test import Client, override_settings
+from django.urls import include, path
+from siteswitch.django import lists_files
+
+(client := Client()).force_login(User.objects.get(username="root"))
+form = client.get(f"/admin/wiki/attachment/{Attachment.objects.get(page='Pictured').pk}/change/")
+print(form.status_code, "late.txt?signature" in form.text)
+
+def gallery(request):
+    cache.set("gallery", urls := [one.file.url for one in Attachment.objects.filter(page__in=["Pictured", "Old"])])
+    return HttpResponse(len(urls))
+
+class urls:
+    urlpatterns = [path("strict", gallery), path("listing", lists_files(lambda request: gallery(request)))]
+    urlpatterns += [path("files/", include("siteswitch.django.urls"))]
+
+with override_settings(ROOT_URLCONF=urls):
+    print(client.get("/strict").status_code, (page := client.get("/listing")).status_code, page.text)
+print(cache.get("gallery"))
+"""
+MIXED_MIGRATION = """
+import uuid
+from django.db import migrations, models
+
+def fill(apps, editor):
+    for edit in apps.get_model("wiki", "Edit").objects.all():
+        edit.token, edit.summary = uuid.uuid4(), edit.summary + "+"
+        edit.save()
+    apps.get_model("wiki", "Edit").objects.create(page_id="Old", token=uuid.uuid4(), summary="added")
+
+def add(apps, editor):
+    apps.get_model("auth", "Group").objects.create(name="Editors")
+
+class Migration(migrations.Migration):
+    dependencies = [("wiki", "{after}"), ("auth", "__latest__")]
+    operations = [
+        migrations.AddField("edit", "token", models.UUIDField(null=True)),
+        migrations.RunPython(fill),
+        migrations.RunPython(add),
+        migrations.RunSQL("UPDATE wiki_edit SET summary = summary || '#'; SET CONSTRAINTS ALL IMMEDIATE"),
+        migrations.AlterField("edit", "token", models.UUIDField(unique=True)),
+    ]
+"""
 
 
 class Browser:
@@ -118,6 +165,27 @@ print(client.post("/admin/wiki/page/add/", {"title": "Admin", "text": "x"}).stat
     adopted, django_site.code = django_site.code, plain
     assert "siteswitch refuses" in django_site.shell("east", "Page.objects.update(text='')", check=False)
     django_site.code = adopted
+
+
+def test_a_lone_statement_writes_through_the_guard_however_it_begins(django_site):
+    code = r"""
+from django.db import connection
+update = "UPDATE wiki_page SET text = text || '!' WHERE title = 'Admin'"
+with connection.cursor() as cursor:
+    cursor.execute(f"CREATE FUNCTION pg_temp.edit() RETURNS void LANGUAGE sql AS $${update}$$")
+    for start in ("/* a tag */ ", "-- a remark\n", "/* a /* nested */ one */", "SET work_mem = '5MB'; "):
+        cursor.execute(start + update)
+    cursor.execute("SELECT pg_temp.edit()")
+    cursor.execute("/* not in a transaction */ VACUUM wiki_page")
+print(Page.objects.get(title="Admin").text)"""
+    assert django_site.shell("east", code) == "x!!!!!"
+
+
+def test_the_application_s_own_user_can_dump_its_database(app, django_site):
+    for environment in django_site.environments.values():
+        done = subprocess.run([binaries.program("pg_dump")], env=environment, capture_output=True, text=True)
+        assert done.returncode == 0, done.stderr
+        assert "Older\tfrom before" in done.stdout
 
 
 def test_a_request_is_one_transaction_and_a_file_goes_only_once_that_has_committed(django_site):
@@ -262,6 +330,7 @@ async def test_a_failover_leaves_no_wrong_answer_and_a_rejoin_repairs_it(app, dj
         assert (await browser.send("west", path))[0] == 503
     assert (await browser.send("west", "/wiki/Lost/"))[0] == 503  # Its rows are here, and its file is not.
     assert app.report()["media", "attachments/lost.txt"]["finding"] == "lost"
+    assert django_site.shell("west", LISTINGS).split() == ["200", "True", "503", "200", "3", "None"]
     assert (await browser.send("west", "/wiki/Older/delete", {}))[0] == 302
     assert await browser.titles("east") == 503
     assert "Unavailable" in django_site.shell("east", "print(Page.objects.count())", check=False)
@@ -291,6 +360,18 @@ async def test_a_migration_crosses_both_sites(app, django_site, tmp_path):
     django_site.shell(app.writer, "Tag.objects.create().pages.add('Old'); Attachment.objects.update(stars=4)")
     assert len(await app.agree("wiki_tag", "wiki_tag_pages")) == 2
     await app.agree("wiki_attachment", "auth_permission", "django_content_type")
+
+    after = max(file.stem for file in (django_site.code / "wiki/migrations").glob("0*.py"))
+    (django_site.code / "wiki/migrations/0003_mixed.py").write_text(MIXED_MIGRATION.format(after=after))
+    django_site.manage(app.writer, "migrate")
+    await app.agree("auth_group")
+    code = "from django.core.management import call_command as run; run('migrate'); Page.objects.update(text='')"
+    said = django_site.shell(app.standby, code, check=False)
+    assert "0003_mixed... OK" in said and "WrongSite" in said
+    edits = await app.agree("wiki_edit", "auth_group")
+    assert sum("+#," in row for row in edits) == len(edits) - 2 > 0
+    assert app.must("adopt")["tables"]["wiki_edit"] == {"rows": len(edits) - 1, "copied": 0, "mended": 0}
+    await app.everywhere("ALTER TABLE wiki_edit DROP token")  # The later tests run the example's own models.
     django_site.code = adopted
 
 

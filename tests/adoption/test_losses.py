@@ -174,25 +174,37 @@ async def test_a_site_that_was_given_up_on_undoes_them_and_refuses_whatever_may_
     assert await app.agree(*TABLES) == before
 
 
-async def test_keepers_hold_values_only_sealed_and_only_until_both_sites_have_them(app):
-    folders = [Path(node["data_dir"]) for node in app.lab.info()["nodes"] if node["role"] == "keeper"]
+async def write_sealed(app, *transactions):
+    """Returns the first one's sealed values."""
     sealed, seal = [], sealing.seal
-
-    def holders(needle):
-        return [folder for folder in folders if any(needle in file.read_bytes() for file in folder.glob("*.*"))]
-
-    async def erased():
-        return not holders(sealed[0][20:52])
-
-    auditors = pause_auditors(app)
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(sealing, "seal", lambda *args: sealed.append(seal(*args)) or sealed[-1])
-        await app.write("INSERT INTO cards VALUES (7000, NULL, 'a private note')", "DELETE FROM cards WHERE id = 7000")
-    await asyncio.sleep(2)
-    assert (holders(sealed[0][20:52]), holders(b"private note")) == (folders, [])
-    assert sealing.unseal([sealing.new_key()], b"", sealed[0]) is None
-    app.lab.resume(*auditors)
+        await app.write(*transactions)
+    return sealed[0]
+
+
+def keepers_holding(app, needle):
+    folders = [Path(node["data_dir"]) for node in app.lab.info()["nodes"] if node["role"] == "keeper"]
+    return [any(needle in file.read_bytes() for file in folder.glob("*.*")) for folder in folders]
+
+
+async def until_erased(app, sealed):
+    async def erased():
+        return not any(keepers_holding(app, sealed[20:52]))
+
     await app.until(erased)
+
+
+async def test_keepers_hold_values_only_sealed_and_only_until_both_sites_have_them(app):
+    auditors = pause_auditors(app)
+    sealed = await write_sealed(
+        app, "INSERT INTO cards VALUES (7000, NULL, 'a private note')", "DELETE FROM cards WHERE id = 7000"
+    )
+    await asyncio.sleep(2)
+    assert (keepers_holding(app, sealed[20:52]), keepers_holding(app, b"private note")) == ([True] * 3, [False] * 3)
+    assert sealing.unseal([sealing.new_key()], b"", sealed) is None
+    app.lab.resume(*auditors)
+    await until_erased(app, sealed)
 
 
 async def test_a_large_transaction_holds_up_no_other_and_survives_a_failover(app):
@@ -361,9 +373,31 @@ async def test_money_is_conserved_through_a_switch_and_a_killed_site_under_load(
     assert (acknowledged - await cards(), conflicts(app)) == (set(), set())
 
 
+async def test_tables_that_a_restore_has_left_without_a_transaction_serve_nothing_until_it_is_back(app):
+    await caught_up(app)
+    database = f"{app.standby}-rows-0"
+    app.lab.snapshot(database)
+    await until_erased(app, await write_sealed(app, transfer(90, 91)))
+    app.lab.kill(database)
+    await app.write(transfer(91, 92))
+    for other in (app.standby, "witness"):
+        app.lab.cut(app.writer, other)
+    app.lab.restore(database)
+    app.lab.restart(*(node.name for node in app.lab.nodes(app.standby, "auditor")))  # They remember recent entries.
+    app.fail_over(outcome="needs_attention")
+    async with app.guard() as opened:
+        with pytest.raises(guard.Unavailable, match="restored database"):
+            await opened.expect_read()
+    with pytest.raises(guard.Unavailable):
+        await app.write(transfer(90, 93))
+    bring_it_back(app)
+    await app.agree(*TABLES)
+    assert await balances(app, 90, 91, 92, 93) == [99, 100, 101, 100]
+
+
 async def test_what_a_site_wrote_alone_is_kept_as_conflicts(app):
     await caught_up(app)
-    if app.writer != "east":  # Of two sites that were each told to go on unseen, west draws the higher epoch.
+    if app.writer != "west":  # Its epochs are the higher, all else being equal, and the later order must win.
         app.switch()
     lone, other = app.writer, app.standby
     app.lab.kill(other, "witness")

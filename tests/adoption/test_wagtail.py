@@ -230,6 +230,14 @@ async def test_wagtail_loses_nothing_in_a_switch_a_failover_and_a_rejoin(app, dj
     failed = failures()  # For a moment, Django outlived its database.
     assert (await asyncio.to_thread(app.fail_over))["complete"]
     assert await check(app.writer)
+    library, cookie = f"{django_site.url(app.writer)}/admin/images/", {"Cookie": f"sessionid={wagtail[0]}"}
+    async with (
+        contextlib.AsyncExitStack() as pause
+    ):  # Wagtail fails if an image is deleted while it makes the thumbnail.
+        for editor in editors:
+            await pause.enter_async_context(editor.working)
+        async with aiohttp.request("GET", library, headers=cookie) as response:
+            assert response.status == 200
 
     for store in ("rows", "blobs"):
         app.lab.unstall(store)

@@ -90,6 +90,9 @@ class ScriptedDesk:
         found = self.operations.get(operation or "f1")
         return found and (found, Counter((line.finding, line.state) for line in self.lines))
 
+    async def unsettled(self):
+        return {line.operation for line in self.lines if line.state in ("open", "conflict")}
+
     async def findings(self, operation, states=(), *, after=None, limit=10_000):
         found = []
         start = bisect.bisect(self.lines, after[0], key=lambda line: line.key) if after else 0

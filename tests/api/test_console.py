@@ -1,11 +1,12 @@
 import asyncio
 from pathlib import Path
 
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from siteswitch.operations.conflicts import Side, Sides
 from siteswitch.payload import Payload
-from siteswitch.protocol.cases import Audit, Failover, Finding, Operation, Switch
+from siteswitch.protocol.cases import Audit, Failover, Finding, Operation, ResolveAll, Switch
 from siteswitch.protocol.versions import pack
 
 
@@ -24,7 +25,7 @@ def test_nothing_shows_before_sign_in_and_a_viewer_cannot_act(page, pair):
     page.keyboard.press("Enter")
     expect(page.get_by_role("region", name="west")).to_contain_text("standby")
     expect(page.get_by_role("button")).to_have_text(["Sign out"])
-    expect(page.get_by_role("link")).to_have_text(["Overview", "Report", "History"])
+    expect(page.get_by_role("link")).to_have_text(["Overview", "Report", "History", "west's console"])
 
 
 def test_the_link_signs_in_and_leaves_no_token_in_the_address_or_a_cookie(page, pair):
@@ -225,3 +226,71 @@ def test_a_dead_writer_is_announced_and_makes_the_failover_the_main_button(page,
     expect(page.get_by_role("alert")).to_contain_text("Writes are down")
     expect(page).to_have_title("Writes are down · siteswitch")
     expect(page.locator("button.primary")).to_have_text("Fail over to west…")
+
+
+def test_the_other_site_s_console_is_one_click_away_even_when_this_one_is_dead(page, pair):
+    sign_in(page, pair)
+    pair.stop("east")
+    link = page.get_by_role("alert").get_by_role("link", name="west's console")
+    assert link.get_attribute("href") == f"https://127.0.0.1:{pair.ports['west']}/"
+    link.click()
+    expect(page.get_by_role("banner")).to_contain_text("seen from west")
+
+
+def test_changed_words_are_marked(page, pair):
+    pair.east.lose(["Cats"], state="conflict")
+    pair.east.sides = {
+        "Cats": ("The cat sat on the red mat.\n東京は大きい".encode(), "The dog sat on the mat.\n大阪は大きい".encode())
+    }
+    open_screen(page, pair, "Conflicts")
+    page.get_by_role("button", name="Cats").click()
+    expect(page.locator("del mark")).to_have_text(["dog", "大阪"])
+    expect(page.locator("ins mark")).to_have_text(["cat", "red", "東京"])
+
+
+def test_the_focus_outlasts_every_redraw(page, pair):
+    pair.east.lose(["B", "C"], state="conflict")
+    pair.east.sides = {"C": (b"a", b"b")}
+    open_screen(page, pair, "Conflicts")
+    expect(page.get_by_role("link", name="Conflicts")).to_be_focused()
+    page.get_by_role("button", name="C page").press("Enter")
+    pair.east.lose(["A"], state="conflict")
+    expect(page.get_by_role("button", name="A page")).to_be_visible(timeout=15_000)
+    expect(page.get_by_role("button", name="C page")).to_be_focused()
+    page.get_by_role("button", name="Keep current").press("Enter")
+    expect(page.get_by_role("status")).to_contain_text("done")
+    expect(page.get_by_role("status")).to_be_focused()
+    page.get_by_role("link", name="History").click()
+    page.locator("summary", has_text="Failover").focus()
+    pair.east.operations["s1"] = Operation("s1", Switch(to="west"), "somebody", 2e9, outcome="done")
+    expect(page.get_by_role("main")).to_contain_text("by somebody", timeout=15_000)
+    expect(page.locator("summary", has_text="Failover")).to_be_focused()
+
+
+def test_all_conflicts_are_settled_at_once_only_on_a_typed_word(page, pair):
+    pair.east.lose(["A", "B"], state="conflict")
+    open_screen(page, pair, "Conflicts")
+    page.get_by_role("button", name="Settle all as current").click()
+    dialog = page.get_by_role("dialog")
+    expect(dialog).to_contain_text("The script says done.")
+    expect(dialog.get_by_role("button", name="Settle all")).to_be_disabled()
+    dialog.get_by_label("Type current").fill("current")
+    dialog.get_by_role("button", name="Settle all").click()
+    expect(dialog).to_contain_text("By oncall")
+    assert pair.east.orders() == [ResolveAll("current")]
+
+
+def test_a_phone_shows_a_whole_line_of_the_report_and_a_few_of_forty_shards_problems(page, pair):
+    pair.east.lose([])
+    line = Finding("f1", ("page", "Atlantis"), pack(3, 7), "resurrected", ("rows",), "removed")
+    pair.east.lines.append(replace(line, written_at=1_800_000_000, action="deleted"))
+    pair.east.now.sites["west"].problems = [f"west rows {shard}: It does not answer." for shard in range(40)]
+    page.set_viewport_size({"width": 360, "height": 740})
+    sign_in(page, pair)
+    expect(page.get_by_text("37 more")).to_be_visible()
+    expect(page.get_by_text("west rows 39")).to_be_hidden()
+    page.get_by_role("link", name="Report").click()
+    row = page.get_by_role("row", name="Atlantis")
+    for words in ("deleted 2027-01-15 08:00:00 UTC", "the delete was applied in time"):
+        expect(row).to_contain_text(words)
+    assert page.locator(".scroll").evaluate("table => table.scrollWidth <= table.clientWidth")

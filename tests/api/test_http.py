@@ -1,4 +1,5 @@
 import csv
+import gzip
 import io
 import json
 from urllib.parse import urlencode
@@ -84,6 +85,14 @@ def test_bad_input_is_refused_with_a_problem(pair, path, body, expected):
     status, headers, problem = pair.call(path, body)
     assert (status, problem["status"], headers["Content-Type"]) == (expected, expected, "application/problem+json")
     assert pair.east.operations == {}
+
+
+def test_a_broken_gzip_body_is_refused_and_a_sound_one_is_read(pair):
+    packed, headers = gzip.compress(b'{"to": "west"}'), {"Content-Encoding": "gzip"}
+    for broken in (b"not gzip at all", packed[:12] + bytes(20)):
+        assert pair.call("/api/switch", broken, headers=headers)[0] == 400
+    assert pair.east.operations == {}
+    assert pair.call("/api/switch", packed, headers=headers)[0] == 200
 
 
 def test_names_and_versions_reach_the_desk_exactly(pair, titles):

@@ -1,8 +1,12 @@
 """What a switch answers when another is under way, or when the site that runs it is lost."""
 
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+
+from siteswitch_lab import configs
 
 
 def running(lab):
@@ -49,3 +53,26 @@ def test_a_switch_whose_target_dies_says_that_it_aborted(module_lab, module_wiki
         return [each["outcome"] for each in operations if each["operation"] == result["operation"]]
 
     wait_for(lambda: outcome_at_west() == ["aborted"])
+
+
+def test_the_switch_of_a_controller_that_is_renamed_is_shown_and_taken_over(module_lab, draining, wait_for):
+    """It comes last, since the lab does not know the new name."""
+    lab, (_, away), old, new = module_lab, draining, "west-controller-0", "west-renamed"
+    wait_for(lambda: any(not each["outcome"] for each in lab.run("history", "--via", "east")[1]["operations"]))
+    lab.kill(old)
+    for path in (lab.config_path, *(configs.path_of(lab.folder, name) for name in (old, "east-controller-0"))):
+        path.write_text(path.read_text().replace(f"controllers.{old}]", f"controllers.{new}]"))
+    lab.restart("east-controller-0")
+    command = [sys.executable, "-m", "siteswitch", "-c", configs.path_of(lab.folder, old), "serve", new]
+    command += ["--data-dir", lab.data_dir(old)]
+    with subprocess.Popen(command) as renamed:
+        try:
+            for site in ("east", "west"):
+                wait_for(lambda site=site: lab.run("status", "--via", site)[0] == 0)
+            wait_for(lambda: (lab.run("status")[1]["operation"] or {}).get("controller") == new)
+            lab.unstall("rows")
+            wait_for(lambda: lab.run("history")[1]["operations"][-1]["outcome"] == "done")
+            assert lab.run("status")[1]["writer"] == "west"
+            away.result()
+        finally:
+            renamed.kill()

@@ -50,7 +50,7 @@ def test_no_section_is_left_out():
     assert set(re.findall(r'follow\("(.+?)"\)', Path(__file__).read_text())) == SECTIONS.keys()
 
 
-def test_a_move_a_failback_and_a_new_witness(lab, follow, wiki, wait_for):
+def test_a_move_a_failback_and_a_new_witness(lab, follow, wiki, wait_for, tmp_path):
     follow("Planned move")
     assert wiki.put("west", "Atlantis", "written in west") == 201
     follow("Failback")
@@ -61,6 +61,28 @@ def test_a_move_a_failback_and_a_new_witness(lab, follow, wiki, wait_for):
     lab.start("witness")
     wait_for(lambda: "witness" in lab.run("status")[1]["places_answering"])
     follow("Replacing a keeper")
+
+    [old] = lab.nodes("witness", "keeper")
+    nodes = [node for node in lab.nodes() if node.role in PRODUCT_ROLES and node != old]
+    lab.kill(old.name)
+    for path in (lab.config_path, *(configs.path_of(lab.folder, node.name) for node in (old, *nodes))):
+        table = tomllib.loads(path.read_text())
+        table["places"]["witness"]["keepers"][old.name] = {"address": f"{old.host}:{old.port() + 1}"}
+        path.write_text(tomli_w.dumps(table))
+    serve = ["-c", configs.path_of(lab.folder, old.name), "serve", old.name, "--data-dir", tmp_path / "new"]
+    with subprocess.Popen([sys.executable, "-m", "siteswitch", *serve]) as new, ExitStack() as running:
+        running.callback(new.kill)
+        for node in nodes:
+            if node.role != "keeper":
+                lab.restart(node.name)
+        wait_for(lambda: wiki.put("east", "Atlantis", "after the other nodes") == 200)
+        for node in nodes:
+            if node.role == "keeper":
+                lab.kill(node.name)
+                assert wiki.put("east", "Atlantis", f"without {node.name}") == 200
+                lab.start(node.name)
+                wait_for(lambda: not any("keeper" in each["where"] for each in lab.run("check")[1]["problems"]))
+        follow("Replacing a keeper")
 
 
 def test_two_keepers_that_are_added_outlast_the_first(lab, follow, wiki, wait_for, tmp_path):

@@ -105,7 +105,9 @@ class Site:
         with self.database() as database:
             tables = database.execute("SELECT relid::regclass::text FROM pg_stat_user_tables").fetchall()
             rows = [repr(database.execute(f"TABLE {table}").fetchall()) for (table,) in tables]
-        every_value = "local all = redis.call('KEYS', '*') for i, k in ipairs(all) do all[i] = redis.call('GET', k) end"
+        every_value = (
+            "local all = redis.call('KEYS', '*') for i, k in ipairs(all) do all[i] = redis.call('MGET', k) end"
+        )
         return {
             "rows": bodies.writes_in("".join(rows).encode()),
             "content": self.door.writes_in_content(),

@@ -95,10 +95,6 @@ def test_a_page_is_unavailable_while_a_large_file_that_it_lists_is_corrupt(modul
         assert east.ask("GET", page)[0] == 200
     for site in (east, west):
         site.spoil(file, Payload(good[::-1]))
-    if found_by == "the page's read":
-        # A verified file counts as whole for as long as it has its size and no finding.
-        for site in (east, west):
-            site.spoil(file, Payload(good[1:]))
     if found_by == "the file's read":
         assert east.ask("GET", file)[0] == 503
     if found_by == "an audit":

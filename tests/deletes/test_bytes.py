@@ -114,7 +114,7 @@ def test_a_reader_that_slept_through_a_delete_does_not_serve_it_on_waking(module
     assert answers <= {404, 503}
 
 
-def test_only_the_first_delete_waits_for_a_dead_reader_and_no_other_write_does(module_lab, east):
+def test_only_the_first_delete_waits_for_a_frozen_reader_and_no_other_write_does(module_lab, east):
     def edits_during_delete(path):
         with ThreadPoolExecutor() as pool:
             deleting, edits = pool.submit(east.delete, path), 0
@@ -125,11 +125,11 @@ def test_only_the_first_delete_waits_for_a_dead_reader_and_no_other_write_does(m
         return edits
 
     east.put("pages/First"), east.put("pages/Second")
-    module_lab.kill("west-web-1")
+    module_lab.pause("west-web-1")
     try:
         assert edits_during_delete("pages/First") > edits_during_delete("pages/Second") + 1
     finally:
-        module_lab.start("west-web-1")
+        module_lab.resume("west-web-1")
 
 
 def test_the_scrubber_removes_bodies_that_came_back_and_leaves_the_rest(module_lab, east, west, wait_for):

@@ -10,6 +10,13 @@ def test_the_drill_passes(judged, name):
 
 
 @pytest.mark.long
+@pytest.mark.parametrize("load", ["rough", "heavy"])
+@pytest.mark.parametrize("name", ["dangling-rows", "long-partition", "interrupted-rejoin", "random"])
+def test_the_drill_passes_under_real_traffic(judged, name, load):
+    judged("drill", name, "--load", load)
+
+
+@pytest.mark.long
 @pytest.mark.parametrize("seed", [202, 204, 211, 1027, 1064, 1096, 2027])
 def test_a_seed_that_once_failed_passes(judged, seed):
     judged("drill", "random", "--seed", str(seed))

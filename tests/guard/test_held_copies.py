@@ -5,14 +5,14 @@ import tracemalloc
 from siteswitch.guard import Form
 from siteswitch.guard.held import Copy, Held
 from siteswitch.guard.http.room import ROOM_BYTES, Room
-from siteswitch.protocol.keys import Link
+from siteswitch.protocol.keys import key_hash
 from siteswitch.runtime import clock
 
 PAGES, FILES = Form(bytes), Form(bytes, share=0.1)
 
 
 def keep(held, form, name, size=2000, drops=None):
-    links = (Link(("".join("media"), f"File-{name}"), 1 << 44 | len(held)),)
+    links = (key_hash(("media", f"File-{name}")),)
     copy = Copy(("page", name), form, 1 << 44 | held.size, bytes(size), links, 0, size)
     held.keep(copy, held.drops if drops is None else drops)
 

@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -14,6 +15,7 @@ import pytest
 
 from siteswitch.guard import Payload, connect_sync
 from siteswitch_lab.guards import TOKEN, http_guard
+from siteswitch_lab.waiting import wait_for
 
 DATA, LINKS = "Siteswitch-Data-Length", "Siteswitch-Links-Length"
 
@@ -26,8 +28,8 @@ def served(module_lab):
 
 @pytest.fixture
 def ask(served):
-    def ask(method, path, content=None, headers=(), token=TOKEN):
-        with closing(http.client.HTTPConnection(urlsplit(served.url).netloc)) as connection:
+    def ask(method, path, content=None, headers=(), token=TOKEN, url=served.url):
+        with closing(http.client.HTTPConnection(urlsplit(url).netloc)) as connection:
             connection.request(
                 method, path, content, dict(headers) | ({"Authorization": f"Bearer {token}"} if token else {})
             )
@@ -114,3 +116,48 @@ def test_it_does_not_start_unprotected_or_on_a_taken_address(module_lab, served)
     assert "[clients]" in complaint(module_lab.config_path, "127.0.0.1:0")
     assert "unencrypted" in complaint(served.config, "192.0.2.1:0", "--plain")
     assert "Cannot listen" in complaint(served.config, urlsplit(served.url).netloc)
+
+
+def listed(ask, kind):
+    keys, after = [], ""
+    while after is not None:
+        status, _, content = ask("GET", f"/v1/{kind}?limit=30&after={after}")
+        assert status == 200, content
+        keys += json.loads(content)["keys"]
+        after = json.loads(content)["next"]
+    return keys
+
+
+def test_a_listing_has_each_key_once_and_at_neither_site_a_deleted_one(ask, module_lab):
+    etag = ask("PUT", "/v1/media/%00a%2F%C3%A9%3F", b"odd")[1]["ETag"]
+    module_lab.stall("rows")
+    try:
+        assert ask("DELETE", "/v1/media/File-7")[0] == 204
+        with connect_sync(module_lab.config("west"), "west") as standby:
+            seen_there = {key.name for key in standby.keys("media").keys}
+    finally:
+        module_lab.unstall("rows")
+    keys = listed(ask, "media")
+    assert {"name": "\0a/é?", "version": etag.strip('"'), "size": 3} in keys
+    files = sorted(f"File-{number}" for number in range(100) if number != 7)
+    assert sorted(key["name"] for key in keys if key["name"].startswith("File-")) == files
+    assert sorted(name for name in seen_there if name.startswith("File-")) == files
+    for query in ("after=junk", "after=9.", "limit=0", "limit=x", "prefix=a"):
+        assert ask("GET", f"/v1/media?{query}")[0] == 400
+    assert [ask("GET", "/v1/media", token="")[0], ask("DELETE", "/v1/media")[0]] == [401, 405]
+
+
+def test_the_standby_sends_no_write_to_a_dead_site_and_then_says_what_was_lost(ask, module_lab):
+    """It comes last, since it leaves east dead."""
+    with http_guard(module_lab, "west", plain=True) as west:
+        ask_west = partial(ask, url=west.url)
+        assert ask_west("PUT", "/v1/media/Lost")[0] == 421
+        module_lab.stall("rows")
+        assert ask("PUT", "/v1/media/Lost", b"bytes")[0] == 201
+        module_lab.kill("east")
+        wait_for(module_lab.folder, "a refusal", lambda: ask_west("PUT", "/v1/media/Other")[0] == 503)
+        assert "east is the writer, and has been silent" in json.loads(ask_west("PUT", "/v1/media/Other")[2])["detail"]
+        assert module_lab.run("failover", "--to", "west")[0] == 0
+        lost = [json.loads(ask_west("GET", f"/v1/media?lost={name}")[2]) for name in ("Lost", "Other", "File-1")]
+        assert lost == [{"lost": True}, {"lost": False}, {"lost": False}]
+        assert ask_west("PUT", "/v1/media/Other")[0] == 201

@@ -20,7 +20,7 @@ async def damage(lab):
 
 
 async def test_a_put_whose_fate_never_reached_the_scribe_is_reported(lab, monkeypatch):
-    auditors = [node.name for node in lab.nodes("east", "auditor")]
+    auditors, scribes = ([node.name for node in lab.nodes("east", role)] for role in ("auditor", "scribe"))
     async with guard.connect(lab.config(), "east") as east:
         await east.put("media", "Film", body=Payload(b"first"))
         lab.stall("rows")
@@ -28,11 +28,16 @@ async def test_a_put_whose_fate_never_reached_the_scribe_is_reported(lab, monkey
         await asyncio.to_thread(lab.snapshot, "east-rows-0")
         await asyncio.sleep(0.5)
         monkeypatch.setattr(Admission, "settle", lambda *_: None)  # As if the process died as it answered.
-        await east.put("media", "Film", body=Payload(b"second"))
+        lab.pause("east-blobs-0")
+        put = asyncio.create_task(east.put("media", "Film", body=Payload(b"second")))
+        await asyncio.sleep(1)
+        lab.kill(*scribes)  # Or one would see the row.
+        lab.resume("east-blobs-0")
+        await put
         lab.kill("east-rows-0")
     lab.restore("east-rows-0")
     lab.unstall("rows")
-    lab.start(*auditors)
+    lab.start(*auditors, *scribes)
     assert await damage(lab) == {"maybe_lost": 1}
 
 

@@ -9,9 +9,9 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import make_mocked_request
 
-from siteswitch.guard import Unavailable
 from siteswitch.guard.http import Front
-from siteswitch.guard.http.overload import Overload
+from siteswitch.guard.http.loads import Loads
+from siteswitch.guard.http.server import _watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.limiter import Limiter
 
@@ -23,45 +23,51 @@ def skip(monkeypatch):
     return lambda seconds: now.__setitem__(0, now[0] + seconds)
 
 
-def admitted(admit, held, offered):
+def admitted(front, kind, held, offered):
     count = 0
     for _ in range(offered):
-        try:
-            held.enter_context(admit())
+        if limiter := front.limiter(write=kind == "write"):
+            held.enter_context(limiter.live())
             count += 1
-        except Unavailable:
-            pass
     return count
 
 
 @pytest.mark.parametrize(("late_s", "taken"), [(0, 3000), (0.5, 1001), (5, 64)])
 def test_a_burst_is_taken_and_a_flood_is_not(skip, late_s, taken):
-    overload = Overload()
+    front = Waiting(None, "east")
     skip(late_s)
     with ExitStack() as held:
-        assert admitted(overload.admit_write, held, 3000) == taken
+        assert admitted(front, "write", held, 3000) == taken
 
 
 @pytest.mark.parametrize(("late_s", "taken"), [(0, 3000), (0.5, 1000), (5, 1000)])
 def test_reads_are_refused_only_in_a_flood_and_take_no_room_from_writes(skip, late_s, taken):
-    overload = Overload()
+    front = Waiting(None, "east")
     skip(late_s)
     with ExitStack() as held:
-        assert admitted(overload.admit_read, held, 3000) == taken
-        assert admitted(overload.admit_write, held, 64) == 64
+        assert admitted(front, "read", held, 3000) == taken
+        assert admitted(front, "write", held, 64) == 64
 
 
 def test_reads_share_the_few_places_for_as_long_as_writes_are_refused(skip):
-    overload = Overload()
+    front = Waiting(None, "east")
     skip(5)
     with ExitStack() as held:
-        assert admitted(overload.admit_write, held, 100) == 64
+        assert admitted(front, "write", held, 100) == 64
     with ExitStack() as held:
-        assert admitted(overload.admit_write, held, 40) == 40
-        assert admitted(overload.admit_read, held, 256) == 24
-        assert admitted(overload.admit_write, held, 1) == 0
+        assert admitted(front, "write", held, 40) == 40
+        assert admitted(front, "read", held, 256) == 24
+        assert admitted(front, "write", held, 1) == 0
         skip(1.1)
-        assert admitted(overload.admit_read, held, 256) == 256
+        assert admitted(front, "read", held, 256) == 256
+
+
+def test_writes_that_are_stuck_at_a_store_take_no_place_from_others(skip):
+    front = Waiting(None, "east")
+    with ExitStack() as held:
+        assert admitted(front, "write", held, 100) == 100
+        skip(2)
+        assert admitted(front, "write", held, 100) == 64
 
 
 class Waiting(Front):
@@ -85,18 +91,18 @@ async def test_the_reads_that_waited_out_a_stall_are_all_answered(skip, method, 
 
 
 async def test_waiting_connections_are_accepted_and_a_calm_turn_ends_the_refusals(skip):
-    overload, accepted = Overload(), asyncio.Queue()
+    front, accepted = Waiting(None, "east"), asyncio.Queue()
     with socket.create_server(("127.0.0.1", 0)) as listener, ExitStack() as held:
         listener.setblocking(False)
         for _ in range(20):
             held.enter_context(socket.create_connection(listener.getsockname()))
         skip(5)
-        assert admitted(overload.admit_write, held, 100) == 64
-        watching = asyncio.create_task(overload.watch([listener], accepted.put_nowait))
+        assert admitted(front, "write", held, 100) == 64
+        watching = asyncio.create_task(_watch(front.turns, [listener], accepted.put_nowait))
         for _ in range(20):
             held.enter_context(await accepted.get())
         watching.cancel()
-        assert admitted(overload.admit_write, held, 100) == 100
+        assert admitted(front, "write", held, 100) == 100
 
 
 def test_a_store_stays_jammed_after_its_requests_time_out_until_one_is_answered_in_time(skip):
@@ -117,3 +123,16 @@ def test_a_store_stays_jammed_after_its_requests_time_out_until_one_is_answered_
         with limiter.live():
             pass
         assert not limiter.is_jammed
+
+
+@pytest.mark.parametrize(("count", "refused"), [(256, 0), (1500, 482)])
+async def test_loads_begin_a_few_at_a_time_and_only_a_flood_is_refused(skip, count, refused):
+    loads, told = Loads(), []
+    for number in range(count):
+        loads.add(lambda too_late, number=number: told.append(too_late) or number >= 10)  # Ten clients have gone.
+    await asyncio.sleep(0)
+    assert told == [False] * 18
+    skip(2)
+    while len(told) < count:
+        await asyncio.sleep(0)
+    assert told[18:] == [True] * refused + [False] * (count - 18 - refused)

@@ -1,9 +1,10 @@
-"""`bench scale` and `bench cells`, with loopback addresses for machines."""
+"""`bench scale`, with loopback addresses for machines."""
 
 import json
 import subprocess
 import sys
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 import tomli_w
@@ -29,12 +30,12 @@ wait
 """
 
 
-def bench(tmp_path, site, name, *options, **settings):
+def bench(tmp_path, site, *options, **settings):
     machines = [(place, roles) for place in ("east", "west") for roles in site]
     machines += [("witness", ["keeper"]), ("clients", ["reader", "meter"])]
     hosts = ["127.{}.{}.{}".format(*block, 2 + n) for block in [lifecycle.free_block()] for n in range(len(machines))]
     listed = [{"names": [h], "place": place, "roles": roles} for h, (place, roles) in zip(hosts, machines, strict=True)]
-    inventory = {"format": 1, "shards": 2, "pages": 2600, "media": 600, "hosts": listed, **settings}
+    inventory = {"format": 1, "shards": 2, "pages": 600, "media": 2600, "hosts": listed, **settings}
     (tmp_path / "hosts.toml").write_text(tomli_w.dumps(inventory))
     (tmp_path / "hook").write_text(HOOK.format(python=sys.executable))
     subprocess.run([sys.executable, "-m", "siteswitch_lab", "secrets", tmp_path / "shared"], check=True)
@@ -42,24 +43,31 @@ def bench(tmp_path, site, name, *options, **settings):
         for lab in (Lab(tmp_path / host) for host in hosts):
             stack.callback(lambda lab=lab: lab.folder.plan_file.exists() and lab.down())
         subprocess.run(["sh", tmp_path / "hook", "on", *hosts], check=True)
-        options += ("--reads", "100", "--switches", "1", "--runs", tmp_path / "runs")
+        options += ("--rate", "40", "--reads", "100", "--switches", "1", "--steady-s", "3", "--runs", tmp_path / "runs")
         options += ("--dir", tmp_path / hosts[-1], "--json")
-        done = subprocess.run([sys.executable, "-m", "siteswitch", "bench", name, *options], stdout=subprocess.PIPE)
+        done = subprocess.run([sys.executable, "-m", "siteswitch", "bench", "scale", *options], stdout=subprocess.PIPE)
     result = json.loads(done.stdout)
     assert result["verdict"] == "pass", result["promises"]
     return result
 
 
 def test_the_whole_sequence_keeps_every_promise(tmp_path):
-    result = bench(tmp_path, SITE, "scale", "--rate", "40", "--lag-s", "0", "--hook", f"sh {tmp_path / 'hook'}")
-    assert result["steady"]["reads"]["per_second"] > 0
-    assert result["steady"]["usage"]["east relay"]["nodes"] == 2
+    steps = [f"--step={step}" for step in ("steady", "switches", "emergency", "machines")]
+    result = bench(tmp_path, SITE, *steps, "--lag-s", "0", "--hook", f"sh {tmp_path / 'hook'}")
+    assert result["phases"]["steady_0.8"]["reads"]["per_second"] > 0
+    assert result["phases"]["steady_0.8"]["usage"]["east relay"]["nodes"] == 2
     assert result["emergency"]["repair_seconds"]
+    assert result["phases"]["filling_and_comparing"]["compared_after_seconds"]
+    written = (Path(result["record"]) / "phases.jsonl").read_text().splitlines()
+    assert [json.loads(line)["phase"] for line in written] == list(result["phases"])
 
 
 @pytest.mark.long
 def test_one_site_in_cells_takes_every_read_through_a_switch(tmp_path):
     site = [["rows", "rows", "content", "blobs", "cache", "cache"], *SITE[1:]]
-    result = bench(tmp_path, site, "cells", "--edits", "10", "--seconds", "3", cells=True)
-    assert result["moving"]["reads"]["per_second"] > 0
-    assert result["steady"]["usage"]["west web"]["nodes"] == 2
+    steps = [f"--step={step}" for step in ("switches", "ceiling")]
+    phases = bench(tmp_path, site, *steps, "--reads-at", "west", cells=True)["phases"]
+    assert phases["switches"]["reads"]["per_second"] > 0
+    assert phases["switches"]["reads"]["errors"] == 0
+    assert phases["switches"]["usage"]["west web"]["nodes"] == 2
+    assert "reads_125" in phases

@@ -14,8 +14,7 @@ from hypothesis import strategies as st
 
 from lorewiki.app import Lorewiki
 from siteswitch.guard import Payload, connect, http
-from siteswitch.guard.http import plain
-from siteswitch.guard.http.connection import Connections
+from siteswitch.guard.http.connection import Connection, Connections
 
 ODD_TITLES = ["a b", "a+b", "a%20b", "a/b", "/a", "..", "é", "a?b", "a#b", "a;b=c", "\0", "x" * 255]
 BROWSER = [
@@ -95,6 +94,7 @@ def site(module_lab):
 
 async def converse(front, pieces, *, quick):
     """All that the server sends: for each response its status line, its headers in any order, and its body."""
+    assert await front.guard.wait_readable(30)  # Its loop stands still between the examples.
     shared, loop = Connections(front), asyncio.get_running_loop()
     shared.quick = quick
     client, accepted = socket.socketpair()
@@ -117,19 +117,18 @@ async def converse(front, pieces, *, quick):
 async def is_quiet(front, connection):
     for _ in range(20):
         await asyncio.sleep(0)
-        if connection._checking or front.overload._reads.count:
+        if connection._checking or front._reads.in_hand:
             return False
     return True
 
 
 def test_both_ways_give_the_same_answers(site, monkeypatch):
     front, run = site
-    quick, response = Counter(), plain.response
+    quick, send = Counter(), Connection._send
 
-    def counted(*arguments):
-        status, said = response(*arguments)
-        quick[status] += 1
-        return status, said
+    def counted(connection, status, rest):
+        quick[status] += bool(connection._checking)
+        send(connection, status, rest)
 
     @settings(max_examples=2500, derandomize=True, deadline=None)
     @given(conversations())
@@ -137,10 +136,11 @@ def test_both_ways_give_the_same_answers(site, monkeypatch):
         ordinary = run(converse(front, pieces, quick=False))
         assert run(converse(front, pieces, quick=True)) == ordinary
 
-    monkeypatch.setattr(plain, "response", counted)
+    monkeypatch.setattr(Connection, "_send", counted)
     check()
     assert quick[200] > 500
     assert quick[304] > 5
+    assert quick[404] > 5
 
 
 def test_a_connection_is_quick_again_after_an_ordinary_request(site, monkeypatch):
@@ -157,5 +157,6 @@ def test_a_connection_is_quick_again_after_an_ordinary_request(site, monkeypatch
 
 async def is_vouched_for(front):
     answer = asyncio.get_running_loop().create_future()
-    front.guard.reader.freshness.confirm(front.held_for("/pages/Page-2", ""), answer.set_result)
+    (*key, form), reader = front.wanted("/pages/Page-2", ""), front.guard.reader
+    reader.freshness.confirm(reader.held.peek(tuple(key), form), lambda _, yes: answer.set_result(yes))
     return await answer

@@ -240,11 +240,21 @@ def test_it_is_upgraded_one_process_at_a_time_under_load(old, tmp_path):
     lab, new, held = old.lab, Release(old.lab, os.environ), old.holdings(*SITES)
 
     def script(trial):
-        with trial.load():
-            for node in (node for role in ORDER for node in lab.nodes(role=role)):
-                trial.fault("restart", node.name)
-                # As the manual says, the sites' schemas differ until the auditors of both are upgraded.
-                old.wait_until_sound("Upgrade the auditors")
+        def upgrade(*roles):
+            """Returns how the writes that failed were answered."""
+            with trial.load():
+                for node in (node for role in roles for node in lab.nodes(role=role)):
+                    trial.fault("restart", node.name)
+                    # As the manual says, the sites' schemas differ until the auditors of both are upgraded.
+                    old.wait_until_sound("Upgrade the auditors")
+            statuses = {call.status for call in trial.calls() if call.method != "GET" and not call.acknowledged}
+            return statuses - {404, 409, 412}
+
+        trial.expect(
+            not (failed := upgrade(*ORDER[:-1])), "no write fails while the nodes are upgraded", sorted(failed)
+        )
+        # The lab has no load balancer to take a web process out of, so its own clients find it closed.
+        trial.expect(max(failed := upgrade("web"), default=0) <= 0, "no guard fails a write", sorted(failed))
         switch_under_load(trial)
 
     judged = runs.run(lab, "upgrade", script, Workload(range(200), range(20), 50), tmp_path, untested=NO_FAILOVER)

@@ -29,7 +29,7 @@ def stand(site, mandate, answers):
         ("east", TAKEOVER, tips("ex"), 7),
         ("east", TAKEOVER, tips("ew", attentive=False), 7),
         ("west", FAILOVER, tips("wx"), 7),
-        ("west", Mandate("op", ("east",)), tips("wx", attentive=False), 1502),
+        ("west", Mandate("op", ("east",)), tips("wx", attentive=False), 5502),
         ("west", Mandate("op", ("east", "witness")), tips("w"), 1502),
         ("east", Mandate("op", ("west", "witness")), tips("e"), 1002),
     ],

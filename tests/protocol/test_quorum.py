@@ -71,5 +71,7 @@ def test_an_election_is_promised_once_and_never_takes_the_number_of_a_handoff(pr
 @given(epochs, epochs)
 def test_two_sites_that_go_on_alone_never_pick_the_same_epoch(east, west):
     assert quorum.blind_epoch(east, 0) != quorum.blind_epoch(west, 1)
+    assert quorum.blind_epoch(east, 0, was_stopped=True) != quorum.blind_epoch(west, 1)
+    assert quorum.blind_epoch(east, 0, was_stopped=True) > quorum.blind_epoch([max(east) + 400], 1)
     assert quorum.may_promise(max(east), quorum.blind_epoch(east, 0))
     assert quorum.may_follow_blind(quorum.blind_epoch(east, 0), max(east) + 300)

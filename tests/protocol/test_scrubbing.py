@@ -65,6 +65,9 @@ async def test_listings_side_by_side_give_each_name_once_and_waste_few_pages(nam
         running -= 1
         return names[(start := bisect_right(names, after)) : start + 100]
 
-    await s3_listing.in_ranges(page_after, taken.extend)
+    async def take(page):
+        taken.extend(page)
+
+    await s3_listing.in_ranges(page_after, take)
     assert sorted(taken) == names
     assert most_running > 2 and pages < 1.25 * 400

@@ -60,3 +60,12 @@ def test_many_guards_with_one_fault_make_one_sentence_and_a_dead_node_is_not_the
     assert own.problem.endswith("g0, g1, g2 and 237 more.")
     assert (own.severity, address.severity) == ("outage", "blocker")
     assert not list(readiness.of_processes(guards, guards[0], ["k"]))
+
+
+def test_the_same_problem_in_forty_shards_is_one_sentence_and_hides_no_other():
+    silent = [Problem(f"west rows {shard}", f"10.0.0.{shard} does not answer.", "") for shard in range(40)]
+    assert readiness.sentences([*silent, Problem("west blobs 7", "It is full.", "")]) == [
+        "west rows 0: 10.0.0.0 does not answer. The same goes for west rows 1, west rows 2 and 37 more.",
+        "west blobs 7: It is full.",
+    ]
+    assert len(readiness.sentences(silent[:3])) == 3

@@ -2,13 +2,15 @@
 
 import asyncio
 from dataclasses import replace
+from functools import partial
 
+import pytest
 from msgspec import structs
 
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Switch
 from siteswitch.protocol.keys import Condition
-from siteswitch.replication import follower, rendering, stream
+from siteswitch.replication import backlog, follower, rendering, stream
 from siteswitch.replication.progress import what_is_left
 from siteswitch.runtime import metrics
 from siteswitch_lab.simulation.clients import FILES, PAGES
@@ -67,6 +69,12 @@ def test_late_content_is_copied_and_what_is_deleted_is_not_looked_for():
     assert run_script(fall_behind_on_content, Layout()).offences == []
 
 
+@pytest.fixture(autouse=True)
+def nothing_copied_yet():
+    """A script's process inherits the counts of the tests that ran before it."""
+    metrics.COPIED.clear()
+
+
 def copied(store):
     return metrics.COPIED.labels(store)._value.get()
 
@@ -103,6 +111,21 @@ async def break_the_stream_for_a_while(world, clients, faults, operator):
 
 def test_a_broken_stream_is_stood_in_for_at_once_and_no_longer_than_need_be():
     assert run_script(break_the_stream_for_a_while, Layout(revisions=100), 0).offences == []
+
+
+async def hold_up_one_copy(world, clients, faults, operator):
+    [rows], lags = world.storage.sites["west"].rows, world.network.lag_seconds
+    with faults.lagging("rows", 2):
+        world.network.lag_seconds = lambda store: 30
+        attempt = await clients.write(clients.new_put(PAGES[0]), "east")
+        await asyncio.sleep(1)
+    world.network.lag_seconds = lags
+    await asyncio.sleep(5)
+    assert min(rows.tables.marks["rows"]) >= attempt.version
+
+
+def test_a_copy_that_is_held_up_does_not_hold_the_mark_once_the_stream_has_brought_its_row():
+    assert run_script(hold_up_one_copy, Layout(), 0).offences == []
 
 
 async def ask_what_is_left(world, clients, faults, operator):
@@ -188,3 +211,41 @@ async def drain_for_long(world, clients, faults, operator):
 
 def test_no_file_is_copied_twice_however_long_a_switch_drains():
     assert run_script(drain_for_long, Layout(), 0).offences == []
+
+
+async def write_few_keys_often(rows_lag_s, world, clients, faults, operator):
+    backlog._FOLDED_FROM = 20  # The script has a process of its own.
+    east, west = (world.storage.sites[site] for site in ("east", "west"))
+    east.content.on_write = lambda *_: None
+    world.kill("west-auditor-0")
+    with faults.lagging("rows", rows_lag_s):
+        last = max(attempt.version or 0 for attempt in await write_steadily(clients, 4))
+        await asyncio.sleep(3)
+        before = copied("content")
+        world.start("west-auditor-0")
+        await asyncio.sleep(8)
+        assert min(west.rows[0].tables.marks["content"]) >= last
+        # With no row of the newest, an older one may yet become the head, and must be whole.
+        assert copied("content") - before == (200 if rows_lag_s else len(PAGES))
+
+
+@pytest.mark.parametrize("rows_lag_s", [0, 60])
+def test_only_the_newest_body_of_a_key_is_copied_if_its_row_is_here(rows_lag_s):
+    assert run_script(partial(write_few_keys_often, rows_lag_s), Layout(), 0).offences == []
+
+
+async def swamp_the_standbys_content_with_its_own_stream(world, clients, faults, operator):
+    async def hold(label):
+        if label.startswith("content.") and "beacon" not in label and world.loop.current.place == "west":
+            await asyncio.sleep(0.75)  # On the way there, and again on the way back.
+
+    await write_steadily(clients, 1)
+    usual, world.storage.weather.hold = world.storage.weather.hold, hold
+    last = max(attempt.version for attempt in await write_steadily(clients, 20))
+    await asyncio.sleep(6)
+    assert min(world.storage.sites["west"].rows[0].tables.marks["content"]) >= last
+    world.storage.weather.hold = usual
+
+
+def test_a_standby_whose_store_is_late_for_other_reasons_keeps_up_with_what_arrives():
+    assert run_script(swamp_the_standbys_content_with_its_own_stream, Layout(), 0).offences == []

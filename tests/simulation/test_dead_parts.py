@@ -62,3 +62,22 @@ async def write_beside_a_frozen_shard(world, clients, faults, operator):
 
 def test_a_frozen_shard_gets_only_its_own_writes_refused():
     assert run_script(write_beside_a_frozen_shard, Layout(shards=4), 0).offences == []
+
+
+async def restart_the_controller_over_dead_guards(world, clients, faults, operator):
+    async def problems():
+        await asyncio.sleep(10)
+        status = await world.ask("west-controller-0", world.services["west-controller-0"].status(), 5)
+        return " ".join(status.sites["west"].problems)
+
+    assert await problems() == ""
+    for name in ("west-web-0", "west-controller-0"):
+        world.kill(name)
+    world.start("west-controller-0")
+    assert "No guard at west is running" in await problems()
+    world.start("west-web-0")
+    assert await problems() == ""
+
+
+def test_a_controller_that_restarts_still_knows_that_the_guards_have_died():
+    assert run_script(restart_the_controller_over_dead_guards, Layout(), 0).offences == []

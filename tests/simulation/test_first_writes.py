@@ -2,8 +2,10 @@
 
 import asyncio
 from contextlib import ExitStack, contextmanager
+from unittest.mock import patch
 
 import pytest
+from steps import refuse
 
 from siteswitch.protocol.cases import Failover, Switch
 from siteswitch.protocol.messages.moves import Yield
@@ -61,6 +63,14 @@ async def lose_a_database(world, clients, faults, operator):
         assert world.storage.sites["east"].findings() == []
 
 
+async def fill_the_databases_disk(world, clients, faults, operator):
+    await asyncio.sleep(5)
+    with once_open(world, patch.object(world.storage.sites["west"].rows[1], "try_write", refuse)):
+        ended = await operator.order(Switch("west"), 70)
+    assert (ended.outcome, ended.writer) == ("aborted", "east"), ended.reason
+    assert "west rows 1" in ended.reason
+
+
 async def switch_to_a_dead_store(world, clients, faults, operator):
     call, yields = world.network.call, []
 
@@ -78,7 +88,7 @@ async def switch_to_a_dead_store(world, clients, faults, operator):
         assert (ended.outcome, ended.writer) == ("needs_attention", "west"), ended.reason
 
 
-@pytest.mark.parametrize("script", [lose_the_bucket, lose_a_database, switch_to_a_dead_store])
+@pytest.mark.parametrize("script", [lose_the_bucket, lose_a_database, fill_the_databases_disk, switch_to_a_dead_store])
 def test_no_move_ends_well_on_a_site_that_cannot_write(script):
     assert run_script(script, Layout(shards=2)).offences == []
 

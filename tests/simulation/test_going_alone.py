@@ -329,3 +329,19 @@ async def get_an_unknown_row_from_a_site_that_was_given_up_on(world, clients, fa
 def test_what_a_site_wrote_unseen_is_listed_when_it_rejoins_though_it_was_given_up_on():
     layout = Layout(witness=False, journal_records=400)
     assert run_script(get_an_unknown_row_from_a_site_that_was_given_up_on, layout).offences == []
+
+
+async def resend_a_delete_to_a_site_that_writes_alone(world, clients, faults, operator):
+    await write(clients)
+    delete = replace(clients.new_put(FILE), deleted=True, idempotent=True)
+    await clients.write(delete, "east")
+    with faults.stopped("west", "witness"):
+        await operator.order(Failover("east", confirm_down=("west", "witness")))
+        await asyncio.sleep(2)
+        assert (await clients.write(delete, "east", resend=True)).outcome == "unknown"
+    await asyncio.sleep(15)
+    assert (await clients.write(delete, "east", resend=True)).outcome == "acknowledged"
+
+
+def test_a_site_confirms_no_resent_delete_until_a_second_place_is_back():
+    assert run_script(resend_a_delete_to_a_site_that_writes_alone, Layout()).offences == []

@@ -8,13 +8,23 @@ from functools import partial
 from types import SimpleNamespace
 
 import pytest
+from msgspec import msgpack
 
-from siteswitch.guard import Share
+from siteswitch.guard import Payload, Share, filling, renewing
+from siteswitch.guard.doubts import Doubts
+from siteswitch.guard.errors import Missing
+from siteswitch.guard.filling import Filler
 from siteswitch.guard.freshness import Freshness, _CacheNode
 from siteswitch.guard.lease import Lease
-from siteswitch.guard.reads import AS_FOUND
-from siteswitch.protocol.cases import Failover, Rejoin, Switch
+from siteswitch.guard.reads import AS_FOUND, Reader
+from siteswitch.guard.renewing import Renewer
+from siteswitch.protocol.cases import Audit, Failover, Rejoin, Switch
+from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.leases import Holder
+from siteswitch.replication import watch
+from siteswitch.scrub import mend
+from siteswitch.site.notices import Notice
+from siteswitch.stores.base import NOTICE_ID_BYTES, NOTICES_KEPT, StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -22,6 +32,12 @@ from siteswitch_lab.simulation.stores.cache import MemoryCache
 
 PAGE, FILE = PAGES[0], FILES[0]
 CELLS = Layout(shards=2, caches=2)
+
+
+@pytest.fixture
+def renewing_all(monkeypatch):
+    """These scripts have too few keys to look like the loss of a cache."""
+    monkeypatch.setattr(renewing, "_EDITS_PER_S", 0)
 
 
 async def write(clients, key=PAGE, site="east", **fields):
@@ -72,12 +88,16 @@ def delay(world, name, label, *, answer):
 
 
 def no_look_up(patch):
-    patch(Freshness, "confirm", lambda self, copy, then: then(self._lease.valid))
+    patch(Freshness, "confirm", lambda self, copy, then: then(copy, self._lease.valid))
 
 
 def any_version_will_do(patch):
     tell = _CacheNode._tell
-    patch(_CacheNode, "_tell", lambda self, asks, found: tell(self, [(*a[:2], False, a[3]) for a in asks], found))
+
+    def lax(self, asks, found):
+        tell(self, asks, {copy.key: copy.version for copy, _ in asks if found.get(copy.key)})
+
+    patch(_CacheNode, "_tell", lax)
 
 
 def join_a_round_that_has_begun(patch):
@@ -131,6 +151,39 @@ def no_lease_after_the_query(patch):
 
 def no_new_era(patch):
     patch(Holder, "_turns_era", lambda *_: False)
+
+
+def no_notice_from_readers(patch):
+    patch(Reader, "_post", lambda self, keys: asyncio.sleep(0, keys))
+
+
+def no_notice_of_findings(patch):
+    patch(mend, "doubt_keys", lambda *_: asyncio.sleep(0))
+
+
+def no_notice_of_a_store(patch):
+    patch(watch, "doubt_cell", lambda *_: asyncio.sleep(0))
+
+
+def no_gap_in_the_notices(patch):
+    hear = Doubts.hear
+    patch(Doubts, "hear", lambda self, *news, **options: hear(self, *news, **options) * 0)
+
+
+def no_spare_node_is_heard(patch):
+    patch(Freshness, "hear_all", lambda *_: asyncio.sleep(0, 0))
+
+
+def no_primary_behind_the_cache(patch):
+    patch(Renewer, "confirm", lambda self, copy, then: then(copy, True))
+
+
+def no_heed_of_a_restored_shard(patch):
+    patch(Reader, "_any_rolled_back", lambda *_: False)
+
+
+def no_reading_of_links(patch):
+    patch(Filler, "_read_link", lambda *_: asyncio.sleep(0, 0))
 
 
 # What each is for.
@@ -270,7 +323,142 @@ async def lose_a_held_pages_file_in_a_failover(world, clients, faults, operator)
         await rejoin
 
 
+async def ask(world, name, key):
+    """Whether that very process serves it."""
+    try:
+        return bool(await world.ask(name, world.services[name].get(*key), 30))
+    except Missing:
+        return False
+
+
+async def hold_a_page_with_a_file(world, clients):
+    version = await write(clients, FILE)
+    await write(clients, links=(FILE,))
+    await asyncio.sleep(3)
+    for _ in range(2):
+        assert await ask(world, "east-web-0", PAGE)
+        await asyncio.sleep(0.2)
+    for cache in world.storage.sites["east"].caches:
+        cache.entries.pop(FILE, None)  # A small file's bytes would still be served from there.
+    return version
+
+
+def garble(world, faults, version):
+    faults.loses_data = True
+    for site in world.storage.sites.values():
+        good = site.bodies["blobs"].objects[FILE, version].read()
+        site.bodies["blobs"].objects[FILE, version] = Payload(good[::-1])
+        site.bodies["blobs"].garbled.add((FILE, version))
+
+
+async def expect_no_page(world):
+    if await ask(world, "east-web-0", PAGE):
+        world.events.offend("no_wrong_data", "the page is served without its file")
+
+
+async def miss_a_held_pages_file_in_another_process(world, clients, faults, operator):
+    version = await hold_a_page_with_a_file(world, clients)
+    world.kill("east-auditor-0")
+    garble(world, faults, version)
+    assert not await ask(world, "east-web-1", FILE)
+    await expect_no_page(world)
+    world.start("east-auditor-0")
+
+
+async def find_a_held_pages_file_corrupt_in_an_audit(world, clients, faults, operator):
+    garble(world, faults, await hold_a_page_with_a_file(world, clients))
+    await operator.order(Audit())
+    await expect_no_page(world)
+
+
+async def wipe_the_store_of_a_held_pages_file(world, clients, faults, operator):
+    await hold_a_page_with_a_file(world, clients)
+    faults.loses_data = True
+    with faults.lagging("blobs", 30):
+        [server] = world.storage.sites["east"].servers["blobs"]
+        server.down += 1
+        await asyncio.sleep(0.1)
+        server.store.wipe()
+        server.down -= 1
+        await asyncio.sleep(2)
+        await expect_no_page(world)
+
+
+async def sleep_through_more_notices_than_are_kept(world, clients, faults, operator):
+    garble(world, faults, await hold_a_page_with_a_file(world, clients))
+    await operator.order(Audit())
+    for cache in world.storage.sites["east"].caches:
+        for number in range(NOTICES_KEPT):
+            await cache.post(number.to_bytes(NOTICE_ID_BYTES) + msgpack.encode(Notice([])))
+    await expect_no_page(world)
+
+
+async def fill_with_a_page_whose_file_is_corrupt(world, clients, faults, operator):
+    version = await write(clients, FILE)
+    await write(clients, links=(FILE,))
+    await asyncio.sleep(3)
+    garble(world, faults, version)
+    await fill(world, "east-web-0", Share(key_hash(PAGE) % 2))
+    await expect_no_page(world)
+
+
+async def empty_the_node_before_its_notice_is_heard(world, clients, faults, operator):
+    version = await hold_a_page_with_a_file(world, clients)
+    await fill(world, "east-web-0", Share(cell := key_hash(PAGE) % 2))
+    garble(world, faults, version)
+    for cache in world.storage.sites["east"].caches:
+        cache.entries.pop(FILE, None)
+    assert not await ask(world, "east-web-1", FILE)
+    await (cache := world.storage.sites["east"].caches[cell]).reset(cache.mark)
+    await expect_no_page(world)
+
+
+async def hold_a_page_whose_file_only_the_cache_still_has(world, clients, faults, operator):
+    faults.loses_data = True
+    page = next(key for key in PAGES if key_hash(key) % 2 != key_hash(FILE) % 2)
+    backup = copy.deepcopy((rows := world.storage.sites["west"].shard(FILE)).tables)
+    await write(clients, FILE)
+    await write(clients, page, links=(FILE,))
+    await asyncio.sleep(1)
+    assert await ask(world, "west-web-1", FILE)
+    with faults.lagging("rows", 300):
+        rows.restore(backup)
+        await asyncio.sleep(3)
+        assert await ask(world, "west-web-0", page)
+        with faults.isolated("east"):
+            await operator.order(Failover("west"))
+            if await ask(world, "west-web-0", page):
+                world.events.offend("no_wrong_data", "the page is served without its file")
+
+
+async def edit_what_a_cell_holds(world, clients, faults, operator):
+    await write(clients)
+    await fill(world, "east-web-0", Share(key_hash(PAGE) % 2))
+    await write(clients)
+    await clients.read(PAGE, "east")
+
+
+async def fill(world, name, share, seconds=10):
+    async def work():
+        guard.keep_filled("page", AS_FOUND, share)
+        assert await guard.problems("read")
+        while not guard.filled():
+            await asyncio.sleep(0.01)
+
+    guard = world.services[name]
+    await world.ask(name, work(), seconds)
+    assert guard.filled()
+
+
 LAYOUTS = {
+    hold_a_page_whose_file_only_the_cache_still_has: replace(CELLS, web_processes=2),
+    empty_the_node_before_its_notice_is_heard: replace(CELLS, web_processes=2),
+    edit_what_a_cell_holds: CELLS,
+    miss_a_held_pages_file_in_another_process: replace(CELLS, web_processes=2),
+    find_a_held_pages_file_corrupt_in_an_audit: CELLS,
+    wipe_the_store_of_a_held_pages_file: CELLS,
+    sleep_through_more_notices_than_are_kept: CELLS,
+    fill_with_a_page_whose_file_is_corrupt: CELLS,
     edit_what_is_held: Layout(web_processes=2),
     ask_a_deposed_primary_after_the_lease_has_run_out: Layout(web_processes=2),
     lose_a_held_pages_file_in_a_failover: CELLS,
@@ -290,13 +478,37 @@ LAYOUTS = {
         (no_ticket, edit_while_a_held_version_is_put_back_in_the_cache, "fresh_reads"),
         (no_lease_after_the_query, ask_a_deposed_primary_after_the_lease_has_run_out, "fresh_reads"),
         (no_new_era, lose_a_held_pages_file_in_a_failover, "no_wrong_data"),
+        (no_notice_from_readers, miss_a_held_pages_file_in_another_process, "no_wrong_data"),
+        (no_notice_of_findings, find_a_held_pages_file_corrupt_in_an_audit, "no_wrong_data"),
+        (no_notice_of_a_store, wipe_the_store_of_a_held_pages_file, "no_wrong_data"),
+        (no_gap_in_the_notices, sleep_through_more_notices_than_are_kept, "no_wrong_data"),
+        (no_spare_node_is_heard, empty_the_node_before_its_notice_is_heard, "no_wrong_data"),
+        (no_primary_behind_the_cache, edit_what_a_cell_holds, "fresh_reads"),
+        (no_heed_of_a_restored_shard, hold_a_page_whose_file_only_the_cache_still_has, "no_wrong_data"),
+        (no_reading_of_links, fill_with_a_page_whose_file_is_corrupt, "no_wrong_data"),
     ],
 )
-def test_a_promise_holds_with_its_safeguard_and_breaks_without(monkeypatch, remove, script, promise):
+def test_a_promise_holds_with_its_safeguard_and_breaks_without(monkeypatch, request, remove, script, promise):
+    if remove in (no_spare_node_is_heard, no_primary_behind_the_cache):
+        request.getfixturevalue("renewing_all")
     layout = LAYOUTS.get(script, Layout())
     assert run_script(script, layout).offences == []
     remove(monkeypatch.setattr)
     assert promise in dict(run_script(script, layout).offences)
+
+
+async def wipe_a_store_unseen(world, clients, faults, operator):
+    """As when it is emptied between the reading and the writing of its watermark."""
+    await hold_a_page_with_a_file(world, clients)
+    faults.loses_data = True
+    with faults.lagging("blobs", 30):
+        (blobs := world.storage.sites["east"].bodies["blobs"]).lose(list(blobs.objects))
+        assert not await ask(world, "east-web-1", FILE)
+        await expect_no_page(world)
+
+
+def test_a_read_of_the_file_stops_its_page_though_the_stores_loss_went_unseen():
+    assert run_script(wipe_a_store_unseen, replace(CELLS, web_processes=2)).offences == []
 
 
 async def count_the_calls(world, clients, faults, operator):
@@ -320,6 +532,25 @@ async def count_the_calls(world, clients, faults, operator):
 
 def test_a_miss_asks_the_database_once_and_a_hit_asks_only_for_versions():
     assert run_script(count_the_calls, Layout()).offences == []
+
+
+async def read_what_is_not_there(world, clients, faults, operator):
+    for write_first in ([], [{}, {"deleted": True}]):
+        for fields in write_first:
+            await write(clients, **fields)
+            assert (await clients.read(PAGE, "east")).outcome == ("absent" if fields else "found")
+        await asyncio.sleep(1)
+        await clients.read(PAGE, "east")
+        await asyncio.sleep(0.2)
+        calls = calls_of(world, "east-web-0")
+        assert (await clients.read(PAGE, "east")).outcome == "absent"
+        assert calls == {"cache.versions": 1}
+    await write(clients)
+    assert (await clients.read(PAGE, "east")).outcome == "found"
+
+
+def test_a_key_that_is_deleted_or_was_never_written_costs_as_little_as_a_held_one():
+    assert run_script(read_what_is_not_there, Layout()).offences == []
 
 
 async def edit_a_busy_key(world, clients, faults, operator):
@@ -401,15 +632,7 @@ async def fill_and_move(world, clients, faults, operator):
     for key in PAGES:
         await write(clients, key, links=(FILE,))
     await asyncio.sleep(1)
-    guard = world.services["west-web-0"]
-
-    async def fill():
-        guard.keep_filled("page", AS_FOUND, Share(0))
-        assert await guard.problems("read")
-        while not guard.filled():
-            await asyncio.sleep(0.01)
-
-    await world.ask("west-web-0", fill(), 10)
+    await fill(world, "west-web-0", Share(0))
     mine = {key for key in PAGES if Share(0).has(key, world.layout.shards)}
     assert held(world, "west") == mine
     for key in PAGES[:6]:
@@ -421,6 +644,74 @@ async def fill_and_move(world, clients, faults, operator):
         assert {(await clients.read(key, "west")).outcome for key in mine} == {"found"}
         assert calls["cache.versions"] >= len(mine), (order, calls)
         assert not calls.keys() & {"rows.read", "rows.revisions", "cache.get"}
+
+
+async def fill_beside_a_store_that_comes_and_goes(world, clients, faults, operator):
+    for key in PAGES:
+        await write(clients, key)
+    await asyncio.sleep(1)
+    content, first_asked = world.services["east-web-0"]._site.stores.bodies["content"], {}
+
+    async def after_twenty_seconds(object_, get=content.get):
+        if world.loop.now < first_asked.setdefault(object_, world.loop.now) + 20:
+            raise StoreError("busy")
+        return await get(object_)
+
+    content.get = after_twenty_seconds
+    await fill(world, "east-web-0", Share(0), 100)
+    assert held(world, "east") == set(PAGES)
+
+
+async def fill_beside_a_dead_store(world, clients, faults, operator):
+    await write(clients)
+    await asyncio.sleep(1)
+    [content] = world.storage.sites["east"].servers["content"]
+    content.down += 1
+    await fill(world, "east-web-0", Share(0), 40)
+    content.down -= 1
+
+
+@pytest.mark.parametrize("script", [fill_beside_a_store_that_comes_and_goes, fill_beside_a_dead_store])
+def test_filling_gives_up_only_on_a_store_that_brings_it_no_further(script, monkeypatch):
+    monkeypatch.setattr(filling, "_FIRST_PAGE", 2)
+    assert run_script(script, Layout()).offences == []
+
+
+async def lose_a_cells_cache_node(world, clients, faults, operator):
+    await write(clients, FILE)
+    for key in PAGES:
+        await write(clients, key, links=(FILE,))
+    await asyncio.sleep(3)
+    await fill(world, "east-web-0", Share(0))
+    edited, deleted, *others = [key for key in PAGES if Share(0).has(key, 2)]
+    node = world.storage.sites["east"].servers["cache"][0]
+    node.down += 1
+    calls = calls_of(world, "east-web-0")
+    assert all(await asyncio.gather(*(ask(world, "east-web-0", key) for key in others * 20)))
+    assert calls["rows.heads"] and not calls.keys() & {"rows.read", "content.get", "blobs.get", "cache.get"}
+    await write(clients, edited)
+    await write(clients, deleted, deleted=True)
+    assert [(await clients.read(key, "east")).outcome for key in (edited, deleted)] == ["found", "absent"]
+    calls.clear()
+    assert all([await ask(world, "east-web-0", key) for key in others])
+    assert not calls["rows.heads"]  # The spare node has their entries by now.
+    node.down -= 1
+
+
+def test_a_cell_that_loses_its_cache_node_asks_its_primary_for_versions_alone(renewing_all):
+    assert run_script(lose_a_cells_cache_node, CELLS).offences == []
+
+
+async def edit_a_page_that_lists_a_file(world, clients, faults, operator):
+    await hold_a_page_with_a_file(world, clients)
+    await write(clients, links=(FILE,))
+    calls = calls_of(world, "east-web-0")
+    assert await ask(world, "east-web-0", PAGE)
+    assert (calls["rows.read"], calls["blobs.get"]) == (1, 0)
+
+
+def test_an_edit_that_lists_the_same_files_does_not_have_them_checked_again():
+    assert run_script(edit_a_page_that_lists_a_file, CELLS).offences == []
 
 
 @pytest.mark.parametrize("layout", [Layout(shards=2), CELLS])

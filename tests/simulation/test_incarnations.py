@@ -225,3 +225,27 @@ async def restart_again_while_readers_are_told(world, clients, faults, operator)
 
 def test_a_check_of_one_incarnation_does_not_admit_the_next():
     assert run_script(restart_again_while_readers_are_told, Layout()).offences == []
+
+
+async def restart_the_standby_while_the_writer_is_lost(restored, world, clients, faults, operator):
+    faults.loses_data = restored
+    [rows] = world.storage.sites["west"].rows
+    backup = copy.deepcopy(rows.tables)
+    put = await clients.write(clients.new_put(PAGES[0]), "east")
+    await asyncio.sleep(2)
+    with faults.stopped("east"):
+        await asyncio.sleep(2)
+        if restored:
+            rows.restore(backup)
+        rows.restart()
+        await asyncio.sleep(7)
+        read = await clients.read(PAGES[0], "west")
+        assert read.outcome == "unavailable" if restored else read.found.version == put.version
+        assert not (await rows.record()).admitted
+        assert (await operator.order(Failover("west"))).outcome == "done"
+        assert rows.tables.incarnations["rows"]
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_a_standby_that_has_only_restarted_serves_reads_without_a_scribe(restored):
+    assert run_script(partial(restart_the_standby_while_the_writer_is_lost, restored), Layout(caches=0)).offences == []

@@ -5,8 +5,12 @@ import itertools
 import re
 from collections import Counter
 from contextlib import contextmanager
+from functools import partial
+
+import pytest
 
 from siteswitch.network.calls import Unreachable
+from siteswitch.protocol.cases import Reconcile
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.messages.keepers import Read
@@ -133,7 +137,7 @@ async def keep_one_file_unreadable(world, clients, faults, operator):
     assert {version for _, version in target.objects} == {*before, *after, *later}
     assert mark(world, "west", "blobs") == broken - 1
     told = await note(world, "west")
-    assert all(words in told for words in ("blobs lane 0.0 has stood", "media 'f0'", "a block is missing")), told
+    assert all(words in told for words in ("blobs has made no progress", "media 'f0'", "a block is missing")), told
     source.get = get
     await asyncio.sleep(4)
     assert mark(world, "west", "blobs") > later[-1]
@@ -264,6 +268,38 @@ def test_a_file_that_cannot_be_read_is_passed_only_once_a_newer_version_is_whole
     assert run_script(write_an_unreadable_file_again, Layout(), 0).offences == []
 
 
+async def let_the_only_copy_rot(heals, world, clients, faults, operator):
+    faults.loses_data = True
+    source, west = world.storage.sites["east"].bodies["blobs"], world.storage.sites["west"]
+    world.kill("west-auditor-0")
+    [rotted], get, digests = await write(clients, FILES[1:2]), source.get, source.digests
+
+    async def unless_rotted(read, asked):
+        if (FILES[1], rotted) in (asked if isinstance(asked, list) else [asked]):
+            raise Unreadable("it broke off", [(FILES[1], rotted)])
+        return await read(asked)
+
+    source.get, source.digests = partial(unless_rotted, get), partial(unless_rotted, digests)
+    world.start("west-auditor-0")
+    await asyncio.sleep(15)
+    assert [(f.version, f.finding, f.state) for f in west.findings()] == [(rotted, "dangling", "open")]
+    assert mark(world, "west", "blobs") < rotted
+    await asyncio.sleep(60)
+    assert mark(world, "west", "blobs") > rotted
+    if heals:
+        source.get, source.digests = get, digests
+    else:
+        await write(clients, FILES[1:2])
+    assert (await operator.order(Reconcile())).outcome == "done"
+    assert (await clients.read(FILES[1], "west")).outcome == "found"
+    source.get, source.digests = get, digests
+
+
+@pytest.mark.parametrize("heals", [False, True], ids=["written again", "readable again"])
+def test_an_only_copy_that_has_rotted_becomes_a_finding_and_lets_the_mark_go_on(heals):
+    assert run_script(partial(let_the_only_copy_rot, heals), Layout(), 0).offences == []
+
+
 async def watch_a_full_copy(world, clients, faults, operator):
     faults.loses_data = True
     last = (await write(clients, [("media", f"File-{number}") for number in range(600)]))[-1]
@@ -273,6 +309,7 @@ async def watch_a_full_copy(world, clients, faults, operator):
     server.bodies_per_second, began = 20, world.loop.now
     await asyncio.sleep(15)
     told = await note(world, "west")
+    assert "no progress" not in told
     keys, seconds = map(int, re.search(r"blobs: (\d+) keys and .* MB to go, about (\d+) s", told).groups())
     assert 0 <= keys - (600 - len(server.store.objects)) < 60
     while len(server.store.objects) < 600:

@@ -3,12 +3,15 @@
 import asyncio
 import copy
 
+import pytest
+
+from siteswitch.guard import Unavailable
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import Abort, Failover, Switch
 from siteswitch.protocol.messages.keepers import Read, Renew
 from siteswitch.protocol.messages.moves import Inherit, Inquire
 from siteswitch.protocol.versions import show
-from siteswitch_lab.simulation.clients import PAGES
+from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 
@@ -194,3 +197,25 @@ async def keep_a_guard_from_the_keepers(world, clients, faults, operator):
 
 def test_a_site_whose_guard_gets_no_lease_is_not_ready():
     assert run_script(keep_a_guard_from_the_keepers, Layout()).offences == []
+
+
+async def list_the_keys_of_three_shards(world, clients, faults, operator):
+    async def listed(site):
+        name, keys, after = f"{site}-web-0", [], ""
+        while after is not None:
+            page = await world.ask(name, world.services[name].keys("page", after, 2), 30)
+            keys, after = keys + [("page", key.name) for key in page.keys], page.next
+        return sorted(keys)
+
+    for key in (*PAGES, FILES[0]):
+        assert (await clients.write(clients.new_put(key), "east")).outcome == "acknowledged"
+    await asyncio.sleep(3)
+    assert await listed("east") == await listed("west") == sorted(PAGES)
+    with faults.cut([("west", "east"), ("west", "witness")]):
+        await asyncio.sleep(5)
+        with pytest.raises(Unavailable):
+            await listed("west")
+
+
+def test_a_listing_covers_every_shard_and_a_site_that_is_cut_off_gives_none():
+    assert run_script(list_the_keys_of_three_shards, Layout(shards=3)).offences == []

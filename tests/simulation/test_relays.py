@@ -216,3 +216,26 @@ async def switch_a_thousand_nodes(world, clients, faults, operator):
     load.cancel()
     for name in victims:
         world.start(name)
+
+
+async def write_through_relays(fault, world, clients, faults, operator):
+    await asyncio.sleep(4)
+    calls, writes = calls_between(world), []
+    for turn in range(400):
+        writes.append(asyncio.create_task(clients.write(clients.new_put(PAGES[turn % len(PAGES)]), "east")))
+        await asyncio.sleep(0.0005)
+        if turn == 200 and fault:
+            world.kill("east-relay-0") if fault == "kill" else world.loop.pause(world.process("east-relay-0"))
+    attempts = await asyncio.gather(*writes)
+    assert {attempt.outcome for attempt in attempts} == {"acknowledged"}
+    assert max(attempt.end - attempt.start for attempt in attempts) < (1.5 if fault == "freeze" else 0.3)
+    if not fault:
+        assert calls["web", "scribe"] < 10
+        assert calls["relay", "scribe"] < 200
+    else:
+        world.start("east-relay-0") if fault == "kill" else world.loop.resume(world.process("east-relay-0"))
+
+
+@pytest.mark.parametrize("fault", [None, "kill", "freeze"])
+def test_relays_gather_the_calls_to_the_scribe_and_a_lost_one_fails_no_write(fault):
+    assert run_script(partial(write_through_relays, fault), Layout(relays=2, web_processes=20), 0).offences == []

@@ -6,13 +6,13 @@ from functools import partial
 from unittest.mock import patch
 
 import pytest
+from steps import until, write
 
 from siteswitch.guard.admission import Admission
 from siteswitch.operations import failover as failing_over
 from siteswitch.protocol.cases import Audit, Failover, Reconcile, Rejoin
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.versions import show
-from siteswitch.replication.rows import settle_absent_rows
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -102,21 +102,28 @@ def test_a_rollback_whose_first_record_was_lost_is_not_called_restored():
 
 
 async def hold_a_copy_up_until_the_rejoin(world, clients, faults, operator):
-    with faults.lagging("rows", 30):
-        for _ in range(2):
-            assert (await clients.write(clients.new_put(PAGE), "east")).outcome == "acknowledged"
-            await asyncio.sleep(2)
-        with faults.isolated("east"):
-            failover = await operator.order(Failover("west"))
-    rejoin = asyncio.create_task(operator.order(Rejoin("east")))
-    while not (losses := world.storage.sites["east"].rows[0].tables.losses):
-        await asyncio.sleep(0.01)
-    # As an auditor would that had been frozen since before the failover, and now hears that the rows are gone.
-    site, intents = world.services["west-auditor-0"]._site, [loss.intent for loss in losses.values()]
-    await world.ask("west-auditor-0", settle_absent_rows(site, site.stores.cells[0], intents, abandoned=False), 30)
+    [east], asked = world.storage.sites["east"].rows, []
+    auditor, controller = world.process("west-auditor-0"), world.process("west-controller-0")
+    revisions = east.revisions
+
+    async def noting(versions):
+        asked.extend(version for version in versions if version in east.tables.losses)
+        return await revisions(versions)
+
+    with faults.lagging("rows", 8), patch.object(east, "revisions", noting):
+        world.events.tripwires["Fetch"] = lambda: world.loop.pause(auditor)
+        version = await write(clients, PAGE)
+        await until(lambda: not auditor.running)
+        failover = await operator.order(Failover("west"))
+        rejoin = asyncio.create_task(operator.order(Rejoin("east")))
+        await until(lambda: world.state().sites["east"].standing == "rejoining")
+        world.loop.pause(controller)
+        await until(lambda: version in asked)  # The frozen auditor is told that the row is gone.
+    world.loop.resume(auditor)
+    await asyncio.sleep(3)
+    world.loop.resume(controller)
     await rejoin
     await operator.order(Reconcile())
-    assert PAGE in [intent.key for intent in intents]
     found = [(f.operation, f.state) for f in world.storage.sites["west"].findings() if f.finding == "lost"]
     assert found == [(failover.id, "restored")]
 

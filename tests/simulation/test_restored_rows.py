@@ -7,10 +7,12 @@ from dataclasses import replace
 from functools import partial
 
 import pytest
+from steps import write
 
 from siteswitch.guard.admission import Admission
-from siteswitch.protocol.cases import DAMAGE, Failover, Rejoin, Switch
+from siteswitch.protocol.cases import DAMAGE, LOST, Failover, Rejoin, Switch
 from siteswitch.protocol.journal import LANES, Fate
+from siteswitch.scribe.unreported import Unreported
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, KEYS, PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -21,8 +23,9 @@ FILE, PAGE = FILES[0], PAGES[0]
 
 
 def lose_fates(patch):
-    """As if each guard died just after it had answered."""
+    """As if each guard died just after it had answered, and the scribe's own look came too late."""
     patch.setattr(Admission, "settle", lambda *_: None)
+    patch.setattr(Unreported, "_look_in", unreachable)
 
 
 async def unreachable(*_, **__):
@@ -427,6 +430,32 @@ def test_an_old_site_that_was_restored_cannot_say_that_a_write_never_committed(r
     assert run_script(partial(restore_the_old_site, restored, back), Layout(web_processes=1)).offences == []
 
 
+async def restore_the_old_site_to_just_before_a_commit(world, clients, faults, operator):
+    faults.loses_data = True
+    east = world.storage.sites["east"]
+    [rows] = east.rows
+    with pytest.MonkeyPatch.context() as patch, faults.lagging("rows", 30):
+        patch.setattr(Admission, "settle", lambda *_: None)
+        with faults.hung(east.servers["blobs"]):
+            writing = asyncio.create_task(clients.write(clients.new_put(FILE), "east"))
+            await asyncio.sleep(0.6)  # The marks stand just below its intent.
+            backup = copy.deepcopy(rows.tables)
+        assert (await writing).outcome == "acknowledged"
+        await asyncio.sleep(0.2)
+        patch.undo()
+        with faults.stopped("east"):
+            assert (await operator.order(Failover("west"))).outcome == "done"
+            rows.restore(backup)
+    await asyncio.sleep(5)
+    await operator.order(Rejoin("east"))
+    [finding] = world.storage.sites["west"].findings()
+    assert (finding.finding, finding.state) == ("lost", "open")
+
+
+def test_a_repair_does_not_believe_a_backup_from_between_an_intent_and_its_commit():
+    assert run_script(restore_the_old_site_to_just_before_a_commit, Layout()).offences == []
+
+
 async def restore_to_the_opening(move, opened, world, clients, faults, operator):
     faults.loses_data = True
     [rows] = world.storage.sites["west"].rows
@@ -455,3 +484,105 @@ async def restore_to_the_opening(move, opened, world, clients, faults, operator)
 @pytest.mark.parametrize("move", [Switch("west"), Failover("west")], ids=["switch", "failover"])
 def test_a_backup_from_the_moment_of_the_opening_is_not_believed(move, opened):
     assert run_script(partial(restore_to_the_opening, move, opened), Layout(caches=0)).offences == []
+
+
+async def restore_a_shard_beside_one_that_waits(world, clients, faults, operator):
+    faults.loses_data = True
+    west = world.storage.sites["west"]
+    rows = west.shard(PAGE)
+    [dead] = [server for server in west.servers["rows"] if server.store is not rows]
+    await asyncio.sleep(1)
+    with faults._down([dead]), faults.stopped("east"):
+        await operator.order(Failover("west"))
+        backup = copy.deepcopy(rows.tables)
+        put = await clients.write(clients.new_put(PAGE), "west")
+        assert put.outcome == "acknowledged"
+        await asyncio.sleep(1)
+        rows.restore(backup)
+        await asyncio.sleep(5)
+        assert [(f.version, f.finding) for f in await west.casebooks[west.rows.index(rows)].findings()] == [
+            (put.version, "lost")
+        ]
+        assert (await clients.write(clients.new_put(PAGE), "west")).outcome == "acknowledged"
+
+
+def test_a_writer_that_is_restored_while_the_old_site_is_fenced_lists_its_loss_and_goes_on():
+    assert run_script(restore_a_shard_beside_one_that_waits, Layout(shards=2)).offences == []
+
+
+async def restore_the_new_writer_to_before_the_failover(world, clients, faults, operator):
+    faults.loses_data = True
+    [rows] = world.storage.sites["west"].rows
+    await write(clients, PAGE)
+    await asyncio.sleep(1)
+    backup = copy.deepcopy(rows.tables)
+    arrived = await write(clients, PAGE)
+    await asyncio.sleep(4)  # Both sites collect the first revision.
+    with faults.lagging("rows", 30):
+        lost = await write(clients, PAGES[1])
+        with faults.stopped("east"):
+            failover = await operator.order(Failover("west"))
+            await asyncio.sleep(1)
+            rows.restore(backup)
+            await asyncio.sleep(5)
+            lines = {(f.operation, f.version) for f in world.storage.sites["west"].findings() if f.finding in LOST}
+            assert lines == {(failover.id, lost), (DAMAGE, arrived)}
+    await asyncio.sleep(3)
+    assert (await operator.order(Rejoin("east"))).outcome == "done"
+    assert {finding.state for finding in world.storage.sites["west"].findings()} == {"restored"}
+
+
+def test_what_such_a_writer_has_lost_is_listed_once_and_comes_back_with_the_old_site():
+    assert run_script(restore_the_new_writer_to_before_the_failover, Layout(revisions=1)).offences == []
+
+
+async def fail_over_to_a_restored_standby_with_a_write_in_flight(world, clients, faults, operator):
+    faults.loses_data = True
+    east, [rows] = world.storage.sites["east"], world.storage.sites["west"].rows
+    backup = copy.deepcopy(rows.tables)
+    await write(clients, PAGE)
+    await asyncio.sleep(1)
+    with faults.hung(east.servers["blobs"]):
+        unfinished = asyncio.create_task(clients.write(clients.new_put(FILE), "east"))
+        await asyncio.sleep(0.5)
+        with faults.stopped("east"):
+            rows.restore(backup)
+            assert (await operator.order(Failover("west"))).counts == {"lost": 1, "maybe_lost": 1}
+    assert (await unfinished).outcome == "unknown"
+    await asyncio.sleep(3)
+    assert (await operator.order(Rejoin("east"))).counts == {"restored": 1, "removed": 1}
+
+
+def test_a_restore_of_the_new_site_does_not_keep_the_old_one_from_vouching_for_its_own_writes():
+    assert run_script(fail_over_to_a_restored_standby_with_a_write_in_flight, Layout()).offences == []
+
+
+async def repair_while_the_writer_has_forgotten_its_losses(world, clients, faults, operator):
+    faults.loses_data = True
+    [rows], put = world.storage.sites["west"].rows, replace(clients.new_put(FILE), idempotent=True)
+    backup = copy.deepcopy(rows.tables)
+    with faults.lagging("rows", 30):
+        first = await clients.write(put, "east")
+        await asyncio.sleep(1)
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+    await asyncio.sleep(3)
+
+    async def hold(label):
+        if label == "blobs.get" and world.loop.current.name == "west-auditor-0":  # After its look at the losses.
+            await asyncio.sleep(4)
+
+    world.storage.weather.hold = hold
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(rows, "strand", unreachable)
+        rows.restore(backup)
+        rejoin = asyncio.create_task(operator.order(Rejoin("east")))
+        await asyncio.sleep(4)
+    assert (await rejoin).counts == {"restored": 1}
+    world.storage.weather.hold = None
+    assert (await clients.write(put, "west", resend=True)).version == first.version
+
+
+def test_a_repair_waits_until_a_restored_writer_knows_its_losses_again():
+    """Seen in seed 10400102."""
+    assert run_script(repair_while_the_writer_has_forgotten_its_losses, Layout()).offences == []

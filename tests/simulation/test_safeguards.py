@@ -13,14 +13,15 @@ from siteswitch.journal.keeper import Keeper
 from siteswitch.journal.log import Log
 from siteswitch.operations import rejoin
 from siteswitch.payload import Payload
+from siteswitch.protocol import promotion
 from siteswitch.protocol.cases import Failover, Rejoin, Switch
 from siteswitch.protocol.election import Candidate
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.transactions import Order
-from siteswitch.recovery import promote
+from siteswitch.recovery import drain
 from siteswitch.recovery.promote import Promotion
 from siteswitch.recovery.report import cell as report
-from siteswitch.scribe import drain, election
+from siteswitch.scribe import election
 from siteswitch_lab.simulation.application import transact
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -108,7 +109,7 @@ def no_wait_for_a_lone_site(patch):
 
 
 def no_rivals_for_a_delete(patch):
-    patch(promote, "_excludes", lambda *_: False)
+    patch(promotion, "_excludes", lambda *_: False)
 
 
 def no_return_of_collected_revisions(patch):

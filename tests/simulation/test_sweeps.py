@@ -4,8 +4,11 @@ import asyncio
 from functools import partial
 
 import pytest
+from steps import PAGE, write
 
+from siteswitch.payload import Payload
 from siteswitch.stores.base import Busy, Garbage, NotSent
+from siteswitch.stores.cassandra_timestamps import PLAIN
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 
@@ -30,7 +33,10 @@ async def sweep_a_backlog(error, world, clients, faults, operator):
         await remove(objects)
 
     theirs.remove = counted
-    await rows.discard([Garbage("content", (("page", f"Gone-{n}"), 5)) for n in range(BACKLOG)])
+    objects = [(("page", f"Gone-{n}"), 5) for n in range(BACKLOG)]
+    for object_ in objects:
+        theirs.receive(object_, PLAIN, Payload(b"gone"))
+    await rows.discard([Garbage("content", object_) for object_ in objects])
     await asyncio.sleep(8)
     assert 0 < len(removed) < 200 if isinstance(error, Busy) else len(removed) == BACKLOG
     content.set_beacon = set_beacon
@@ -41,3 +47,27 @@ async def sweep_a_backlog(error, world, clients, faults, operator):
 @pytest.mark.parametrize("error", [None, Busy("write timeout"), NotSent("no route")], ids=["well", "busy", "away"])
 def test_only_a_busy_store_at_the_other_site_holds_a_sweep_back(error):
     assert run_script(partial(sweep_a_backlog, error), Layout(), 0).offences == []
+
+
+async def supersede_and_then_delete(world, clients, faults, operator):
+    content, removed = world.storage.sites["west"].content, set()
+    remove = content.remove
+
+    async def noted(objects):
+        removed.update(version for _, version in objects)
+        await remove(objects)
+
+    content.remove = noted
+    first, second = [await write(clients, PAGE) for _ in range(2)]
+    await asyncio.sleep(5)
+    assert (PAGE, first) not in content.objects
+    assert not removed
+    with faults.lagging("content", 30):
+        late = await write(clients, PAGE)
+        await write(clients, PAGE, deleted=True)
+        await asyncio.sleep(5)
+        assert removed == {second, late}
+
+
+def test_the_standby_leaves_a_superseded_body_to_the_writer_but_not_a_deleted_one():
+    assert run_script(supersede_and_then_delete, Layout(revisions=1), 0).offences == []

@@ -1,6 +1,7 @@
 """Transactions of adopted tables travel in the journal, whole and in order, whatever fails around them."""
 
 import asyncio
+import contextlib
 import copy
 
 import pytest
@@ -205,6 +206,37 @@ def test_a_failover_to_a_database_that_has_lost_erased_transactions_is_not_compl
     run(script)
 
 
+@pytest.mark.parametrize("give_up", [False, True])
+def test_tables_that_lack_a_transaction_beneath_later_ones_serve_nothing_until_it_is_back_or_given_up(give_up):
+    async def script(world, clients, faults, operator):
+        faults.loses_data = True
+        west = world.storage.sites["west"]
+        backup = copy.deepcopy(west.rows[0].tables)
+        earlier = await transact(world, WEB, ["row-0", "row-1"])
+        await asyncio.sleep(5)
+        west.rows[0].restore(backup)
+        with faults.hung(west.servers["rows"]):
+            later = await transact(world, WEB, ["row-2", "row-1"], deletes=1, reads=["row-0"])
+            disaster = contextlib.ExitStack()
+            disaster.enter_context(faults.stopped("east"))
+        with disaster:
+            await operator.order(Failover("west"))
+            assert later.outcome == "acknowledged" and all(shows(world, "west", later))
+            assert (await transact(world, "west-web-0", ["row-3"], reads=["row-0"])).outcome == "refused"
+            if give_up:
+                await operator.order(Reconcile(give_up_on="east"))
+        await asyncio.sleep(5)
+        assert (await operator.order(Rejoin("east"))).outcome == "done"
+        assert {f.key[1]: f.state for f in west.findings()} == {"row-0": "given_up" if give_up else "restored"}
+        assert (
+            give_up
+            or west.rows[0].tables.revisions[west.rows[0].head((KIND, "row-0")).version].data == earlier.rows[0][2]
+        )
+        assert (await transact(world, "west-web-0", ["row-3"], reads=["row-0"])).outcome == "acknowledged"
+
+    run(script)
+
+
 def test_a_row_that_the_last_release_stranded_becomes_a_conflict_and_one_that_adopt_copied_is_put_back():
     async def script(world, clients, faults, operator):
         intents = [Intent((KIND, "old"), part=1, parts=1), Intent((KIND, "copied"))]
@@ -312,4 +344,53 @@ def test_the_first_key_reaches_a_fenced_site_before_it_is_used(monkeypatch):
 
     moved = []
     monkeypatch.setattr(auditor, "share_keys", only_after_the_move)
+    run(script)
+
+
+def test_a_site_that_dies_as_it_shares_the_first_key_can_open_what_the_other_seals_with_it(monkeypatch):
+    """Seen in seed 10000092."""
+
+    async def script(world, clients, faults, operator):
+        [east], [west] = (world.storage.sites[site].rows for site in SITES)
+        begun.append(True)
+        while not west.tables.sealing_keys:
+            await asyncio.sleep(0.001)
+        with faults.stopped("east"):
+            assert (await operator.order(Failover("west"))).outcome == "done"
+            transaction = await transact(world, "west-web-0", ["row-0", "row-1"])
+        assert transaction.outcome == "acknowledged"
+        await asyncio.sleep(1)
+        assert (await operator.order(Failover("east"))).complete
+        assert all(east.head(row.key).version == row.version for row in transaction.revisions)
+
+    async def only_once_begun(site):
+        if begun:
+            await share_keys(site)
+
+    begun = []
+    monkeypatch.setattr(auditor, "share_keys", only_once_begun)
+    run(script)
+
+
+def test_status_counts_the_rows_that_the_standby_has_yet_to_apply_but_none_as_at_risk(monkeypatch):
+    async def script(world, clients, faults, operator):
+        async def figures():
+            status = await world.ask("east-controller-0", world.services["east-controller-0"].status(), 5)
+            return status.sites["west"].stores["rows"].behind_keys, status.at_risk_keys
+
+        await transact(world, WEB, ["row-0", "row-1", "row-2"])
+        assert await figures() == (3, 0)
+        await asyncio.sleep(1)
+        assert await figures() == (3, 0)
+        released.append(True)
+        await asyncio.sleep(1)
+        assert await figures() == (0, 0)
+
+    async def only_once_released(site, transactions):
+        while site.name == "west" and not released:
+            await asyncio.sleep(0.1)
+        return await apply_transactions(site, transactions)
+
+    released = []
+    monkeypatch.setattr(follower, "apply_transactions", only_once_released)
     run(script)

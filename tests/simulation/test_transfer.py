@@ -65,6 +65,33 @@ def test_any_link_is_filled_with_files_of_any_size_and_its_queue_stays_short(run
     run(main())
 
 
+@pytest.mark.parametrize("lag_s", [1, 2, 4])
+def test_a_lag_of_seconds_costs_a_few_round_trips_and_does_not_cap_the_rate(run, lag_s):
+    async def main():
+        link = Link(1000, lag_s)
+        wanted, began = await link.plant([90_000] * 1100), clock.now()
+        assert len((await copy(link, new_cell(), wanted)).copied) == len(wanted)
+        assert clock.now() - began < 7 * lag_s + 1100 * 90_000 / link.bytes_per_s
+
+    run(main())
+
+
+def test_a_stall_is_not_taken_for_the_round_trip_and_does_not_flood_a_narrow_link(run):
+    async def main():
+        link = Link(10)
+        wanted, read, lifted = await link.plant([90_000] * 800), link.read, clock.now() + 30
+
+        async def after_the_stall(*arguments):
+            await asyncio.sleep(lifted - clock.now())
+            return await read(*arguments)
+
+        link.read = after_the_stall
+        await copy(link, new_cell(), wanted)
+        assert link.longest_queue_s < 10
+
+    run(main())
+
+
 def test_a_large_file_does_not_hold_up_those_behind_it(run):
     async def main():
         link = Link(50)

@@ -39,6 +39,10 @@ async def read_a_file_that_does_not_come(world, clients, faults, operator):
     assert first.outcome == second.outcome == "unavailable"
     assert first.end - first.start < 1.5
     assert second.end - second.start < 0.2
+    for _ in range(10):
+        await asyncio.sleep(0.7)
+        later = await clients.read(FILE, "west")
+        assert later.end - later.start < 0.2
     del blobs.put
 
 

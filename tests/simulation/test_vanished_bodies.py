@@ -8,13 +8,14 @@ import pytest
 from siteswitch.protocol.cases import DAMAGE, Audit, Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.messages.scrubbing import Suspect
-from siteswitch.scrub import listing, scrubber
+from siteswitch.scrub import listing, pace, scrubber
 from siteswitch.scrub.scrubber import Scrubber
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.cassandra_timestamps import PLAIN, removal_above
 from siteswitch_lab.simulation.clients import FILES, PAGES, Change
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.stores import bodies as memory_bodies
 
 KINDS = {"content": "page", "blobs": "media"}
 MENDED_S = 25
@@ -272,6 +273,73 @@ def test_cells_that_share_a_store_list_each_name_once_between_them():
     assert offences(count_what_is_listed, Layout(shards=5, auditors=3)) == []
 
 
+async def fail_in_the_middle_of_a_listing(world, clients, faults, operator):
+    objects, west, listed = await written(clients, many("content", 600)), world.storage.sites["west"].content, []
+    scan_part, fails_until = west.scan_part, []
+
+    async def failing(*part):
+        if len(listed) >= 400 and not fails_until:
+            fails_until.append(world.loop.now + 25)
+        if fails_until and world.loop.now < fails_until[0] and part[0] == 0:
+            raise StoreError("Request timed out")
+        async for cursor, page in scan_part(*part):
+            listed.extend(page)
+            yield cursor, page
+            return
+
+    async def slowly(label):
+        await asyncio.sleep(2 if label == "bodies.scan" else 0)
+
+    with faults.stopped("east"):
+        west.scan_part, world.storage.weather.hold = failing, slowly
+        assert await is_verified(world, await operator.order(Failover("west")), within_s=100)
+        assert sorted(item for item in listed if item[0][1].startswith("many")) == sorted(objects)
+        world.storage.weather.hold = None
+
+
+def test_a_listing_that_has_come_far_outlasts_a_store_that_times_out(monkeypatch):
+    monkeypatch.setattr(memory_bodies, "_PAGE", 20)
+    assert offences(fail_in_the_middle_of_a_listing, Layout(shards=2)) == []
+
+
+async def compare_a_large_site_after_a_switch(world, clients, faults, operator, then):
+    faults.loses_data = True
+    objects, west = await written(clients, many("content", 600)), world.storage.sites["west"]
+    listing_s = 0
+
+    async def slowly(label):
+        nonlocal listing_s
+        if label == "bodies.scan" and world.loop.current.place == "west":
+            await asyncio.sleep(0.1)
+            listing_s += 0.1
+
+    world.storage.weather.hold = slowly
+    assert (await operator.order(Switch("west"))).outcome == "done"
+    await asyncio.sleep(5)
+    listing_s = 0
+    await asyncio.sleep(30)
+    assert 0 < listing_s / 30 < 4 * 2 * pace.GENTLE  # Two cells, of two stores each.
+    if then == "a read misses":
+        west.content.lose(objects[:12])
+        await clients.read(objects[0][0], "west")
+        await asyncio.sleep(40)
+    else:
+        assert (await operator.order(Failover("east"))).outcome == "done"
+        west.content.lose(objects[:12])
+        with faults.stopped("east"):
+            assert await is_verified(world, await operator.order(Failover("west")), within_s=10)
+    assert {key for key, _ in objects[:12]} <= {finding.key for finding in west.findings()}
+    world.storage.weather.hold = None
+
+
+@pytest.mark.parametrize("then", ["a read misses", "a failover"])
+def test_a_large_site_is_compared_gently_after_a_switch_until_there_is_reason_to_hurry(then, monkeypatch):
+    monkeypatch.setattr(Scrubber, "read_slowly", no_walk)
+    monkeypatch.setattr(pace, "SMALL_SITE", 0)
+    monkeypatch.setattr(memory_bodies, "_PAGE", 20)
+    assert offences(compare_a_large_site_after_a_switch, Layout(shards=2), then=then) == []
+
+
 async def spoil_what_is_still_listed(world, clients, faults, operator):
     faults.loses_data = True
     objects, west = await written(clients, many("blobs", 900)), world.storage.sites["west"].bodies["blobs"]
@@ -501,3 +569,21 @@ async def rest(world, clients, faults, operator):
 def test_the_slow_walk_keeps_to_its_bytes_and_resumes_from_its_bookmark(monkeypatch):
     monkeypatch.setattr(scrubber, "_size", lambda head: 16 << 10)
     assert offences(rest) == []
+
+
+@pytest.mark.parametrize(("streams", "slowdown"), [(1, 1), (4, 1), (4, 4)])
+def test_a_pace_keeps_a_store_as_busy_as_it_says_and_less_once_the_store_slows_down(streams, slowdown):
+    assert offences(list_at_a_pace, streams=streams, slowdown=slowdown) == []
+
+
+async def list_at_a_pace(world, clients, faults, operator, streams, slowdown):
+    paced, began, busy_s = pace.Pace(0.4, pace.SMALL_SITE, streams), world.loop.now, []
+
+    async def stream():
+        while (elapsed_s := world.loop.now - began) < 12:
+            await asyncio.sleep(took_s := 0.02 * (slowdown if elapsed_s > 2 else 1))
+            busy_s.append(took_s if 4 < elapsed_s < 12 else 0)
+            await paced.rest(1000)
+
+    await asyncio.gather(*(stream() for _ in range(streams)))
+    assert sum(busy_s) / 8 == pytest.approx(0.4 * min(1, 2 / slowdown), rel=0.15)

@@ -59,7 +59,7 @@ async def delete_past_a_reader(leaves_in_order, world, clients, faults, operator
         await asyncio.sleep(1)  # Its renewals go on, and are granted.
         with pytest.raises(Unavailable):
             await world.ask(reader, guard.get(*PAGES[0]), 1)
-    world.kill(reader)
+    world.kill(reader, silently=True)  # So that its will is not carried out.
     seconds = await seconds_to_write(clients, deleted=True)
     assert seconds < 0.45 if leaves_in_order else seconds > 2
     world.start(reader)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from siteswitch.protocol.cases import Audit, Finding, Operation
 from siteswitch.protocol.keys import key_hash
 from siteswitch.stores.base import StoreError
-from siteswitch.stores.casebooks import Casebooks, is_partial, only
+from siteswitch.stores.casebooks import Casebooks, only, passed_over
 from siteswitch_lab.simulation.stores.casebook import MemoryCasebook
 
 LINES = sorted((Finding("f", ("page", str(n)), 5, "lost", ("rows",)) for n in range(30)), key=lambda line: line.key)
@@ -58,7 +58,7 @@ async def test_a_shard_that_is_down_hides_no_operation_and_no_other_cells_findin
     with pytest.raises(StoreError):
         await site.counts()
     cursor, operations, found = await site.changes("", 100)
-    assert (is_partial(cursor), operations, len(found)) == (True, [ended], len(LINES) - len(lines_of(0)))
+    assert (passed_over(cursor), operations, len(found)) == ({0}, [ended], len(LINES) - len(lines_of(0)))
 
     books[0].down = False
     site = Casebooks(books)

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import os
 import time
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -138,3 +140,24 @@ async def test_a_dead_nodes_session_is_dropped_without_crashing_the_driver(store
         up = True
         assert await persist(store.beacon, 30) == beacon
     link.close()
+
+
+async def put_together(store, kind, sizes):
+    """Returns how many requests that took."""
+    await store.install()
+    bodies = {((kind, f"page-{n}"), 1): Payload(os.urandom(size)) for n, size in enumerate(sizes)}
+    with mock.patch.object(store, "_execute", wraps=store._execute) as execute:
+        await store.put_all(list(bodies.items()))
+    assert await store.digests(list(bodies)) == [body.digest for body in bodies.values()]
+    return execute.call_count
+
+
+async def test_small_bodies_share_requests_that_a_node_takes(stores_lab, connect, kind):
+    store = connect(stores_lab.config().places["east"].content)
+    assert await put_together(store, kind, [0, *[1_000] * 239]) == 10
+    assert await put_together(store, f"{kind}-mixed", [10_800, 10_800, 10_800, 12_100, 13_000] * 10) < 30
+
+
+async def test_the_bodies_of_a_batch_that_is_refused_are_written_singly(stores_lab, connect, kind, monkeypatch):
+    monkeypatch.setattr(cassandra, "_FULL_BATCH_BYTES", 1 << 20)
+    assert await put_together(connect(stores_lab.config().places["east"].content), kind, [10_000] * 10) == 11

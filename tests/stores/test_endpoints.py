@@ -1,9 +1,11 @@
 """Getting around dead and frozen nodes, on virtual time."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
+from siteswitch.site import trials
 from siteswitch.stores.base import NodeSilent, StoreError
 from siteswitch.stores.endpoints import Connection, Endpoints
 from siteswitch_lab.simulation.loop import VirtualLoop
@@ -126,3 +128,18 @@ def test_a_caller_that_gives_up_on_closing_cancels_nobody_who_waits_for_the_open
         return waiter.result()
 
     assert [VirtualLoop().run(main())] == closed == ["client"]
+
+
+@pytest.mark.parametrize(("silent_nodes", "problems"), [(1, 0), (2, 1)])
+async def test_a_trial_write_passes_over_one_silent_node(silent_nodes, problems):
+    names = []
+
+    async def write(name):
+        names.append(name)
+        if len(names) <= silent_nodes:
+            raise NodeSilent("the node that was asked has fallen silent")
+
+    stores = SimpleNamespace(cells=[SimpleNamespace(bodies={"blobs": SimpleNamespace(try_write=write)})])
+    trying = trials.try_write(stores, trials.Part("blobs", "blobs", (0,)), "guard", "east", lambda: None)
+    assert len(await trials.attempt("east blobs", "write", trying)) == problems
+    assert len(set(names)) == 2

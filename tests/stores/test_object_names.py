@@ -48,3 +48,11 @@ def test_any_other_name_is_not_ours(pieces):
 
 def test_the_stored_format_stays_as_it_is():
     assert name_of((("media", "Logo.png"), (3 << 43) + 1042)) == "v1/media/Logo=2Epng.3-1042"
+
+
+def test_each_escape_is_read_only_if_its_byte_needs_one():
+    for byte in range(128):
+        object_ = ("media", f"a{chr(byte)}b"), 1
+        stored = f"v1/media/a={byte:02X}b.0-1"
+        assert object_of(stored) == (object_ if name_of(object_) == stored else None)
+    assert object_of("v1/media/a=C3b.0-1") is None

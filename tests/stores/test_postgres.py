@@ -686,8 +686,18 @@ async def test_a_shard_that_has_restarted_reaches_no_floor_until_it_is_admitted(
     life = await restart()
     await rows.admit(searched, 1, 0)
     assert await believed() == (False, False, False)
+    await rows.admit_readers(life)
+    assert await believed() == (False, False, False)
     await rows.admit(life, 1, 0)
     assert await believed() == (True, True, True)
+    await rows.fence((await rows.extent()).epoch, writable=False)
+    await rows.admit_readers(life)
+    assert await believed() == (True, False, True)
+    later = await restart()
+    await rows.admit_readers(life)
+    assert await believed() == (False, False, False)
+    await rows.admit_readers(later)
+    assert await believed() == (True, False, False)
     await rows.fence(1, writable=False)
     await restart()
     assert (await rows.heads([]))[0] == Floors(0, 0)  # As the standby too.
@@ -746,3 +756,37 @@ async def test_a_deleted_body_is_swept_five_times_in_a_day_and_then_forgotten(ea
         age_s = next_age_s
     assert swept_at == [0, 12, 1000, 50_000, 86_500]
     assert await east.sql("SELECT (SELECT count(*) FROM garbage) + (SELECT count(*) FROM later_sweeps)") == 0
+
+
+@pytest.mark.parametrize("mishap", ["DROP PUBLICATION siteswitch", "ALTER PUBLICATION siteswitch DROP TABLE revisions"])
+async def test_a_publication_that_is_dropped_is_made_again(east, west, mishap):
+    await replicates(east, west)
+    await east.sql(mishap)
+    await commit(east.rows, revision("missed"))
+    await east.rows.install(len((await east.rows.marks())["rows"]))
+    assert await replicates(east, west)
+
+
+async def test_rows_copied_in_bulk_leave_what_they_would_one_by_one(make):
+    dice, versions = random.Random(1), [pack(1, number) for number in range(1, 401)]
+    arrivals = [
+        Revision(key, version, True) if dice.random() < 0.1 else Revision(key, version, False, b"row", body)
+        for version in versions
+        for key, body in [(("page", f"{dice.randrange(40)}"), Body("content", version % 1000, dice.randbytes(32)))]
+    ]
+    lost = [Loss(Intent(r.key, r.version), True) for r in dice.sample(arrivals, 20) if not r.deleted]
+    arrivals = dice.sample(arrivals * 2, 800)
+    left = []
+    for name, size in (("bulk", 50), ("single", 1)):
+        rows = (await make.shard(name)).rows
+        await rows.strand(lost)
+        await rows.void(versions[200], versions[220])
+        keys, stages = sorted({r.key for r in arrivals}), []
+        for half in (arrivals[:300], arrivals[300:]):
+            for start in range(0, len(half), size):
+                await rows.copy_in(half[start : start + size])
+            stages += [await rows.scan(None, 100), await rows.stranded(keys), await rows.damaged(None, None, 100)]
+            await rows.retire(versions[-1], versions[-1], 2, 1000)
+            stages.append([await rows.history(key) for key in keys])
+        left.append(stages)
+    assert left[0] == left[1]

@@ -111,7 +111,7 @@ async def test_a_late_reply_goes_to_no_other_call(tmp_path):
             abandoned, late = [asyncio.create_task(cache.get([key])) for key in keys[:2]]
             await asyncio.sleep(0.01)
             abandoned.cancel()
-            with pytest.raises(StoreError, match="Timeout"):
+            with pytest.raises(StoreError, match="no answer"):
                 await late
             answers = await persist(lambda: asyncio.gather(*(cache.get([key]) for key in keys)), 30)
             assert answers == [(5, [key[1].encode()]) for key in keys]
@@ -130,8 +130,8 @@ async def test_nothing_is_written_to_a_connection_that_has_just_been_lost(tmp_pa
     with other_servers.redis(tmp_path) as config:
         async with opened(config) as cache:
             await cache.reset(5)
-            # As a reset leaves it, until the listener's next turn.
-            (await cache._connection.get())._connection._writer.transport.abort()
+            # As a reset leaves it, until the loop's next turn.
+            (await cache._connection.get())._transport.abort()
             assert await cache.get([]) == (5, [])
 
 

@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from siteswitch.adoption.first_copy import FirstCopy, files_of
+from siteswitch.adoption.first_copy import FirstCopy, files_of, record_finished
 from siteswitch.adoption.job import Job, Refusal, patiently
 from siteswitch.guard.originals import Bucket, Originals, is_reachable
 from siteswitch.protocol.keys import Head
@@ -45,6 +45,7 @@ async def adopt(job: Job) -> None:
     for kind in originals.buckets:
         if await FirstCopy(job, originals, kind).run():
             await job.await_standby()  # Its watermark moves only past objects whose digests it has checked.
+            await record_finished(job, kind, finished=True)
             for tables in job.sites.values():
                 await patiently(partial(tables.expect_copy, kind))
                 await patiently(partial(tables.mark_whole, kind))

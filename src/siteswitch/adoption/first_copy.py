@@ -4,13 +4,14 @@ Code that has no guard yet may go on changing the bucket, and a file may have be
 """
 
 from collections import Counter
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from contextlib import suppress
 from functools import partial
 from operator import itemgetter
 from typing import Any
 
 from siteswitch.adoption.job import Job, patiently
-from siteswitch.guard.originals import Originals
+from siteswitch.guard.originals import Archived, Originals
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Head
 from siteswitch.protocol.originals import Original, original_of
 from siteswitch.runtime.tasks import each
@@ -23,6 +24,8 @@ _PROBLEMS = {
     "long": f"names in {{kind}}'s bucket are over {MAX_NAME_BYTES} bytes, such as {{name!r}}. Rename them.",
     "unread": "objects in {kind}'s bucket cannot be read under the names that are listed, such as {name!r}. "
     "Rename any whose name begins or ends with a slash.",
+    "archived": "objects in {kind}'s bucket are archived, such as {name!r}. All the others are copied. Restore them, "
+    "or move them out of the bucket, and run `adopt` again.",
     "clash": "files of {kind} were written both through the guard and in the bucket, such as {name!r}. The guard's "
     "copy is served. Save the bucket's through the guard if you want it, and remove it from the bucket.",
     "emptied": "files of {kind} were copied from a bucket that is now empty, such as {name!r}. Put its objects back, "
@@ -48,6 +51,26 @@ async def files_of(job: Job, kind: str) -> AsyncIterator[list[File]]:
             after = heads[-1].key
 
 
+def _beacon_name(kind: str) -> str:
+    return f"-adopted-{kind.encode().hex()}"
+
+
+async def record_finished(job: Job, kind: str, *, finished: bool) -> None:
+    """In each site's blob store too, since a database that is lost or restored forgets it."""
+    for site in job.sites:
+        blobs = job.site.stores_of(site).cells[0].bodies["blobs"]
+        await patiently(partial(blobs.set_beacon, job.site.journal.tip.last if finished else 0, _beacon_name(kind)))
+
+
+async def _was_finished(job: Job, kind: str) -> bool:
+    """Any one record of it is enough."""
+    for site, tables in job.sites.items():
+        adopted, blobs = (await tables.adopted()).get(kind), job.site.stores_of(site).cells[0].bodies["blobs"]
+        if (adopted and adopted.whole) or await blobs.beacon(_beacon_name(kind)):
+            return True
+    return False
+
+
 class FirstCopy:
     def __init__(self, job: Job, originals: Originals, kind: str) -> None:
         self._job, self._originals, self._kind, self._bucket = job, originals, kind, originals.buckets[kind]
@@ -58,9 +81,8 @@ class FirstCopy:
 
     async def run(self) -> bool:
         """False if it has added to the job's problems."""
-        adopted = (await patiently(self._job.here.adopted)).get(self._kind)
         # From then on the operator may empty the bucket, so what it lacks means nothing.
-        self._finished = bool(adopted and adopted.whole)
+        self._finished = await patiently(partial(_was_finished, self._job, self._kind))
         for _ in range(_PASSES):
             self._trouble.clear()
             listed = await self._follow_listing()
@@ -99,21 +121,30 @@ class FirstCopy:
                         due.append({**item, "over": head.version if head else 0})
                 elif not original and not head.last_delete and not self._finished:
                     written.append(item)
-            await each(written, lambda item: patiently(partial(self._check_clash, item)), at_once=8)
+            await each(written, partial(self._patiently, self._check_clash), at_once=8)
             if due:
-                await each_by_size(due, itemgetter("size"), self._copy, 128)
+                await each_by_size(due, itemgetter("size"), partial(self._patiently, self._copy), 128)
                 await job.pace("blobs", sent)
                 sent = job.site.journal.tip.last
             self._tally["objects"] += len(page)
             job.progress(f"{kind}: {self._tally['objects']:,} objects listed, {self._tally['copied']:,} copied")
         return sums
 
+    async def _patiently(self, work: Callable[[Any], Awaitable[None]], item: Any) -> None:
+        async def attempt() -> None:
+            try:
+                await work(item)
+            except Archived:
+                self._note("archived", item["path"])
+
+        await patiently(attempt)
+
     async def _copy(self, item: Any) -> None:
         key = self._kind, item["path"]
-        if await patiently(partial(self._originals.copy, key, item["over"])):
+        if await self._originals.copy(key, item["over"]):
             self._tally["copied"] += 1
             self._note("changing", key[1])
-        elif item["size"] and not await patiently(partial(self._job.site.stores.heads, [key])):
+        elif item["size"] and not await self._job.site.stores.heads([key]):
             self._note("unread", key[1])  # An empty one is a folder's marker.
 
     async def _check_clash(self, item: Any) -> None:
@@ -141,16 +172,21 @@ class FirstCopy:
         async def follow(head: Head) -> None:
             if not self._tally["objects"]:
                 self._note("emptied", head.key[1])
-            elif not await self._bucket.read(head.key[1]) and await self._originals.copy(head.key, head.version):
-                self._note("changing", head.key[1])
+                return
+            with suppress(Archived):  # So it is still there.
+                if not await self._bucket.read(head.key[1]) and await self._originals.copy(head.key, head.version):
+                    self._note("changing", head.key[1])
 
         async for page in self._held():
             doubtful = [head for head in page if hash(head.key[1]) % _GROUPS in differing]
             await each(doubtful, lambda head: patiently(partial(follow, head)), at_once=32)
 
     async def _held(self) -> AsyncIterator[list[Head]]:
+        """Less those from before both sites' databases last went backwards, when every record that the copy had been
+        finished may have been lost."""
+        forgotten = min(site.rolled_back for site in self._job.site.journal.state.sites.values())
         async for page in files_of(self._job, self._kind):
-            yield [head for head, original in page if self._is_ours(original)]
+            yield [head for head, original in page if self._is_ours(original) and head.version > forgotten]
 
 
 def _add(sums: Counter[int], name: str) -> None:

@@ -50,6 +50,7 @@ async def observe(job: Job) -> None:
                 await patiently(partial(job.there.expect_copy, TABLE + table.name))
             await _take(job, job.site.name, table, enforce=False)
         job.tables[table.name] = {}
+    await patiently(partial(job.here.call, "let_owners_dump"))
     job.bypasses = await job.here.bypasses()
 
 
@@ -99,6 +100,7 @@ async def adopt(job: Job, plan: Plan) -> None:
         await patiently(partial(tables.set_patterns, job.site.config.adopt.tables))
         for name, table in chosen[site].items():
             await _take(job, site, table, enforce=True, source=site == writer and name in plan.from_writer)
+        await patiently(partial(tables.call, "let_owners_dump"))
         await patiently(tables.place_again)  # A migration may just have made room.
     for name in chosen[writer]:
         floors = json.dumps({})

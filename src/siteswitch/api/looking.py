@@ -19,13 +19,20 @@ class Session(Struct):
     sites: list[str]
     places: list[str]
     kinds: list[str]
+    consoles: dict[str, list[str]]
+    """The addresses of each site's controllers."""
 
 
 @routes.get("/api/session")
 async def session(call: Call, _: Input) -> Session:
     """Who the token belongs to, and the names that orders may use."""
     config = call.config
-    return Session(call.who, call.right, call.desk.site, config.sites, list(config.places), list(config.kinds))
+    consoles = {
+        site: [f"https://{node.http}/" for node in config.places[site].controllers.values() if node.http]
+        for site in config.sites
+    }
+    names = config.sites, list(config.places), list(config.kinds)
+    return Session(call.who, call.right, call.desk.site, *names, consoles)
 
 
 @routes.get("/api/status")

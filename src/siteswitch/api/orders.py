@@ -12,6 +12,7 @@ from siteswitch.api import views
 from siteswitch.api.routing import ID_PATTERN, Call, KeyQuery, Refusal, Route, Routes, json_response, version_from
 from siteswitch.config import Config
 from siteswitch.protocol import cases
+from siteswitch.protocol.transactions import is_row
 
 _MAX_WHY = 1000
 _MOST = {"max_pause_s": cases.MAX_WAIT_S, "drain_timeout_s": cases.MAX_WAIT_S, "keys_per_s": 10**9}
@@ -70,6 +71,8 @@ def _validate(order: cases.AnyOrder, config: Config) -> None:
             raise Refusal(400, f"`{name}` must be above 0 and at most {most:,}.")
     if not 0 <= (field("expect_epoch", None) or 0) < 1 << 31:
         raise Refusal(400, "`expect_epoch` must be an epoch, as the status shows it.")
+    if (kind := field("kind", None)) is not None and kind not in config.kinds and not is_row((kind, "")):
+        raise Refusal(400, f"There is no kind {kind!r}. The kinds are {', '.join(config.kinds)}.")
     if len(order.why) > _MAX_WHY:
         raise Refusal(400, f"`why` may have at most {_MAX_WHY} characters.")
 
@@ -79,8 +82,10 @@ for _type, _summary in (
     (cases.Failover, "Move the writer in an emergency, and report what may be lost."),
     (cases.Rejoin, "Bring the old site back as the standby, then reconcile."),
     (cases.Reconcile, "Repair what can be repaired now."),
+    (cases.ResolveAll, "Settle every conflict that matches, in one way."),
     (cases.Audit, "Compare all stores in both sites."),
     (cases.Abort, "End a switch that is still draining."),
 ):
-    routes.append(Route("POST", f"/api/{_type.__name__.lower()}", "operator", _summary, _type, views.Operation, _order))
+    _path = f"/api/{_type.__struct_config__.tag}"
+    routes.append(Route("POST", _path, "operator", _summary, _type, views.Operation, _order))
 routes.append(Route("POST", "/api/resolve", "operator", "Settle a conflict.", Resolve, views.Operation, _resolve))

@@ -2,7 +2,6 @@
 
 import csv
 import io
-import unicodedata
 from collections import Counter
 from collections.abc import AsyncIterator
 from typing import Annotated, Literal
@@ -15,10 +14,14 @@ from siteswitch import escaping
 from siteswitch.api import views
 from siteswitch.api.paging import BATCH, Cursor, cursor_after, cursor_from
 from siteswitch.api.routing import Call, Input, OperationId, Refusal, Routes, stream
+from siteswitch.api.summary import summary
 from siteswitch.protocol.cases import Finding, FindingName, FindingState
+from siteswitch.protocol.findings import search
 from siteswitch.protocol.keys import MAX_NAME_BYTES
 
 _FORMATS = {"jsonl": "application/jsonl", "csv": "text/csv"}
+_INCOMPLETE = "The report is INCOMPLETE, so more may be affected."
+_UNVERIFIED = "Every write is accounted for, but the stores are still being checked, which may add to the report."
 
 routes = Routes()
 
@@ -43,6 +46,8 @@ class Report(Struct):
     states: dict[str, int]
     other_reports: list[str] = []
     """Reports that still have open findings or conflicts. An audit does not list those again."""
+    summary: list[str] = []
+    """For people who do not know the harness: a paragraph, and then one line for each way in which keys have fared."""
 
 
 @routes.get("/api/report")
@@ -51,8 +56,7 @@ async def report(call: Call, query: ReportQuery) -> Report:
     found = await call.desk.report(query.operation)
     # A shard that is down must not hide the report that lists its keys.
     partial = found and found[0].unchecked
-    lines = [] if partial else await call.desk.findings(None, ["open", "conflict"], after=None, limit=BATCH)
-    unsettled = {line.operation for line in lines}
+    unsettled = set() if partial else await call.desk.unsettled()
     others = sorted(id_ for id_ in unsettled if "/" not in id_ and not (found and id_ == found[0].id))
     if found is None:
         if query.operation:
@@ -67,7 +71,9 @@ async def report(call: Call, query: ReportQuery) -> Report:
     reason = operation.reason if operation.outcome else f"The {operation.type} is still running, so lines may be added."
     totals = counts.total(), dict(counts), dict(states), others
     verified = bool(operation.stores_verified or (operation.type == "audit" and operation.complete))
-    return Report(operation.operation, operation.type, complete, verified, reason, *totals)
+    doubt = _INCOMPLETE if not complete else "" if verified else _UNVERIFIED
+    words = summary(operation, found[1], doubt)
+    return Report(operation.operation, operation.type, complete, verified, reason, *totals, words)
 
 
 class Filter(Input):
@@ -80,13 +86,7 @@ class Filter(Input):
         """The next lines, and those of them that are wanted."""
         states = [self.state] if self.state else []
         lines = await call.desk.findings(self.operation, states, after=after, limit=limit)
-        wanted, sought = [line for line in lines if self.finding in (None, line.finding)], _folded(self.search)
-        return lines, [line for line in wanted if sought in _folded(line.key[1])] if sought else wanted
-
-
-def _folded(text: str) -> str:
-    """Without case, and with one spelling of each accented letter."""
-    return unicodedata.normalize("NFKD", unicodedata.normalize("NFKD", text).casefold())
+        return lines, search((line for line in lines if self.finding in (None, line.finding)), self.search)
 
 
 class PageQuery(Filter):
@@ -139,9 +139,9 @@ def _jsonl(lines: list[views.Finding]) -> str:
 
 
 def _csv(lines: list[views.Finding]) -> str:
-    text = io.StringIO()
+    text, cell = io.StringIO(), escaping.cell
     csv.writer(text, quoting=csv.QUOTE_ALL).writerows(
-        (x.kind, escaping.cell(x.key), x.version, " ".join(x.stores), x.finding, x.state, escaping.cell(x.note))
+        (x.kind, cell(x.key), x.version, " ".join(x.stores), x.finding, x.state, cell(x.note), x.time, x.action)
         for x in lines
     )
     return text.getvalue()

@@ -127,6 +127,8 @@ async def _read(request: web.Request, input_: type[msgspec.Struct]) -> msgspec.S
                 raise Refusal(400, "An order's options go in its JSON body, not in the query.")
             return msgspec.json.decode((await request.read()).decode("utf-8-sig") or "{}", type=input_)
         return msgspec.convert({**request.query, **request.match_info}, input_, strict=False)
+    except web.RequestPayloadError as error:
+        raise Refusal(400, "The body is cut short, or is not encoded as its Content-Encoding says.") from error
     except (msgspec.DecodeError, UnicodeError) as error:
         raise Refusal(400, f"The request cannot be read: {error}. /openapi.json describes it.") from error
 

@@ -14,7 +14,7 @@ from siteswitch.api.routing import Gate, Refusal
 from siteswitch.config import Config, Node, split_address
 from siteswitch.controller.desk import Desk
 from siteswitch.network.https import problem_response, server_tls
-from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.faults import FAULTS, in_plain_words
 
 log = logging.getLogger(__name__)
 
@@ -86,7 +86,8 @@ async def _problems(request: web.Request, handler: Handler) -> web.StreamRespons
         status, detail = error.status, error.text or error.reason
         headers = {name: value for name, value in error.headers.items() if name == "Allow"}
     except FAULTS as error:
-        status, detail = 503, f"This controller cannot reach what it needs ({error!r}). Ask another, or ask again."
+        why = in_plain_words(error)
+        status, detail = 503, f"This controller cannot reach what it needs ({why}). Ask another, or ask again."
     except Exception:
         log.exception("%s %s failed", request.method, request.path)
         status, detail = 500, "The controller failed. Its log has the details."

@@ -1,6 +1,7 @@
 """What the API sends. These names are public: the commands print them as they are."""
 
 from datetime import UTC, datetime
+from functools import lru_cache
 from typing import Any, Self
 
 import msgspec
@@ -97,6 +98,8 @@ class Lagging(Struct):
 
 
 class Finding(Struct):
+    """`time` and `action` say when the write was made and what it did. They are null where only a store was seen."""
+
     kind: str
     key: str
     version: str
@@ -104,7 +107,17 @@ class Finding(Struct):
     finding: FindingName
     state: FindingState
     note: str
+    time: str | None
+    action: cases.Action | None
 
     @classmethod
     def of(cls, line: cases.Finding) -> Self:
-        return cls(*line.key, show(line.version), line.stores, line.finding, line.state, line.note)
+        written = _timestamp(line.written_at) if line.written_at else None
+        return cls(
+            *line.key, show(line.version), line.stores, line.finding, line.state, line.note, written, line.action
+        )
+
+
+@lru_cache(1000)
+def _timestamp(seconds: int) -> str:
+    return f"{datetime.fromtimestamp(seconds, UTC):%Y-%m-%dT%H:%M:%SZ}"

@@ -1,42 +1,46 @@
-"""An auditor takes its share of the site's duties, and more when a fellow auditor stops answering.
+"""An auditor does the work of its own cells, and of the auditors before it in the list while they do not answer.
 
-Every duty is safe to do twice, so the auditors need not agree on who is alive.
+Where auditors outnumber cells, several share each cell's duties. Every duty is safe to do twice, so the auditors need
+not agree on who is alive.
 """
 
 import asyncio
 import logging
-from collections import deque
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
-from itertools import product
+from itertools import product, takewhile
 from typing import Any
 
 from siteswitch.auditor import upkeep
 from siteswitch.auditor.sweep import Sweeper
-from siteswitch.journal.feed import Feed
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping, StandAside, Trouble, Troubles
 from siteswitch.protocol.messages.scrubbing import Listing, Scrub, Suspect
-from siteswitch.protocol.messages.transfers import Fetch, Left, WhatIsLeft
+from siteswitch.protocol.messages.transfers import AwaitMarks, Fetch, FetchStranded, Left, WhatIsLeft
 from siteswitch.replication import watch
 from siteswitch.replication.follower import Follower, run_cache_node
 from siteswitch.replication.source import Sender
 from siteswitch.replication.transactions import share_keys
+from siteswitch.replication.watermarks import marks_at
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import repeat
 from siteswitch.scrub.copy import full_copy
 from siteswitch.scrub.scrubber import Scrubber
 from siteswitch.site import Site
 from siteswitch.site.ownership import claim_stores
+from siteswitch.stores.cell import Cell
 
 log = logging.getLogger(__name__)
 _SILENT_S = 1.5
 _COMPLAIN_S = 10.0
+_MAKE_WAY_S = 4.0
+_CALLED_AHEAD = 2
+"""So many auditors are called beyond those that are silent."""
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class _Duty:
     name: str
     work: Callable[[], Awaitable[None]]
@@ -47,79 +51,88 @@ class _Duty:
     """It would only slow a switch."""
 
 
-def _duties(site: Site, lanes: list[Follower], scrubber: Scrubber) -> list[_Duty]:
-    publisher, shards, caches = upkeep.Publisher(site), range(len(site.stores.rows)), range(len(site.stores.caches))
-
+def _of_cell(site: Site, cell: Cell, publisher: upkeep.Publisher, scrubber: Scrubber) -> list[_Duty]:
+    shard = f"shard {cell.index + 1}"
     return [
-        *(_Duty(lane.name, lane.run, 0.1) for lane in lanes),
-        *(_Duty(f"cache node {index}", partial(run_cache_node, site, index), 0.1) for index in caches),
-        *(_Duty(f"retiring in shard {shard}", partial(upkeep.retire, site, shard), 0.5) for shard in shards),
+        _Duty(f"removing old revisions in {shard}", partial(upkeep.retire, site, cell.index), 0.5),
+        _Duty(f"watching the database of {shard}", partial(publisher.watch, cell), 0.1),
+        _Duty(f"keeping up the replication of {shard}", partial(upkeep.replicate, site, cell.index), 2),
+        _Duty(f"installing the schema of {shard}", partial(upkeep.install_shard, site, cell), 2, while_fenced=True),
+        _Duty(f"fencing {shard}", partial(upkeep.close_fence, site, cell), 0.5, while_fenced=True),
         *(
-            _Duty(f"sweeping {store} {shard}", Sweeper(site, shard, store).sweep, 0.5, stands_aside=True)
-            for shard in shards
-            for store in site.stores.bodies
-        ),
-        *(_Duty(f"replication of shard {shard}", partial(upkeep.replicate, site, shard), 2) for shard in shards),
-        *(
-            _Duty(f"watching {store} {cell.index}", watch.BodyWatch(site, cell, store).run, 0.2)
-            for cell in site.stores.cells
+            _Duty(f"{doing} the {store} of {shard}", work, pause_s, stands_aside=True)
             for store in cell.bodies
-        ),
-        *(_Duty(f"watching rows {cell.index}", partial(publisher.watch, cell), 0.1) for cell in site.stores.cells),
-        _Duty("publishing the floor", publisher.watch_caches, 0.1),
-        *(
-            _Duty(f"{name} {cell.index}", partial(work, site, cell), pause_s, while_fenced=True)
-            for name, work, pause_s in (("installing", upkeep.install_shard, 2), ("fencing", upkeep.close_fence, 0.5))
-            for cell in site.stores.cells
-        ),
-        _Duty("installing the shared stores", partial(upkeep.install_shared, site), 2, while_fenced=True),
-        _Duty("recording the stores' owner", partial(claim_stores, site), 2, while_fenced=True),
-        _Duty("sharing the sealing keys", partial(share_keys, site), 2),
-        *(
-            _Duty(f"{name} {store} {cell.index}", partial(work, cell, store), 1, stands_aside=True)
-            for name, work in (("reading", scrubber.read_slowly), ("comparing", scrubber.compare))
-            for store in site.stores.bodies
-            for cell in site.stores.cells
+            for doing, work, pause_s in (
+                ("removing garbage from", Sweeper(site, cell.index, store).sweep, 0.5),
+                ("reading", partial(scrubber.read_slowly, cell, store), 1),
+                ("comparing", partial(scrubber.compare, cell, store), 1),
+            )
         ),
     ]
 
 
-def owner_of(duty: int, everyone: list[str], alive: Collection[str]) -> str:
-    """The first that is alive, in an order that is fixed for each duty. So auditors that disagree on who is alive may
-    do a duty twice, but never leave it to each other."""
-    turn, first = divmod(duty, len(everyone))
-    others = deque(everyone[:first] + everyone[first + 1 :])
-    others.rotate(-turn)
-    return next(name for name in (everyone[first], *others) if name in alive)
+def _of_site(site: Site, publisher: upkeep.Publisher) -> list[_Duty]:
+    return [
+        _Duty("watching the cache", publisher.watch_caches, 0.1),
+        _Duty("installing the shared stores", partial(upkeep.install_shared, site), 2, while_fenced=True),
+        _Duty("recording the stores' owner", partial(claim_stores, site), 2, while_fenced=True),
+        _Duty("sharing the sealing keys", partial(share_keys, site), 2),
+    ]
 
 
 class Auditor:
     def __init__(self, site: Site, name: str) -> None:
         self._site, self._name = site, name
-        self._heard_at = dict.fromkeys(site.config.places[site.name].auditors, clock.now())
-        self._feed = Feed(site.journal, len(site.stores.rows), site.config.slices)
-        self._sender = Sender(site)
-        parts = product(LANES, range(len(site.stores.rows)), range(site.config.slices))
-        self._lanes = [Follower(site, self._feed, full_copy, *part) for part in parts]
-        self._scrubber = Scrubber(site)
-        self._duties = _duties(site, self._lanes, self._scrubber)
+        everyone = list(site.config.places[site.name].auditors)
+        self._place = everyone.index(name)
+        self._heard_at = {everyone[self._place - back]: clock.now() for back in range(1, len(everyone))}
+        """The others, beginning with the one before this and going backwards."""
+        self._sender, self._scrubber = Sender(site), Scrubber(site)
+        self._lanes: list[Follower] = []
+        self._watches = [{s: watch.BodyWatch(site, cell, s) for s in cell.bodies} for cell in site.stores.cells]
+        self._duties: list[list[_Duty]] = [[] for _ in everyone]
+        """By auditor."""
+        for turn, duty in self._all_duties():
+            self._duties[turn % len(everyone)].append(duty)
         self._aside_until = 0.0
         self._running: dict[_Duty, asyncio.Task[None]] = {}
 
+    def _all_duties(self) -> Iterator[tuple[int, _Duty]]:
+        """Each with its turn among the auditors. A cell's first turn is where calls about that cell arrive."""
+        site, publisher, cells = self._site, upkeep.Publisher(self._site), len(self._site.stores.cells)
+        for cell in site.stores.cells:
+            for store, body_watch in self._watches[cell.index].items():
+                yield cell.index, _Duty(f"watching the {store} of shard {cell.index + 1}", body_watch.run, 0.2)
+            lanes = [
+                Follower(site, site.feed, full_copy, lane, cell.index, n)
+                for lane, n in product(LANES, range(site.config.slices))
+            ]
+            self._lanes += lanes
+            duties = [_Duty(lane.name, lane.run, 0.1) for lane in lanes]
+            duties += _of_cell(site, cell, publisher, self._scrubber)
+            yield from ((number * cells + cell.index, duty) for number, duty in enumerate(duties))
+        for index in range(caches := len(site.stores.caches)):
+            turn = index * cells // caches if site.stores.caches_by_shard else index
+            yield turn, _Duty(f"evicting from cache node {index + 1}", partial(run_cache_node, site, index), 0.1)
+        yield from enumerate(_of_site(site, publisher), 1)
+
     async def run(self) -> None:
         try:
-            self._site.journal.watch()
-            self._site.tasks.spawn(repeat("watching the lanes", self._complain, _COMPLAIN_S))
-            for name in self._heard_at:
-                self._site.tasks.spawn(repeat(f"calling {name}", partial(self._ping, name), 0.3))
+            self._site.journal.watch(closely=False)
+            self._site.tasks.spawn(repeat("looking for stuck work", self._complain, _COMPLAIN_S))
+            for back, name in enumerate(self._heard_at):
+                self._site.tasks.spawn(repeat(f"calling {name}", partial(self._ping, back, name), 0.3))
             self._site.tasks.spawn(repeat("mending bodies", self._scrubber.mender.mend_due, 0.5))
             await repeat("sharing duties", self._share, 0.1)
         finally:
             self._site.tasks.cancel()
 
     async def handle(self, call: Call[Any]) -> object:
-        if isinstance(call, Fetch):
+        if isinstance(call, Fetch | FetchStranded):
             return await self._sender.fetch(call)
+        if isinstance(call, AwaitMarks):
+            self._site.feed.hurry()
+            return await marks_at(self._site, self._site.stores.cells[call.cell], call, self._watches[call.cell])
         if isinstance(call, Suspect | Listing | Scrub):
             return await self._scrubber.handle(call)
         if isinstance(call, WhatIsLeft):
@@ -132,6 +145,10 @@ class Auditor:
             await self._share()
             return None
         return self._troubles() if isinstance(call, Troubles) else [duty.name for duty in self._running]
+
+    def make_way(self) -> None:
+        """Sweep and scrub nothing for a moment."""
+        self._aside_until = max(self._aside_until, clock.now() + _MAKE_WAY_S)
 
     def _left(self) -> dict[str, Left]:
         total: dict[str, Left] = {}
@@ -147,19 +164,29 @@ class Auditor:
         for trouble in self._troubles():
             log.warning("%s", trouble.why)
 
-    async def _ping(self, name: str) -> None:
-        await self._site.network.call(name, Ping(), _SILENT_S)
+    async def _ping(self, back: int, name: str) -> None:
+        """One whose duties could not fall to this auditor yet is taken to be alive."""
+        if back < self._silent() + _CALLED_AHEAD:
+            await self._site.network.call(name, Ping(), _SILENT_S)
         self._heard_at[name] = clock.now()
 
+    def _silent(self) -> int:
+        """How many in a row, just before this one. A duty falls to the first auditor that is alive, counting from its
+        own. So auditors that disagree on who is alive may do a duty twice, but never leave it to each other."""
+        return sum(1 for _ in takewhile(lambda at: clock.now() - at >= _SILENT_S, self._heard_at.values()))
+
     async def _share(self) -> None:
-        everyone = list(self._heard_at)
-        alive = [name for name in everyone if name == self._name or clock.now() - self._heard_at[name] < _SILENT_S]
         fenced = self._site.journal.state.sites[self._site.name].standing in ("fenced", "abandoned")
-        for index, duty in enumerate(self._duties):
-            mine = owner_of(index, everyone, alive) == self._name and (duty.while_fenced or not fenced)
-            mine &= not duty.stands_aside or clock.now() >= self._aside_until
+        aside = clock.now() < self._aside_until
+        mine = dict.fromkeys(
+            duty
+            for back in range(self._silent() + 1)
+            for duty in self._duties[self._place - back]
+            if (duty.while_fenced or not fenced) and not (duty.stands_aside and aside)
+        )
+        for duty in [duty for duty in self._running if duty not in mine]:
+            self._running.pop(duty).cancel()
+        for duty in mine:
             # `repeat` outlives any error, but not a cancellation that a store's driver lets out.
-            if mine and (duty not in self._running or self._running[duty].done()):
+            if duty not in self._running or self._running[duty].done():
                 self._running[duty] = self._site.tasks.spawn(repeat(duty.name, duty.work, duty.pause_s))
-            elif not mine and duty in self._running:
-                self._running.pop(duty).cancel()

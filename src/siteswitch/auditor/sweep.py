@@ -1,23 +1,26 @@
 """Removes the bodies that nothing names any more.
 
-The content store sends each removal on to the other site, and does not wait for it. A quick site with a backlog would
-swamp a slow one, whose auditors can hold back only their own requests. So a backlog goes in parts, and after each a
-write to the other site's store, which queues behind them, shows how that store is bearing up.
+The content store sends each removal on to the other site, and does not wait for it. So a removal also takes a turn at
+the limiter of the other site's store, which lasts until a write that queues behind it there has been answered.
 """
 
 import asyncio
-import math
+from collections.abc import Sequence
+from functools import partial
 
 from siteswitch.config import BodyStore
-from siteswitch.runtime import clock
+from siteswitch.runtime.batcher import Batcher, batches
+from siteswitch.runtime.breaker import Breaker
 from siteswitch.runtime.limiter import Priority
+from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
-from siteswitch.stores.base import Busy, StoreError
+from siteswitch.stores.base import Busy, Garbage, StoreError
+from siteswitch.stores.limited import NARROWEST
 
-_FEWEST, _FIRST, _MOST = 25, 100, 2_000
-_QUICK_S = 0.2
+_PAGE = 2_000
+_PARTS_AT_ONCE = 16
+_HEAD_START_S = 0.6
 _SILENT_S = 4.0
-_MOST_REST_S = 5.0
 _UNHEARD_S = 30.0
 """A store that is cut off gets no removals either, so it is not waited for."""
 
@@ -25,34 +28,62 @@ _UNHEARD_S = 30.0
 class Sweeper:
     def __init__(self, site: Site, shard: int, store: BodyStore) -> None:
         self._site, self._rows, self._store = site, site.stores.rows[shard], store
-        self._cell = site.stores.cells[shard].at(Priority.SCRUB)
-        self._unheard_until = -math.inf
+        self._cell, self._far = site.stores.cells[shard].at(Priority.SCRUB), site.peer.cells[shard]
+        self._echoes = Batcher(site.tasks, self._write_at_peer, at_once=4)
+        self._breaker = Breaker(_UNHEARD_S, _UNHEARD_S)
 
     async def sweep(self) -> None:
-        size = _FIRST if self._is_paced() else _MOST
-        while garbage := await self._rows.garbage(self._store, size):
-            await self._cell.bodies[self._store].remove([item.object for item in garbage])
-            await self._rows.swept(garbage)
-            if len(garbage) < size:
-                return
-            if self._is_paced() and (late_s := await self._peers_delay_s()) > _QUICK_S:
-                size = max(size // 4, _FEWEST)
-                await asyncio.sleep(min(4 * late_s, _MOST_REST_S))
+        while garbage := await self._rows.garbage(self._store, _PAGE):
+            left = await self._left_by_writer(garbage) if self._trails_writer() else garbage
+            # A single part is no backlog, and an ordinary cell of a large site seldom has more.
+            if len(parts := batches(left, NARROWEST[self._store])) > 1 and self._reaches_peer():
+                await self._remove_in_turn(parts[0])  # The others wait for this first sign.
+                await each(parts[1:], self._remove_in_turn, _PARTS_AT_ONCE)
             else:
-                size = min(2 * size, _MOST)
+                await self._remove(left)
+            await self._rows.swept(garbage)
+            if len(garbage) < _PAGE:
+                return
 
-    def _is_paced(self) -> bool:
+    def _trails_writer(self) -> bool:
+        return self._site.journal.state.writer != self._site.name and self._reaches_peer()
+
+    async def _left_by_writer(self, garbage: list[Garbage]) -> list[Garbage]:
+        """The writer removes the same bodies, and each removal is a write at both sites. So the standby removes only
+        what it still finds. But a deleted body may be on its way here, and must lose to a removal when it lands."""
+        _, heads = await self._rows.heads(list({item.object[0]: None for item in garbage}))
+        deleted_below = {key: head.last_delete for key, head in heads.items()}
+        others = [item.object for item in garbage if item.object[1] > deleted_below.get(item.object[0], 0)]
+        if others and len(garbage) < _PAGE:
+            await asyncio.sleep(_HEAD_START_S)
+        try:
+            found = await self._cell.bodies[self._store].digests(others)
+        except StoreError:  # One body that cannot be read must not keep them all.
+            return garbage
+        gone = {object_ for object_, digest in zip(others, found, strict=True) if digest is None}
+        return [item for item in garbage if item.object not in gone]
+
+    def _reaches_peer(self) -> bool:
         peer = self._site.journal.state.sites[self._site.peer_name]
-        return self._store == "content" and peer.standing == "member" and clock.now() >= self._unheard_until
+        return self._store == "content" and peer.standing == "member" and not self._breaker.is_resting
 
-    async def _peers_delay_s(self) -> float:
-        began = clock.now()
+    async def _remove(self, garbage: Sequence[Garbage]) -> None:
+        await self._cell.bodies[self._store].remove([item.object for item in garbage])
+
+    async def _remove_in_turn(self, part: Sequence[Garbage]) -> None:
+        async def remove_at_both() -> None:
+            await self._remove(part)
+            await self._echoes.submit(None)
+
+        turn = partial(self._far.limiters[self._store].in_turn, Priority.SCRUB, remove_at_both, len(part), lambda _: 0)
+        await (turn() if self._reaches_peer() else self._remove(part))
+
+    async def _write_at_peer(self, waiting: list[None]) -> list[None]:
         try:
             async with asyncio.timeout(_SILENT_S):
-                await self._site.peer.bodies[self._store].set_beacon(1, "sweep")
+                await self._far.bodies[self._store].set_beacon(1, "sweep")
         except Busy:
-            return _SILENT_S
+            raise
         except (StoreError, TimeoutError):
-            self._unheard_until = clock.now() + _UNHEARD_S
-            return 0
-        return clock.now() - began - 2 * self._site.journal.round_trip_s  # Setting a beacon may first read it.
+            self._breaker.failed()
+        return waiting

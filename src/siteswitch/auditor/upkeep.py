@@ -6,7 +6,7 @@ import math
 from collections.abc import Sequence
 
 from siteswitch.protocol.journal import LANES
-from siteswitch.protocol.messages.scribes import Marks
+from siteswitch.protocol.messages.scribes import Marks, marks_every_s
 from siteswitch.protocol.trust import Record
 from siteswitch.protocol.versions import sequence_of
 from siteswitch.replication import watch
@@ -56,10 +56,14 @@ class Publisher:
         self._site = site
         self._cache_marks = [0] * len(site.stores.caches)
         self._caches_watched_at = self._published_at = -math.inf
+        self._reported_at: dict[int, float] = {}
         self._reports = Batcher(site.tasks, self._publish, at_once=4, linger_s=0.005)
 
     async def watch(self, cell: Cell) -> None:
-        await self._reports.submit((cell.index, await watch.admit(self._site, cell)))
+        record, every_s = await watch.admit(self._site, cell), marks_every_s(len(self._site.stores.cells))
+        if clock.now() - self._reported_at.get(cell.index, -math.inf) >= every_s:
+            self._reported_at[cell.index] = clock.now()
+            await self._reports.submit((cell.index, record))
 
     async def watch_caches(self) -> None:
         """Whoever does this also publishes the floor."""

@@ -18,6 +18,7 @@ from typing import TypeVar
 from siteswitch.cli.connection import Connection, target
 from siteswitch.cli.outcome import Failure, Json
 from siteswitch.config import Config, ConfigError
+from siteswitch.runtime.faults import in_plain_words
 
 _HEDGE_S = 0.3
 """How long a controller's handshake has to itself before the next controller is tried as well."""
@@ -119,7 +120,7 @@ class Controllers:
             while chunk := response.read(1 << 16):
                 yield chunk
         except _LOST as error:
-            reason = f"Contact was lost part-way ({type(error).__name__}), so the output is incomplete. Run it again."
+            reason = "Contact was lost part-way, so the output is incomplete. Run it again."
             raise Failure("unknown", reason) from error
 
     def _first(self, exchange: Callable[[Connection], _T]) -> _T:
@@ -175,4 +176,6 @@ def still_asking() -> bool:
 
 
 def _no_contact(troubles: dict[Controller, Exception]) -> NoContact:
-    return NoContact("; ".join(f"{each.name} at {each.address}: {error}" for each, error in troubles.items()))
+    return NoContact(
+        "; ".join(f"{each.name} at {each.address}: {in_plain_words(error)}" for each, error in troubles.items())
+    )

@@ -74,8 +74,11 @@ def list_(session: Session) -> None:
     """List the conflicts."""
 
     def describe(result: Json) -> str:
-        rows = [(each["kind"], each["version"], escaping.name(each["key"])) for each in result["conflicts"]]
-        return wording.table([("KIND", "VERSION", "KEY"), *rows]) if rows else "There are no conflicts."
+        rows = [
+            (each["kind"], each["version"], each.get("time") or "-", escaping.name(each["key"]))
+            for each in result["conflicts"]
+        ]
+        return wording.table([("KIND", "VERSION", "TIME", "KEY"), *rows]) if rows else "There are no conflicts."
 
     page = session.at_writer().get("/api/conflicts")
     found = page["conflicts"]
@@ -89,23 +92,41 @@ def list_(session: Session) -> None:
 @click.argument("kind")
 @click.argument("key")
 @_version
+@click.option("--diff/--raw", default=None, help="[default: --diff on a terminal, and --raw into a file or a pipe]")
 @with_session
-def show(session: Session, **conflict: Any) -> None:
-    """Print the stranded text or bytes. --json describes both sides."""
-    if session.json:
-        print_json(session.at_writer().get("/api/conflict", 120, **conflict))
+def show(session: Session, diff: bool | None, **conflict: Any) -> None:
+    """Show how the stranded write differs from the current one, or print its text or bytes."""
+    if session.json or (sys.stdout.isatty() if diff is None else diff):
+        session.finish(session.at_writer().get("/api/conflict", 120, **conflict), wording.comparison)
     else:
         _pass_on(session.at_writer().download("/api/conflict/stranded", **conflict))
 
 
-@conflicts.command(epilog=examples("conflicts resolve page 'Main Page' --keep stranded"))
-@click.argument("kind")
-@click.argument("key")
+@conflicts.command(
+    epilog=examples(
+        "conflicts resolve page 'Main Page' --keep stranded",
+        "conflicts resolve page --all --search Talk: --keep current",
+    )
+)
+@click.argument("kind", required=False)
+@click.argument("key", required=False)
+@click.option(
+    "--all", "all_", is_flag=True, help="Every conflict, or every one of KIND. It counts them and asks first."
+)
+@click.option("--search", metavar="TEXT", help="With --all: only keys that contain this.")
+@click.option("--dry-run", is_flag=True, help="With --all: only count them.")
 @click.option("--keep", required=True, type=click.Choice(["current", "stranded"]))
 @_version
 @click.option("--expect-version", metavar="V", help="Refuse unless this is the key's current version.")
 @why_option
 @with_session
-def resolve(session: Session, **order: Any) -> None:
+def resolve(session: Session, all_: bool, search: str | None, dry_run: bool, **order: Any) -> None:
     """Keep what is current, or put the stranded write in its place."""
-    give(session, "resolve", order)
+    if not all_:
+        if order["key"] is None or search is not None or dry_run:
+            raise click.UsageError("Give KIND and KEY, or else --all. Only --all takes --search and --dry-run.")
+        give(session, "resolve", order)
+    elif {order.pop(name) for name in ("key", "version", "expect_version")} != {None}:
+        raise click.UsageError("--all takes no KEY and no version.")
+    else:
+        give(session, "resolve-all", order | {"search": search or "", "dry_run": dry_run}, confirm=order["keep"])

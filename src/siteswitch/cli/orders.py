@@ -22,7 +22,7 @@ _expect_epoch = click.option("--expect-epoch", type=click.IntRange(0), metavar="
 
 
 def give(session: Session, type_: str, order: Json, confirm: str | None = None) -> None:
-    """Carry out an order. With `confirm`, the operator must first type that site's name."""
+    """Carry out an order. With `confirm`, the operator must first type that: a site's name, as a rule."""
     try:
         if "to" in order:
             target = session.site("--to", order["to"])
@@ -37,19 +37,20 @@ def give(session: Session, type_: str, order: Json, confirm: str | None = None) 
         raise
 
 
-def _confirmed(session: Session, type_: str, order: Json, site: str) -> Json:
+def _confirmed(session: Session, type_: str, order: Json, word: str) -> Json:
     need_terminal("Add --yes, or try --dry-run.")
     rehearsal = follow.run(session.controllers, type_, order | {"dry_run": True})
     if rehearsal["outcome"] not in ("done", "needs_attention"):
         session.finish(rehearsal, wording.operation)
     note(wording.operation(rehearsal))
-    click.echo(f"To go ahead, type the site's name ({site}): ", nl=False, err=True)
+    what = f"the site's name ({word})" if word in session.config.sites else f"`{word}`"
+    click.echo(f"To go ahead, type {what}: ", nl=False, err=True)
     try:
         answer = sys.stdin.readline().strip()
     except KeyboardInterrupt:
         answer = ""
-    if answer != site:
-        raise Failure("refused", f"The answer was not {site}. Nothing changed.")
+    if answer != word:
+        raise Failure("refused", f"The answer was not {word}. Nothing changed.")
     # What was agreed to holds only for the epoch that it was shown in.
     return order | {"expect_epoch": rehearsal["epoch"]} if order.get("expect_epoch", 0) is None else order
 

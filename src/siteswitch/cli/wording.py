@@ -3,7 +3,8 @@
 import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from textwrap import indent
+from difflib import unified_diff
+from textwrap import fill, indent
 
 from siteswitch import escaping
 from siteswitch.cli.outcome import Json
@@ -76,13 +77,14 @@ def hook(hook: Json) -> str:
 
 def order(operation: Json) -> str:
     given = operation["order"]
-    words = [operation["type"]]
+    words = [operation["type"].replace("-", " ")]
     if "to" in given:
         words += ["to", given["to"]]
     if "site" in given:
         words.append(given["site"])
     if "keep" in given:
-        words += [given["kind"], escaping.name(given["key"]), "keeping", given["keep"]]
+        which = [given["kind"] or "", escaping.name(given.get("key") or given["search"])]
+        words += [*filter(None, which), "keeping", given["keep"]]
     if given.get("give_up_on"):
         words += ["giving up on", given["give_up_on"]]
     if given.get("confirm_down"):
@@ -204,19 +206,39 @@ def totals(report: Json) -> str:
     ]
     if others := report.get("other_reports"):
         rows.append(("Also not settled", f"{', '.join(others)}. See `report --operation ID`."))
-    return table(rows)
+    opening, *groups = report.get("summary") or [""]
+    return "\n".join([fill(opening, 100), *(f"  {group}" for group in groups), table(rows)]).strip()
 
 
 def finding(line: Json) -> str:
     """Columns have fixed widths, and the key comes last, so that lines can be printed as they arrive."""
     note = f"  ({escaping.name(line['note'])})" if line["note"] else ""
-    columns = f"{line['finding']:<11}  {line['state']:<8}  {line['version']:<12}  {','.join(line['stores']):<18}"
-    return f"{columns}  {line['kind']:<6}  {escaping.name(line['key'])}{note}"
+    when, action = line.get("time") or "-", line.get("action") or "-"
+    columns = f"{line['finding']:<11}  {line['state']:<9}  {when:<20}  {action:<7}  {line['version']:<10}"
+    return f"{columns}  {','.join(line['stores']):<12}  {line['kind']:<6}  {escaping.name(line['key'])}{note}"
 
 
 FINDINGS_HEADING = finding(
-    {name: name.upper() for name in ("finding", "state", "version", "kind", "key")} | {"stores": ["STORES"], "note": ""}
+    {name: name.upper() for name in ("finding", "state", "time", "action", "version", "kind", "key")}
+    | {"stores": ["STORES"], "note": ""}
 )
+
+
+def comparison(conflict: Json) -> str:
+    """What `--keep stranded` would change, as a unified diff."""
+    current, stranded = conflict["current"], conflict["stranded"]
+    heading = [f"--- current ({conflict['current_version']})", f"+++ stranded ({conflict['version']})"]
+    as_text = all(side["text"] is not None for side in (current, stranded) if side)
+
+    def lines(side: Json | None) -> list[str]:
+        if side is None:
+            return []
+        body = side["text"].split("\n") if as_text else [f"({_plural(side['size'], 'byte')}, SHA-256 {side['sha256']})"]
+        return [*body, *(f"(lists {link['kind']} {escaping.name(link['key'])})" for link in side["links"])]
+
+    changes = list(unified_diff(lines(current), lines(stranded), lineterm=""))[2:] or ["The two are the same."]
+    deleted = [] if current else ["The key has been deleted since, and a delete is never undone."]
+    return "\n".join([*deleted, *heading, *changes])
 
 
 def outline(tree: Json) -> str:

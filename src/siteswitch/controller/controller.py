@@ -17,7 +17,7 @@ from siteswitch.controller.roll import Roll
 from siteswitch.network.calls import NotDelivered, Unreachable
 from siteswitch.operations import conflicts
 from siteswitch.operations.colleagues import CHANGES, Colleagues
-from siteswitch.operations.run import Ended, Run, notable
+from siteswitch.operations.run import Ended, Run, notable, site_running
 from siteswitch.operations.scrubbing import keep_repairing_damage
 from siteswitch.operations.status import Observer
 from siteswitch.operations.survey import Survey
@@ -46,7 +46,7 @@ class Controller:
         self._site, self._name, self._casebook = site, name, site.stores.casebook
         self.site = site.name
         self._colleagues = Colleagues(site, name)
-        self._survey, self._roll = Survey(site, name), Roll()
+        self._survey, self._roll = Survey(site, name), Roll(site.stores.rows[0], name)
         self._observer = Observer(site, self._colleagues, self._survey)
         self._releaser = Releaser(site, self._colleagues.exchange)
         self._reports = Reports(site)
@@ -63,6 +63,7 @@ class Controller:
             self._colleagues.start()
             site.tasks.spawn(repeat("releasing stranded writes", self._release_if_leading, 2))
             site.tasks.spawn(repeat("verifying the stores", self._verify_if_leading, 0.3))
+            site.tasks.spawn(repeat("remembering the guards", self._roll.remember, 1))
             mending = partial(keep_repairing_damage, site, self._repairing, self._colleagues.leads)
             site.tasks.spawn(repeat("repairing damage", mending, 0))
             await self._orphans.run()
@@ -133,7 +134,7 @@ class Controller:
 
     async def watch(self, id_: str, revision: int, wait_s: float) -> Operation | None:
         operation = await self._watch_here(id_, revision, 0)
-        if operation and (self._claimed(id_) or self._site.config.find(operation.controller)[0] == self.site):
+        if operation and (self._claimed(id_) or site_running(self._site, operation) == self.site):
             return await self._watch_here(id_, revision, wait_s)
         try:
             return await self._colleagues.call_peer(Watch(id_, revision, min(wait_s, 1.0)), 3.0) or operation
@@ -261,6 +262,9 @@ class Controller:
         else:
             found = next((op for op in await notable(self._site) if "report" in op.resume), None)
         return (found, await self._reports.counts(found)) if found else None
+
+    async def unsettled(self) -> set[str]:
+        return await self._casebook.unsettled()
 
     async def findings(
         self,

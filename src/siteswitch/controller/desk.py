@@ -35,6 +35,9 @@ class Desk(Protocol):
     async def report(self, operation: str | None) -> tuple[Operation, dict[tuple[str, FindingState], int]] | None:
         """The named operation, or the latest failover or audit, with its lines counted by (finding, state)."""
 
+    async def unsettled(self) -> set[str]:
+        """The operations whose reports have open findings or conflicts."""
+
     async def findings(
         self,
         operation: str | None,

@@ -14,7 +14,7 @@ from siteswitch.operations.run import Ended, Run
 from siteswitch.operations.status import Observer
 from siteswitch.operations.switch import abort, switch
 from siteswitch.protocol import cases
-from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.faults import FAULTS, in_plain_words
 
 log = logging.getLogger(__name__)
 
@@ -39,6 +39,8 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
                 return await audit(run, order)
             case cases.Resolve():
                 return await conflicts.resolve(run, order)
+            case cases.ResolveAll():
+                return await conflicts.resolve_all(run, order)
         if isinstance(order, cases.Rejoin) and (joined := await turns.join_earlier_rejoin(run, order)):
             return joined
         async with contextlib.nullcontext() if order.dry_run else repairing:
@@ -50,8 +52,7 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
     except Exception as error:
         if not isinstance(error, FAULTS):
             log.exception("an operation failed", extra={"operation": run.operation.id})
+        why = in_plain_words(error) if isinstance(error, FAULTS) else "the controller hit a bug, which its log shows"
         begun = run.operation.begun
         next_step = "Run `check`, then the same command again: it carries on from where it stopped."
-        return Ended(
-            "needs_attention" if begun else "refused", f"It could not go on: {error or repr(error)}.", next_step
-        )
+        return Ended("needs_attention" if begun else "refused", f"It could not go on: {why}.", next_step)

@@ -9,7 +9,7 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.operations.colleagues import Colleagues
 from siteswitch.operations.lost_target import has_aborted
 from siteswitch.operations.report import LATE, finish_late
-from siteswitch.operations.run import Run, notable
+from siteswitch.operations.run import Run, notable, site_running
 from siteswitch.protocol import cases
 from siteswitch.protocol.cases import Operation
 from siteswitch.runtime import clock
@@ -53,10 +53,8 @@ class Orphans:
         if not site.journal.tips or any(map(self._colleagues.answers, theirs)) or not self._colleagues.leads():
             return
         for operation in await notable(site):
-            lost = (
-                isinstance(operation.order, cases.Switch) and not operation.outcome and operation.controller in theirs
-            )
-            if lost and await has_aborted(site, operation):
+            unfinished = isinstance(operation.order, cases.Switch) and not operation.outcome
+            if unfinished and site_running(site, operation) == site.peer_name and await has_aborted(site, operation):
                 await self._adopt(operation, 3)  # Ahead of the controller that takes it over when that site is back.
 
     async def _finish_report(self) -> None:
@@ -77,7 +75,7 @@ class Orphans:
     async def _unfinished(self) -> list[Operation]:
         """First the failover whose report the journal still waits for, even if its record is lost."""
         site = self._site
-        unfinished = [op for op in await notable(site) if op.outcome is None and op.controller in self._controllers]
+        unfinished = [op for op in await notable(site) if op.outcome is None and site_running(site, op) == site.name]
         with contextlib.suppress(Unreachable):
             state = site.journal.state
             if (pending := state.failover) and state.writer == site.name:

@@ -6,6 +6,7 @@ from siteswitch.guard.health import CHECK_IN_S
 from siteswitch.protocol.messages.readiness import CheckIn, Process
 from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import Signal
+from siteswitch.stores.base import Rows
 
 _SILENT_S = 3 * CHECK_IN_S
 _ROLL_CALL_S = 1.5
@@ -19,14 +20,29 @@ class _Entry:
 
 
 class Roll:
-    def __init__(self) -> None:
+    def __init__(self, rows: Rows, controller: str) -> None:
+        self._rows, self._bookmark = rows, f"a guard of {controller}"
+        self._stored: str | None = None
+        self._inherited: list[str] | None = []
+        """A guard that was running when this controller last ran. None once any has checked in."""
+        self._started_at = clock.now()
         self._entries: dict[str, _Entry] = {}
         self._roll_call = 0
         self._called, self._answered = Signal(), Signal()
 
+    async def remember(self) -> None:
+        """Keeps one guard's name in the database, or a restart would hide that they have all died."""
+        if self._stored is None:
+            self._stored = (await self._rows.bookmarks()).get(self._bookmark, "")
+            self._inherited = [self._stored] if self._stored and self._inherited is not None else None
+        name = next(iter(self._entries or self._inherited or ()), "")
+        if name != self._stored and self._stored not in self._entries:
+            await self._rows.set_bookmark(self._bookmark, name)
+            self._stored = name
+
     async def check_in(self, call: CheckIn) -> int:
         """Returns the number of the latest roll call."""
-        name, now = call.guard.name, clock.now()
+        name, now, self._inherited = call.guard.name, clock.now(), None
         if name not in self._entries:  # Those that fell silent matter only while nobody has taken their place.
             self._entries = {n: entry for n, entry in self._entries.items() if now - entry.heard_at < _SILENT_S}
         self._entries[name] = _Entry(call.guard, call.answered, now)
@@ -48,4 +64,5 @@ class Roll:
             self._called.notify()
             await self._answered.until(lambda: all(entry.answered >= number for entry in heard()), _ROLL_CALL_S)
         running = {entry.process.name: entry.process for entry in heard() if entry.answered >= number}
-        return list(running.values()), [name for name in self._entries if name not in running]
+        inherited = self._inherited if self._inherited and clock.now() - self._started_at > _SILENT_S else []
+        return list(running.values()), inherited + [name for name in self._entries if name not in running]

@@ -16,8 +16,9 @@ from siteswitch.django.sources import kinds_read
 from siteswitch.guard import GuardError, SyncGuard, View, connect_sync, load_config
 
 T = TypeVar("T")
+F = TypeVar("F", bound=Callable[..., object])
 
-_EVERYTHING = "*"
+_EVERYTHING, _UNCACHEABLE = "*", "!"
 
 
 @functools.cache
@@ -37,6 +38,8 @@ class Scope:
     """Each kind that has been read, with its token from before the first such read."""
     committed: bool = False
     error: GuardError | None = None
+    lists_files: bool = False
+    """A missing file makes only its own URL unavailable, and not this request."""
 
     def view(self) -> View:
         return self.pinned or self.noting(guard().expect_read)
@@ -52,6 +55,14 @@ class Scope:
     def read(self, *kinds: str) -> None:
         view = self.view()
         self.sources = {kind: token_of(view, kind) for kind in kinds} | self.sources
+
+    def forbid_caching(self) -> None:
+        """No token is ever this one, so whatever is cached from here on is void."""
+        self.sources = self.sources | {_UNCACHEABLE: "never"}
+
+    @property
+    def cacheable(self) -> bool:
+        return _UNCACHEABLE not in self.sources
 
     def read_sql(self, sql: str) -> None:
         view = self.view()
@@ -88,3 +99,9 @@ def reading() -> Iterator[Scope]:
         yield scope
     finally:
         _scope.reset(reset)
+
+
+def lists_files(view: F) -> F:
+    """For a view such as a gallery, which should outlast one missing file. Only that file's own URL answers 503."""
+    view.lists_files = True  # type: ignore[attr-defined]
+    return view

@@ -30,6 +30,17 @@ def _spool(chunks: Iterable[bytes]) -> Any:
     return file
 
 
+class _Unreadable(Missing, OSError):
+    """Code that shows a placeholder for a file that it cannot open, as Wagtail's does, catches `OSError`."""
+
+
+def _missing(why: str) -> Missing:
+    if not (scope := current()).lists_files:
+        return Missing(why)
+    scope.forbid_caching()
+    return _Unreadable(why)
+
+
 @deconstructible(path="siteswitch.django.storage.Storage")
 class Storage(storage.Storage):
     def __init__(self, kind: str, url_seconds: int | None = 3600, gzip: bool = False) -> None:
@@ -45,9 +56,11 @@ class Storage(storage.Storage):
         current().read(self.kind)
         try:
             yield
+        except Missing as error:
+            raise _missing(str(error)) from error
         except (NotFound, InvalidRequest) as error:
             if isinstance(error, NotFound) and guard().is_lost(self.kind, name):
-                raise Missing("The file was lost in a failover, and has not been repaired yet.") from error
+                raise _missing("The file was lost in a failover, and has not been repaired yet.") from error
             raise FileNotFoundError(name) from error
 
     def _open(self, name: str, mode: str = "rb") -> "File[Any]":
@@ -105,7 +118,7 @@ class Storage(storage.Storage):
     def url(self, name: str | None) -> str:
         """So that a page is unavailable while a file that it links to is. A deleted file is just a dead link."""
         assert name
-        with contextlib.suppress(FileNotFoundError):
+        with contextlib.suppress(FileNotFoundError, _Unreadable):
             self.size(name)
         path = reverse("siteswitch-file", args=[self.kind, name])
         if self.url_seconds is None:
@@ -127,7 +140,7 @@ def serve(request: HttpRequest, kind: str, name: str) -> FileResponse:
     content_type = mimetypes.guess_type(name)[0] or "application/octet-stream"
     response = FileResponse(file, content_type=content_type, filename=name)
     for header, value in headers.items():
-        response[header] = value
+        response[header] = value.encode().decode("latin-1")  # The same bytes as the bucket sent.
     # Users' files come from the site's own origin, so they must not run as its pages.
     response["Content-Security-Policy"] = "sandbox"
     response["X-Content-Type-Options"] = "nosniff"

@@ -17,6 +17,7 @@ from siteswitch.guard.errors import (
 from siteswitch.guard.found import Found
 from siteswitch.guard.guard import Guard, connect
 from siteswitch.guard.held import Form
+from siteswitch.guard.listing import Listed, Listing
 from siteswitch.guard.sync import SyncGuard, connect_sync
 from siteswitch.guard.transactions import Transaction
 from siteswitch.guard.views import View
@@ -39,6 +40,8 @@ __all__ = [
     "GuardError",
     "InvalidRequest",
     "Key",
+    "Listed",
+    "Listing",
     "Missing",
     "NotFound",
     "OutcomeUnknown",

@@ -4,41 +4,55 @@ import asyncio
 import itertools
 import secrets
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from siteswitch.guard.errors import OutcomeUnknown, Unavailable, WrongSite
 from siteswitch.guard.lease import Lease
 from siteswitch.network.calls import NotDelivered, Restarting, Unreachable
-from siteswitch.protocol.journal import Fate, Intent
+from siteswitch.protocol.journal import Fate, Intent, is_held
 from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
+from siteswitch.protocol.messages import Call, Reply
 from siteswitch.protocol.messages.scribes import Admitted, Carry, Intend, Settle
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
+from siteswitch.runtime.breaker import Breaker
 from siteswitch.runtime.retry import repeat
 from siteswitch.site import Site
 
+_APART_S = 0.003
 _CALL_S = 3.2
 _SLOW_S = 1.0
+_RELAY_S = 0.2
 _STORING_S = 0.5
 _NO_SCRIBE_S = 3.5
+_HELD_S = 10.0
+"""A write that a switch holds back is refused after this, before its client would give up without an answer."""
 _HOLD_S = 15.0
 """How long a site that is about to open, or whose scribe is being restarted, keeps a write waiting."""
 
 
 class Admission:
     def __init__(self, site: Site, lease: Lease) -> None:
-        self._site, self._holder = site, lease.holder
+        self._site, self._lease, self._holder = site, lease, lease.holder
         self._name, self._attempts = secrets.token_hex(8), itertools.count()
         self._scribes = list(site.config.places[site.name].scribes)
         # Apart, since a delete that may have reached the journal must not be sent again, and a put may.
-        self._puts = Batcher(site.tasks, self.admit, at_once=500, linger_s=0.002)
+        self._puts = Batcher(site.tasks, self._admit_puts, at_once=500, apart_s=_APART_S)
         self._deletes = Batcher(site.tasks, self.admit, at_once=500)
-        self._fates = Batcher(site.tasks, self.settle_together, at_once=50, size=5_000, linger_s=0.002)
+        self._fates = Batcher(site.tasks, self.settle_together, at_once=50, size=5_000, apart_s=_APART_S)
+        self._relaying = Breaker(1.0, 10.0)
+        """A relay of release 0.3.0 passes on nothing but the lease."""
 
     async def intend(self, intent: Intent) -> Version:
         """Returns the intent's version once it is safe."""
+        if self._is_held(intent) and not await self._lease.changed.until(lambda: not self._is_held(intent), _HELD_S):
+            raise Unavailable("A planned switch is holding back the largest writes until the other site has caught up.")
         return await (self._deletes if intent.deleted else self._puts).submit(intent)
+
+    def _is_held(self, intent: Intent) -> bool:
+        state = self._holder.state
+        return state is not None and state.writer == self._site.name and is_held(intent, state.hold)
 
     async def expect(self) -> None:
         """Returns if this site takes writes now."""
@@ -69,8 +83,33 @@ class Admission:
 
     async def settle_together(self, fates: list[tuple[Version, Fate]]) -> Sequence[None]:
         unanswered = tuple(version for version, fate in fates if fate == Fate.UNKNOWN)
-        self._tell_scribes(Settle([known for known in fates if known[1] != Fate.UNKNOWN], unanswered=unanswered))
+        call = Settle([known for known in fates if known[1] != Fate.UNKNOWN], unanswered=unanswered)
+        if unanswered or not await self._through_relay(call):
+            self._tell_scribes(call)
         return [None] * len(fates)
+
+    async def _admit_puts(self, intents: list[Intent]) -> Sequence[Version]:
+        for reply in await self._through_relay(Intend(intents)):
+            if reply.answer == "yes":
+                return range(reply.first, reply.first + len(intents))
+            if reply.answer == "elsewhere":  # The scribe is fencing, and must not be asked again by every guard.
+                raise self._redirect()
+        return await self.admit(intents)
+
+    async def _through_relay(self, call: Call[Reply]) -> list[Reply]:
+        """The reply, if there is one. It is not waited for once the relay or the scribe has been replaced."""
+        if (relay := self._lease.relay) and self._relaying.allows():
+            scribe = self._candidates()[0]
+            with suppress(Unreachable):
+                asking = self._site.tasks.spawn(self._site.network.call(relay, call, _CALL_S))
+                while not (await asyncio.wait([asking], timeout=_RELAY_S))[0]:
+                    if (relay, scribe) != (self._lease.relay, self._candidates()[0]):
+                        return []
+                reply = asking.result()
+                self._relaying.succeeded()
+                return [reply]
+            self._relaying.failed()
+        return []
 
     def _tell_scribes(self, call: Settle) -> None:
         for scribe in self._scribes:
@@ -120,6 +159,8 @@ class Admission:
             await asyncio.wait([asking], timeout=0.05)
         return asking.result()
 
-    def _redirect(self) -> WrongSite:
-        peer = self._site.peer_name
+    def _redirect(self) -> WrongSite | Unavailable:
+        peer, state, silent_s = self._site.peer_name, self._holder.state, self._lease.writer_silent_s
+        if state and state.writer == peer and silent_s > _NO_SCRIBE_S:
+            return Unavailable(f"No site takes writes: {peer} is the writer, and has been silent for {silent_s:.0f} s.")
         return WrongSite(peer, self._site.config.places[peer].url)

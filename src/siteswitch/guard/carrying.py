@@ -96,7 +96,7 @@ class Transactions:
         deadline = clock.now() + 2 * FENCED_S
         while not self._key or clock.now() - self._key_read_at > _KEY_KEPT_S:
             with asking_the_database():
-                self._key = min(await carrying(self._site.stores).sealing_keys(), default=b"")
+                self._key = sealing.agreed(await carrying(self._site.stores).sealing_keys())
             self._key_read_at = clock.now()
             if not self._key:
                 await self._writer.admission.expect()

@@ -9,12 +9,13 @@ the query and a lease that is still valid after it.
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
 from msgspec import Struct
 
+from siteswitch.guard.doubts import Doubts, Moment
 from siteswitch.guard.errors import Unavailable
 from siteswitch.guard.held import Copy
 from siteswitch.guard.lease import Lease
@@ -24,20 +25,20 @@ from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
 from siteswitch.runtime.breaker import Breaker
-from siteswitch.runtime.tasks import together
+from siteswitch.runtime.tasks import Signal, together
 from siteswitch.site import Site
-from siteswitch.stores.base import Floors, Rows, StoreError
+from siteswitch.stores.base import NOTICE_ID_BYTES, Floors, Rows, StoreError
 from siteswitch.stores.cached import CachedRow, encode, intact
 from siteswitch.stores.sharded import cache_name
 
-Then = Callable[[bool], None]
-_Ask = tuple[Key, Version, bool, Then]
-"""A key, its held version, whether the cache must have just that one or may have a later, and whom to tell."""
+Then = Callable[[Copy[Any], bool], None]
+_Ask = tuple[Copy[Any], Then]
+_Confirm = Callable[[Copy[Any], Then], None]
 
-_ROUND_S = 0.002
-_FULL_ROUND = 32
-"""While reads overlap, a round waits this long after the last, or for so many keys. It costs as much as ten reads."""
-_SHARED_ROUND_S = 0.01
+_ROUND_S, _LONG_ROUND_S = 0.002, 0.01
+_FULL_ROUND = 64
+"""While reads overlap, a round waits this long after the last, or for so many keys. It costs as much as ten reads.
+A cell's rounds are long: on a small machine each burst of packets, answers included, costs more than its reads."""
 _FEW_READERS = 20
 """More processes than this could swamp the node of a very hot key, so they ask it more rarely, unless it is their
 cell's own."""
@@ -56,15 +57,18 @@ class Pointer(Struct, gc=False):
     body: Payload | None = None
     cached: bool = False
     """It came from the cache, which has only rows whose bodies and files were whole."""
-    ticket: "tuple[_CacheNode, bytes] | None" = None
+    ticket: "_Ticket | None" = None
 
 
 class _CacheNode:
     """Batches the calls to one node, and passes it over after a failure."""
 
-    def __init__(self, site: Site, lease: Lease, index: int) -> None:
-        self._name, self._cache, self._tasks = cache_name(index), site.stores.caches[index], site.tasks
-        self._lease, self._holder = lease, lease.holder
+    def __init__(self, site: Site, lease: Lease, doubts: Doubts, index: int, lacking: _Confirm) -> None:
+        self._name, self.cache, self._tasks = cache_name(index), site.stores.caches[index], site.tasks
+        self._lease, self._holder, self._doubts = lease, lease.holder, doubts
+        self._lacking = lacking
+        self._last_notice: bytes | None = None
+        self._heard_since: Moment = 0
         self.breaker = Breaker(1.0)
         self.own = False
         self.trusted = True
@@ -73,6 +77,8 @@ class _CacheNode:
         self.fill = Batcher(site.tasks, self._fill, at_once=2, weigh=lambda entry: len(entry[3]))
         self._asks: list[_Ask] = []
         self._asking = False
+        self._joined = Signal()
+        self._riders: asyncio.Event | None = None
         self._next_round_at, self._enough = 0.0, _FULL_ROUND
 
     def believes(self, mark: Version) -> bool:
@@ -85,20 +91,32 @@ class _CacheNode:
         if not self._asking:
             self._asking = True
             self._tasks.spawn(self._run_rounds())
+        elif len(self._asks) == self._enough:
+            self._joined.notify()
+
+    async def _next_round(self) -> None:
+        """If one is about to begin, another call can share its packets."""
+        if self._asks and self._next_round_at > clock.now():
+            self._riders = self._riders or asyncio.Event()
+            await self._riders.wait()
 
     async def _run_rounds(self) -> None:
         try:
             while self._asks:
-                if len(self._asks) < self._enough and (rest_s := self._next_round_at - clock.now()) > 0:
-                    await asyncio.sleep(rest_s)
+                await self._joined.until(lambda: len(self._asks) >= self._enough, self._next_round_at - clock.now())
+                # Taken first, or a call that came during the next pause would wait for a round that may never be.
                 asks, self._asks = self._asks[:_MOST_IN_A_ROUND], self._asks[_MOST_IN_A_ROUND:]
+                if self._riders:
+                    self._riders.set()
+                    self._riders = None
+                    await asyncio.sleep(0)
                 began = clock.now()
-                self._tell(asks, await self._versions(list({ask[0]: None for ask in asks})))
-                if self._lease.readers > _FEW_READERS and not self.own:
-                    self._next_round_at, self._enough = began + _SHARED_ROUND_S, _FULL_ROUND
-                elif self._asks or asks[0][3] is not asks[-1][3]:
-                    # If as many are back at once, they are the same few callers, and no more would join them.
-                    self._next_round_at, self._enough = began + _ROUND_S, min(max(len(asks), 4), _FULL_ROUND)
+                self._tell(asks, await self._versions(list({copy.key: None for copy, _ in asks})))
+                shared = self._lease.readers > _FEW_READERS and not self.own
+                if shared or self._asks or asks[0][1] is not asks[-1][1]:
+                    # If none came meanwhile, these may be all the callers that there are, and no more would join them.
+                    self._enough = _FULL_ROUND if shared or self._asks else min(max(len(asks), 4), _FULL_ROUND)
+                    self._next_round_at = began + (_LONG_ROUND_S if shared or self.own else _ROUND_S)
         finally:
             self._asking = False
 
@@ -107,7 +125,7 @@ class _CacheNode:
         if self.breaker.is_open:
             return {}
         try:
-            mark, versions = await self._cache.versions(keys)
+            mark, versions = await self._hear(keys)
         except Exception as error:  # Whatever it is, these reads must go on.
             if not isinstance(error, StoreError):
                 log.exception("%s failed", self._name)
@@ -115,20 +133,56 @@ class _CacheNode:
             return {}
         return dict(zip(keys, versions, strict=True)) if self.believes(mark) and self._lease.valid else {}
 
+    async def _hear(self, keys: list[Key]) -> tuple[Version, list[Version | None]]:
+        heard = self._last_notice
+        mark, versions, notices = await self.cache.versions(keys, heard or b"")
+        self._last_notice = notices[0][:NOTICE_ID_BYTES] if notices else heard or b""
+        if notices:
+            self._heard_since = self._doubts.hear(notices, first=heard is None) or self._heard_since
+        return mark, versions
+
     def _tell(self, asks: list[_Ask], current: dict[Key, Version | None]) -> None:
-        judge = self._holder.judge
-        for key, version, exactly, then in asks:
-            found = current.get(key)
-            if exactly:
-                then(found == version and judge(key, version) == "live")
-            else:
-                then(found is not None and found >= version)
+        judge, clears, now, since = self._holder.judge, self._doubts.clears, self._doubts.now, self._heard_since
+        for copy, then in asks:
+            key, version = copy.key, copy.version
+            if (found := current.get(key)) is None:
+                self._lacking(copy, then)
+                continue
+            is_current = found == version and judge(key, version) == "live"
+            if copy.checked != now and clears(copy, since):
+                copy.checked = now
+            then(copy, is_current and copy.checked == now)
+
+    async def hear(self) -> Moment | None:
+        """Since when it has told of every notice. None if it does not answer."""
+        if not self.breaker.is_open:
+            with contextlib.suppress(StoreError):
+                await self._hear([])
+                return self._heard_since
+            self._failed()
+        return None
+
+    async def tickets(self, keys: list[Key]) -> dict[Key, "_Ticket"]:
+        """None, if the node cannot be believed."""
+        try:
+            if not self.breaker.allows():
+                return {}
+            (mark, _), numbers = await self._hear([]), await self.cache.tickets(keys)
+        except StoreError:
+            self._failed()
+            return {}
+        self.breaker.succeeded()
+        return {key: (self, number) for key, number in zip(keys, numbers, strict=True)} if self.believes(mark) else {}
 
     async def _get(self, keys: list[Key]) -> list[tuple[Version, bytes | None, bytes]]:
         """The tickets travel with the question, since a process that holds what it reads asks mostly in vain."""
         distinct = list(dict.fromkeys(keys))
+        await self._next_round()
         try:
-            answers: list[Any] = await together([self._cache.get(distinct), self._cache.tickets(distinct)])
+            if both := getattr(self.cache, "get_and_tickets", None):
+                answers: Sequence[Any] = await both(distinct)
+            else:
+                answers = await together([self.cache.get(distinct), self.cache.tickets(distinct)])
         except StoreError:
             self._failed()
             raise
@@ -138,8 +192,9 @@ class _CacheNode:
         return [by_key[key] for key in keys]
 
     async def _fill(self, entries: list[tuple[Key, bytes, Version, bytes]]) -> list[None]:
+        await self._next_round()
         with contextlib.suppress(StoreError):
-            await self._cache.fill(entries)
+            await self.cache.fill(entries)
         return [None] * len(entries)
 
     def _failed(self) -> None:
@@ -147,36 +202,32 @@ class _CacheNode:
         self.breaker.failed()
 
 
-class _All:
-    """Tells `then` whether each of several answers was yes, once it has them all."""
+_Ticket = tuple[_CacheNode, bytes]
 
-    __slots__ = ("_left", "_then", "_yes")
 
-    def __init__(self, count: int, then: Then) -> None:
-        self._left, self._then, self._yes = count, then, True
-
-    def __call__(self, yes: bool) -> None:
-        self._left -= 1
-        self._yes &= yes
-        if not self._left:
-            self._then(self._yes)
+def _absent(key: Key) -> Head:
+    return Head(key, 0, True, 0, None, ())
 
 
 async def _rows(rows: Rows, keys: list[Key]) -> list[tuple[Floors, Head, bytes | None]]:
     floors, heads, data = await rows.read(list(dict.fromkeys(keys)), _JOINED_BYTES)
-    return [(floors, heads.get(key) or Head(key, 0, True, 0, None, ()), data.get(key)) for key in keys]
+    return [(floors, heads.get(key) or _absent(key), data.get(key)) for key in keys]
 
 
 class Freshness:
     def __init__(self, site: Site, lease: Lease) -> None:
         self._stores, self._lease, self._holder = site.stores, lease, lease.holder
-        self._nodes = [_CacheNode(site, lease, index) for index in range(len(site.stores.caches))]
+        self.doubts = Doubts(lease.holder, len(site.stores.rows))
+        self._renewers: dict[int, _Confirm] = {}
+        self._alike: dict[tuple[int, ...], tuple[int, ...]] = {}
+        self._nodes = [
+            _CacheNode(site, lease, self.doubts, index, self._lacking) for index in range(len(site.stores.caches))
+        ]
         self._rows = [Batcher(site.tasks, partial(_rows, rows), at_once=2, size=200) for rows in site.stores.rows]
-        # A page's files are nearly always in other cells, and to ask for each would multiply the packets.
-        self._asks_for_links = not site.stores.caches_by_shard
 
-    def favour(self, cell: int) -> None:
-        """Most of this process's reads are of that cell's keys."""
+    def favour(self, cell: int, renew: _Confirm) -> None:
+        """Most of this process's reads are of that cell's keys. `renew` is asked about those that the cache lacks."""
+        self._renewers[cell] = renew
         for index in self._stores.caches_of(cell):
             self._nodes[index].own = True
 
@@ -185,20 +236,40 @@ class Freshness:
 
         Nearly every read takes this path, so it has no task and no future for each. `then` must not raise.
         """
-        if copy.links:
-            if copy.era != self._holder.era:
-                return then(False)
-            if self._asks_for_links:
-                then = _All(1 + len(copy.links), then)
-                for link in copy.links:
-                    self._ask((link.key, link.version, False, then))
-        return self._ask((copy.key, copy.version, True, then))
-
-    def _ask(self, ask: _Ask) -> None:
-        for index in self._homes(ask[0]):
+        if not copy.homes:
+            homes = self._stores.cache_homes(copy.key)
+            copy.homes = self._alike.setdefault(homes, homes)
+        for index in self._homes(copy.key) if self._holder.closed_shards else copy.homes:
             if (node := self._nodes[index]).trusted:
-                return node.ask(ask)
-        return ask[3](False)
+                return node.ask((copy, then))
+        return self._lacking(copy, then)
+
+    def _lacking(self, copy: Copy[Any], then: Then) -> None:
+        renew = self._renewers.get(self._stores.shard_index(copy.key))
+        return renew(copy, then) if renew else then(copy, False)
+
+    async def hear_all(self, keys: Sequence[Key]) -> Moment | None:
+        """Take the notices of all these keys' cache nodes, since one that was emptied has lost its own. Returns since
+        when none has been missed, or None if that rests on a lone node or on none."""
+        nodes = [self._nodes[index] for index in sorted({index for key in keys for index in self._homes(key)})]
+        moments = [moment for moment in await together(node.hear() for node in nodes) if moment is not None]
+        return max(moments) if moments and len(nodes) > 1 else None
+
+    async def confirm_all(self, copies: Sequence[Copy[Any]]) -> set[Key]:
+        """Those that the cache vouches for."""
+        answers: dict[Key, bool] = {}
+        answered = asyncio.Event()
+
+        def note(copy: Copy[Any], yes: bool) -> None:
+            answers[copy.key] = yes
+            if len(answers) == len(copies):
+                answered.set()
+
+        for copy in copies:
+            self.confirm(copy, note)
+        if copies:
+            await answered.wait()
+        return {key for key, yes in answers.items() if yes}
 
     def _homes(self, key: Key) -> tuple[int, ...]:
         """None for a shard that a failover has left behind, since it has evicted nothing of that shard's."""
@@ -225,16 +296,45 @@ class Freshness:
                 return Pointer(CachedRow(head, data), ticket=ticket if self._lease.valid else None)
         raise Unavailable("This site's database is still catching up.")
 
-    async def can_fill(self, key: Key) -> bool:
-        """Whether the key's pointer is in the cache or could be put there, if the site has a cache."""
-        try:
-            pointer = await self.look_up(key)
-        except (StoreError, Unavailable):
-            return False
-        return pointer.cached or pointer.ticket is not None or not self._nodes
+    async def look_up_all(self, shard: int, keys: list[Key], *, with_data: bool, insist: bool) -> list[Pointer]:
+        """As `look_up`, for many keys of one shard that the cache is thought to lack. It may `insist` on tickets."""
+        tickets: dict[Key, _Ticket] = {}
+        homes = {key: self._homes(key) for key in keys}
+        for turn in range(2):
+            by_node: dict[int, list[Key]] = {}
+            for key, indexes in homes.items():
+                if turn < len(indexes) and key not in tickets:
+                    by_node.setdefault(indexes[turn], []).append(key)
+            for taken in await together(self._nodes[index].tickets(part) for index, part in by_node.items()):
+                tickets |= taken
+        if insist and self._nodes and len(tickets) < len(keys):
+            raise Unavailable("This site's cache does not answer, or is still catching up.")
+        heads, data = await self.read_all(shard, keys, with_data=with_data)
+        if not self._lease.valid:
+            raise Unavailable("This process has lost its lease.")
+        return [Pointer(CachedRow(head, data.get(head.key)), ticket=tickets.get(head.key)) for head in heads]
+
+    async def read_all(self, shard: int, keys: list[Key], *, with_data: bool) -> tuple[list[Head], dict[Key, bytes]]:
+        rows, data = self._stores.rows[shard], dict[Key, bytes]()
+        if with_data:
+            floors, heads, data = await rows.read(keys, _JOINED_BYTES)
+        else:
+            floors, heads = await rows.heads(keys)
+        if not self._believes(shard, floors):
+            raise Unavailable("This site's database is still catching up.")
+        return [heads.get(key) or _absent(key) for key in keys], data
 
     def _believes(self, shard: int, floors: Floors) -> bool:
         return floors.rows >= self._holder.rows_floor(shard) and floors.tombstones >= self._holder.floor
+
+    async def fill_all(self, pointers: Sequence[Pointer]) -> None:
+        """As `fill`, with nothing but their heads. It raises if a node fails."""
+        by_node: dict[_CacheNode, list[tuple[Key, bytes, Version, bytes]]] = {}
+        for pointer in pointers:
+            if pointer.ticket:
+                (node, ticket), head = pointer.ticket, pointer.row.head
+                by_node.setdefault(node, []).append((head.key, ticket, head.version, encode(CachedRow(head))))
+        await together(node.cache.fill(entries) for node, entries in by_node.items())
 
     def fill(self, pointer: Pointer, row: CachedRow) -> None:
         """Call it once the row's body and files have been found whole."""

@@ -18,6 +18,7 @@ from siteswitch.guard.found import Found
 from siteswitch.guard.health import Health
 from siteswitch.guard.held import Form
 from siteswitch.guard.lease import Lease
+from siteswitch.guard.listing import Listing, list_keys
 from siteswitch.guard.reads import AS_FOUND, Reader
 from siteswitch.guard.transactions import Transaction
 from siteswitch.guard.views import View, Viewer
@@ -116,6 +117,11 @@ class Guard:
     async def size(self, kind: str, name: str) -> int:
         """Of the body. It raises as `get` would, but seldom has to read a large one."""
         return await self.reader.size(await self._brought(kind, name))
+
+    async def keys(self, kind: str, after: str = "", limit: int = 1000) -> Listing:
+        """One page of the keys that exist, in no useful order. One that exists throughout a listing is in it once."""
+        self._key(kind, "any")
+        return await list_keys(self._site, self._lease, kind, after, limit)
 
     async def is_lost(self, kind: str, name: str) -> bool:
         """Whether a failover lost the key's newest write, which is yet to be repaired."""

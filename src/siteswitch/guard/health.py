@@ -148,6 +148,8 @@ class Health:
             while True:
                 call = CheckIn(await self._describe(theirs), answered)
                 roll_call, theirs = await self._site.network.call(controller, call, 2 * CHECK_IN_S)
+                if 0 <= answered < roll_call:
+                    await self._scribe.get(0)  # A switch is near, and must not wait for every guard to connect.
                 if self._watching and 0 <= answered < roll_call:
                     await asyncio.gather(self._look("write", self._cells(), now=True), self._anew.get(0, _ROLL_CALL_S))
                 answered = roll_call

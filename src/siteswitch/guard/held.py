@@ -12,14 +12,14 @@ from typing import Any, Generic, TypeVar
 from msgspec import Struct
 
 from siteswitch.guard.found import Found
-from siteswitch.protocol.keys import Key, Link
+from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version
 
 T = TypeVar("T")
 
 _COPY_BYTES = 450
-_LINK_BYTES = 300
-"""What a copy takes besides its value and its names, and what each key that it lists adds. Both were measured."""
+_LINK_BYTES = 56
+"""What a copy takes besides its value and its name, and what each key that it lists adds. Both were measured."""
 _DROPS_KEPT = 10_000
 
 
@@ -33,6 +33,8 @@ class Form(Generic[T]):
     """The bytes of memory that a result takes."""
     share: float = 1.0
     """The most of the budget that this form may take, so that many files read once do not push out the pages."""
+    uses_data: bool = True
+    """If false, `make` never looks at the `data` or `headers` that were found, and filling does not fetch them."""
 
 
 class Copy(Struct, Generic[T], gc=False):
@@ -40,11 +42,13 @@ class Copy(Struct, Generic[T], gc=False):
     form: Form[T]
     version: Version
     value: T
-    links: tuple[Link, ...]
-    """The keys that it cannot be served without."""
-    era: int
-    """The holder's era when those were last found whole."""
+    links: tuple[int, ...]
+    """For each key that it cannot be served without, the version and then the bits of the `key_hash`."""
+    checked: int
+    """When those were last known to be whole, by the clock of `doubts`."""
     size: int
+    homes: tuple[int, ...] = ()
+    """Its key's cache nodes, once they have been worked out."""
 
 
 class _Shelf:
@@ -88,15 +92,17 @@ class Held:
     def keep(self, copy: Copy[T], drops: int) -> None:
         """`copy.size` is that of its value. It is not kept if its key has been dropped since its read began."""
         key, form = copy.key, copy.form
-        copy.size += _COPY_BYTES + len(key[1]) + sum(_LINK_BYTES + len(link.key[1]) for link in copy.links)
+        copy.size += _COPY_BYTES + len(key[1]) + _LINK_BYTES * len(copy.links)
         limit = form.share * self._budget
         if self._dropped.get(key, 0) > drops or self.drops - drops >= _DROPS_KEPT or copy.size > limit:
             return
-        self._remove(form, key)
         shelf = self._shelves.get(form) or self._shelves.setdefault(form, _Shelf())
+        # An edit takes the old copy's place. New places run out, and to make more stops a full process for 0.1 s.
+        growth = copy.size - (older.size if (older := shelf.copies.get(key)) else 0)
         shelf.copies[key] = copy
-        shelf.size += copy.size
-        self.size += copy.size
+        shelf.copies.move_to_end(key)
+        shelf.size += growth
+        self.size += growth
         while shelf.size > limit:
             self._remove(form, next(iter(shelf.copies)))
         while self.size > self._budget:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from hashlib import sha256
 
 from siteswitch.guard.errors import Unavailable
@@ -11,7 +12,7 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Entry
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.leases import Holder
-from siteswitch.protocol.messages.keepers import Renew
+from siteswitch.protocol.messages.keepers import Ended, Renew
 from siteswitch.protocol.messages.relays import AwaitReaders
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime import clock
@@ -29,6 +30,7 @@ _GIVE_BACK_S = 0.5
 _ORPHANED_S = 1.0
 """With no word from any relay for this long, a guard asks the keepers, while it still has time to."""
 _REGAIN_S = 0.5
+_WILL_S = 1.0
 
 
 class KeeperLink:
@@ -113,15 +115,29 @@ class Lease:
         self._relayed_at = clock.now()
         self._attached = self._given_back = False
         self._lapsed_at = self._regain_by = 0.0
+        self._newest: Version = 0
+        self._advanced_at = clock.now()
         if self._relays:
             site.tasks.spawn(repeat("asking a relay for the lease", self._ask_relay, 0))
             site.tasks.spawn(repeat("watching the relays", self._fall_back, 0.2))
         else:
             self._keepers.start()
+        for keeper in site.journal.places[site.name] if holder_name else ():
+            site.tasks.spawn(repeat("leaving a will", partial(self._leave_will, keeper), _WILL_S))
 
     @property
     def valid(self) -> bool:
         return clock.now() < self.holder.serves_until and not self._given_back
+
+    @property
+    def writer_silent_s(self) -> float:
+        """For how long the places that grant the lease have had no entry. A scribe makes them even when it is idle."""
+        return clock.now() - self._advanced_at if self.valid else 0
+
+    @property
+    def relay(self) -> str | None:
+        """The one that is passing the lease on, and so has answered within a second."""
+        return self._relays[0] if self._attached else None
 
     async def give_back(self) -> None:
         """Begin no read ever again, and so confirm every delete in advance. Unheard, it lets the lease run out."""
@@ -147,7 +163,14 @@ class Lease:
                 await asyncio.sleep(_LISTEN_S)
         return await self._site.journal.await_cleared(version, voters, deadline - clock.now())
 
+    async def _leave_will(self, keeper: str) -> None:
+        """So that no delete waits for this process if it is killed."""
+        with contextlib.suppress(Unreachable):
+            await self._site.network.leave_will(keeper, Ended(self._name, self._site.name))
+
     def _hear(self, news: Entry) -> None:
+        if news.version > self._newest:
+            self._newest, self._advanced_at = news.version, clock.now()
         self.on_deletes([delete.key for delete in news.deletes])
         self.changed.notify()
 

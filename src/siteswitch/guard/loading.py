@@ -1,7 +1,7 @@
 """A row's data and body, from the stores. Neither ever changes, so all who want one at the same time share one load."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 from contextlib import nullcontext, suppress
 from functools import partial
 from typing import cast
@@ -12,11 +12,17 @@ from siteswitch.guard.lease import Lease
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Body, Head, Key, Revision
 from siteswitch.protocol.versions import Version
+from siteswitch.replication.rendering import render
+from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
+from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
-from siteswitch.stores.base import ObjectId, Rows, StoreError, Unreadable
-from siteswitch.stores.wholeness import is_whole, load_body
+from siteswitch.stores.base import NEAREST_BYTES, ObjectId, Rows, Unreadable
+from siteswitch.stores.cell import Cell
+from siteswitch.stores.wholeness import load_body
 
+_GETS_AT_ONCE = 64
+_RENDERING_TURN_S = 0.01
 _LARGE_BYTES = 1 << 20
 _LARGE_AT_ONCE = 4
 """Content is loaded into memory, so only a few large bodies are at once."""
@@ -36,7 +42,7 @@ class Loader:
     def __init__(self, site: Site, lease: Lease) -> None:
         self._site, self._stores, self._holder = site, site.stores, lease.holder
         self._data = [Batcher(site.tasks, partial(_revisions, rows), at_once=2, size=50) for rows in site.stores.rows]
-        self._findings = [Batcher(site.tasks, self._have_findings, at_once=2) for _ in site.stores.rows]
+        self._records = [Batcher(site.tasks, partial(self.on_record, cell), at_once=2) for cell in site.stores.cells]
         self._loading: dict[tuple[Key, Version], asyncio.Task[Parts | None]] = {}
         self._large = asyncio.Semaphore(_LARGE_AT_ONCE)
 
@@ -50,22 +56,55 @@ class Loader:
         revision = await self._data[self._stores.shard_index(head.key)].submit(head.version)
         return revision.data if revision else None
 
-    async def has_body(self, head: Head, *, ask_store: bool = True) -> bool:
-        """Whether the body is whole. One that was verified stays so until it has a finding, so it is not read again.
+    async def load_all(self, cell: Cell, heads: Sequence[Head]) -> dict[Key, Payload]:
+        """The small bodies that one replica gives at the first try. Only `load` can say more of the others."""
+        found: dict[Key, Payload] = {}
+        small = [(head, head.body) for head in heads if head.body and head.body.size <= NEAREST_BYTES]
+        for store, bodies in cell.bodies.items():
+            if wanted := [(head, body) for head, body in small if body.store == store]:
+                objects, get_nearest = [(h.key, h.version) for h, _ in wanted], getattr(bodies, "get_nearest", None)
+                payloads = await (get_nearest(objects) if get_nearest else each(objects, bodies.get, _GETS_AT_ONCE))
+                for (head, body), payload in zip(wanted, payloads, strict=True):
+                    if payload and payload.matches(body):
+                        found[head.key] = payload
+        return found
 
-        Its store is still asked whether it is there, unless the caller checks so many that it leaves that to the
-        scrubber.
+    async def render_all(self, cell: Cell, rows: Sequence[tuple[Head, bytes]]) -> dict[Key, Payload]:
+        """The bodies that are on record as whole, and that come out of their rows' data the same again.
+
+        To render one costs about as much as to receive it, and spares its store a read from a cold disk.
         """
-        if not (body := head.body):
-            return True
-        object_, state = (head.key, head.version), self._holder.state
-        if state and head.version <= state.sites[self._site.name].marks.get(body.store, 0):
-            doubted = True
-            with suppress(StoreError):
-                doubted = await self._findings[self._stores.shard_index(head.key)].submit(head.key)
-            if not doubted:
-                return not ask_store or await self._stores.bodies[body.store].size(object_) == body.size
-        return await is_whole(self._stores, object_, body)
+        made: dict[Key, Payload] = {}
+        recorded, turn_ends = await self.on_record(cell, [head for head, _ in rows]), 0.0
+        for (head, data), is_recorded in zip(rows, recorded, strict=True):
+            if clock.now() > turn_ends:
+                await asyncio.sleep(0)
+                turn_ends = clock.now() + _RENDERING_TURN_S
+            if is_recorded and head.body:
+                with suppress(Exception):  # It is the application's code, and this process may not even have it.
+                    if (body := render(self._site.config, Revision(head.key, 0, data=data))) and body.matches(
+                        head.body
+                    ):
+                        made[head.key] = body
+        return made
+
+    def is_on_record(self, head: Head) -> Awaitable[bool]:
+        return self._records[self._stores.shard_index(head.key)].submit(head)
+
+    async def on_record(self, cell: Cell, heads: list[Head]) -> list[bool]:
+        """Whether each one's body has been verified and has had no finding since. The bytes are not looked at."""
+
+        def verified() -> list[bool]:
+            return [not head.body or head.version <= marks.get(head.body.store, 0) for head in heads]
+
+        marks = self._holder.state.sites[self._site.name].marks if self._holder.state else {}
+        if not all(verified()):  # The site's marks are those of its slowest cell, and trail.
+            marks = {lane: min(slices) for lane, slices in (await cell.rows.marks()).items()}
+        damaged = await self.with_findings([head.key for head in heads])
+        return [yes and head.key not in damaged for head, yes in zip(heads, verified(), strict=True)]
+
+    async def with_findings(self, keys: list[Key]) -> set[Key]:
+        return {finding.key for finding in await self._stores.findings_of(list(dict.fromkeys(keys)), "open")}
 
     async def _load(self, head: Head, data: bytes | None) -> Parts | None:
         object_, body = (head.key, head.version), head.body
@@ -82,14 +121,11 @@ class Loader:
 
     async def _body(self, object_: ObjectId, body: Body) -> Payload | None:
         """The digest vouches for any one replica's copy. Only a quorum can say that there is none."""
-        get_nearest = getattr(self._stores.bodies[body.store], "get_nearest", None)
-        if get_nearest and (payload := await get_nearest(object_)) and payload.matches(body):
+        bodies = self._stores.cell(object_[0]).bodies[body.store]
+        get_nearest = getattr(bodies, "get_nearest", None) if body.size <= NEAREST_BYTES else None
+        if get_nearest and (payload := (await get_nearest([object_]))[0]) and payload.matches(body):
             return cast(Payload, payload)
         try:
             return await load_body(self._stores, object_, body)
         except Unreadable:
             return None
-
-    async def _have_findings(self, keys: list[Key]) -> list[bool]:
-        doubted = {finding.key for finding in await self._stores.findings_of(list(dict.fromkeys(keys)), "open")}
-        return [key in doubted for key in keys]

@@ -3,18 +3,24 @@
 import contextlib
 import mimetypes
 import re
+import ssl
 import zlib
 from collections.abc import AsyncIterator, Sequence
+from datetime import timedelta
 from typing import Any
+from urllib.parse import quote
 
+import aiohttp
 import obstore
 from msgspec.structs import replace
 from obstore.exceptions import BaseError
 from obstore.store import S3Store
+from yarl import URL
 
-from siteswitch.config import Config
+from siteswitch.config import Config, authority
 from siteswitch.guard.errors import (
     ConditionFailed,
+    Missing,
     NotFound,
     OutcomeUnknown,
     Overtaken,
@@ -30,11 +36,20 @@ from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.endpoints import failed
-from siteswitch.stores.s3 import S3Bodies, _open
+from siteswitch.stores.s3 import S3Bodies
 
 _PAGE = 1000
 _NEVER_WRITTEN = Condition(below=1)
 _IRREGULAR = re.compile(r"(^|/)\.{0,2}(/|\Z)|[\x00-\x1f\x7f]")
+_ODD_HEADER = "contained non UTF-8 characters"
+_HEADERS = ("Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type")
+_ASCII = bytes(range(128))
+_METADATA = "x-amz-meta-"
+_PATIENCE = aiohttp.ClientTimeout(sock_connect=3, sock_read=60)
+
+
+class Archived(Missing):
+    pass
 
 
 def is_reachable(name: str) -> bool:
@@ -69,16 +84,45 @@ class Bucket(S3Bodies):
             raise failed(self._name, error) from error
 
     async def read(self, name: str) -> tuple[Original, Payload] | None:
-        response = (
-            await self._nodes.call(lambda store: _open(store, self._prefix + name)) if is_reachable(name) else None
-        )
-        if response is None:
+        """Raises `Archived` if the object is there, and must be restored before it can be read."""
+        if not is_reachable(name):
             return None
-        original = Original(self.source, response.meta["e_tag"] or "", dict(response.attributes))
         try:
-            return original, await Payload.gather(response.stream(CHUNK_BYTES))
-        except (BaseError, OSError) as error:
+            found = await self._read_with_metadata(self._prefix + name)
+        except StoreError as error:
+            if "<Code>InvalidObjectState</Code>" in str(error.__cause__):
+                raise Archived("The file is archived in its old bucket, and must be restored there.") from error
+            if _ODD_HEADER in str(error.__cause__):
+                return await self._read_plainly(self._prefix + name)
+            raise
+        return found and (Original(self.source, found[0], found[1]), found[2])
+
+    async def _read_plainly(self, path: str) -> tuple[Original, Payload]:
+        """The S3 client refuses an object with a header that is not ASCII, such as a file name's."""
+        url = await self._nodes.call(lambda store: obstore.sign_async(store, "GET", path, timedelta(minutes=5)))
+        tls = ssl.create_default_context()
+        if self._config.ca_file:
+            tls.load_verify_locations(cadata=authority(self._config.ca_file))
+        try:
+            async with (
+                aiohttp.ClientSession(auto_decompress=False, timeout=_PATIENCE) as session,
+                session.get(URL(url, encoded=True), ssl=tls, skip_auto_headers=["Accept-Encoding"]) as response,
+            ):
+                if response.status != 200:
+                    raise StoreError(f"{self._name}: HTTP {response.status} for {path!r}")
+                sent = {name.decode().lower(): value.decode(errors="replace") for name, value in response.raw_headers}
+                headers = {name: sent[name.lower()] for name in _HEADERS if name.lower() in sent}
+                headers |= {name.removeprefix(_METADATA): sent[name] for name in sent if name.startswith(_METADATA)}
+                payload = await Payload.gather(response.content.iter_chunked(CHUNK_BYTES))
+        except (aiohttp.ClientError, OSError) as error:
             raise failed(self._name, error) from error
+        return Original(self.source, sent.get("etag", ""), headers), payload
+
+    async def _holds(self, name: str, payload: Payload, original: Original | None) -> bool:
+        try:
+            return bool((found := await self.read(name)) and found[1].digest == payload.digest)
+        except Archived:
+            return original is not None
 
     async def write(self, name: str, payload: Payload | None, original: Original | None) -> None:
         """An object that is right already is left alone, since an upload would drop its access rights."""
@@ -86,9 +130,11 @@ class Bucket(S3Bodies):
         path = self._prefix + name
         if payload is None:
             await self._nodes.call(lambda store: obstore.delete_async(store, path))
-        elif await self._digest(path) != payload.digest:
+        elif not await self._holds(name, payload, original):
             type_ = mimetypes.guess_type(name)[0] or "application/octet-stream"
-            await self._write(path, payload, original.headers if original else {"Content-Type": type_})
+            headers = original.headers if original else {"Content-Type": type_}
+            # A store may refuse a signed header that is not ASCII.
+            await self._write(path, payload, {name: quote(value, _ASCII) for name, value in headers.items()})
 
 
 class Originals:

@@ -1,10 +1,14 @@
 """The read check: bytes that match the row's digest, "not found", or "unavailable", and never anything else."""
 
 import asyncio
+import sys
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
 
+from siteswitch.guard import counting
+from siteswitch.guard.doubts import HASH_BITS, UNCHECKED, Moment
 from siteswitch.guard.errors import Missing, NotFound, Unavailable
 from siteswitch.guard.found import Found
 from siteswitch.guard.freshness import Freshness, Pointer
@@ -12,13 +16,15 @@ from siteswitch.guard.held import Copy, Form, Held
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.loading import Loader, Parts
 from siteswitch.guard.transit import Transit
-from siteswitch.protocol.keys import Head, Key, Link
+from siteswitch.protocol.keys import MAX_NAME_BYTES, Head, Key, Link, key_hash
 from siteswitch.replication.misses import Misses
+from siteswitch.runtime.batcher import Batcher
 from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
+from siteswitch.site.notices import Notice, doubt_keys
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.cached import CachedRow
-from siteswitch.stores.wholeness import broken_links
+from siteswitch.stores.wholeness import broken_links, is_whole
 
 T = TypeVar("T")
 
@@ -27,34 +33,56 @@ _CACHED_DATA_BYTES = 256 << 10
 MOST_HELD_BYTES = 512 << 10
 """Of a row's data and body together."""
 _TINY_BYTES = 4 << 10
-"""To fetch so small a body costs no more than to ask whether it is there."""
+"""So small a body goes into the cache when a row that lists it is checked."""
+_NOTICE_S = 0.002
+"""For each cache node, how long a process gathers the keys that it has missed before it tells all the nodes."""
 _EARLIER_S = 0.05
 """How long a read waits for an earlier one of its key, which will most likely bring what it needs."""
 _UNDECIDED_S = 0.5
 _ATTEMPTS = 4
 
 AS_FOUND = Form[Found](lambda _, found: found, lambda found: 300 + len(found.data) + found.size)
+ABSENT = Form[None](lambda *_: None, lambda _: 0, share=0.02)
+"""That a key is deleted, or was never written. It has its tombstone's version, or 0, and is confirmed like any copy."""
+NO_SUCH_KEY = "There is no such key."
 
 
 class Reader:
     def __init__(self, site: Site, lease: Lease, held_bytes: int) -> None:
         self._tasks, self._stores, self._lease, self._holder = site.tasks, site.stores, lease, lease.holder
+        self._site = site
         self.held = Held(held_bytes)
+        counting.HELD_KEYS.set_function(self.held.__len__)
+        counting.HELD_BYTES.set_function(lambda held=self.held: held.size)  # type: ignore[misc]
         self.freshness = Freshness(site, lease)
-        self._loader, self._misses, self._transit = Loader(site, lease), Misses(site), Transit(site, lease.holder)
+        self.loader, self._misses, self._transit = Loader(site, lease), Misses(site), Transit(site, lease.holder)
+        self._notices = Batcher(site.tasks, self._post, at_once=1, linger_s=_NOTICE_S * len(site.stores.caches))
         self._reads: dict[tuple[Key, Form[Any]], asyncio.Future[Copy[Any]]] = {}
         self._next_reads: dict[tuple[Key, Form[Any]], asyncio.Future[Copy[Any]]] = {}
         lease.on_deletes = self.held.drop
 
     async def read(self, key: Key, form: Form[T], *, filling: bool = False) -> T:
         """When `filling`, no client waits, and a great many keys are read. So the cache gets only their pointers,
-        the bodies of the keys that they list are not looked for, and nothing that is missing is waited for."""
+        the records are believed about the keys that they list, and nothing that is missing is waited for."""
         copy = self.held.peek(key, form) if filling else self.held.use(key, form)
         if copy and await self._is_confirmed(copy):
             return copy.value
+        if not copy and (absent := self.held.use(key, ABSENT)) and await self._is_confirmed(absent):
+            raise NotFound(NO_SUCH_KEY)
         if filling:
             return (await self._try(key, partial(self._copy, key, form, self.held.drops, True))).value
         return (await asyncio.shield(self.refresh(key, form))).value
+
+    def may_refresh(self, key: Key) -> bool:
+        """For a key that has not been through the guard: it is well formed, and no adopted bucket may have it."""
+        config = self._site.config
+        is_own = key[0] in config.kinds and key[0] not in config.adopt.buckets
+        with suppress(UnicodeEncodeError):
+            return is_own and 1 <= len(key[1].encode()) <= MAX_NAME_BYTES
+        return False
+
+    def has_next_read(self, key: Key, form: Form[Any]) -> bool:
+        return (key, form) in self._next_reads
 
     def refresh(self, key: Key, form: Form[T]) -> asyncio.Future[Copy[T]]:
         """The key's current copy, by a read that has not begun. All who find a busy key edited share one or two."""
@@ -82,31 +110,35 @@ class Reader:
 
     def _is_confirmed(self, copy: Copy[Any]) -> asyncio.Future[bool]:
         confirmed: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
-        self.freshness.confirm(copy, lambda yes: None if confirmed.done() else confirmed.set_result(yes))
+        self.freshness.confirm(copy, lambda _, yes: None if confirmed.done() else confirmed.set_result(yes))
         return confirmed
 
     async def size(self, key: Key) -> int:
         async def whole(pointer: Pointer) -> Head | None:
             head = pointer.row.head
-            if not await self._check_links(pointer, filling=False):
+            if not await self._check_links(pointer, seen=False, wait=True):
                 pointer.ticket = None
-            if not await self._is_whole(pointer) and not await self._wait_for(head, partial(self._is_whole, pointer)):
-                return None
-            return head
+            is_here = partial(self._is_whole, pointer)
+            return head if await is_here() or await self._wait_for(head, is_here) else None
 
         return body.size if (body := (await self._try(key, whole)).body) else 0
 
     async def _try(self, key: Key, complete: Callable[[Pointer], Awaitable[T | None]]) -> T:
         """What `complete` makes of the key's live row. A part may be missing just because a newer write has replaced
-        it, so after None this looks again."""
+        it, so after None this tries any other version."""
         if not self._lease.valid:
             await self._lease.regain()
+        failed = None
         try:
             for attempt in range(_ATTEMPTS):
                 pointer = await self.freshness.look_up(key, use_cache=attempt == 0)
                 # What was live after the read began may be returned, whatever is deleted or forgotten later.
-                if await self._is_live(pointer) and (result := await complete(pointer)) is not None:
-                    return result
+                if await self._is_live(pointer):
+                    if pointer.row.head.version == failed:
+                        break
+                    if (result := await complete(pointer)) is not None:
+                        return result
+                    failed = pointer.row.head.version
         except StoreError as error:
             raise Unavailable("A store at this site does not answer.") from error
         raise Missing("Its content or file is missing at this site.")
@@ -127,44 +159,83 @@ class Reader:
             if verdict == "live" and holder.floor != floor:  # The delete may have been forgotten during the wait.
                 return False
         if verdict == "deleted" or head.deleted:
-            self.held.drop_others(head.key, 0)
-            raise NotFound("There is no such key.")
+            self.held.drop_others(head.key, head.version if head.deleted else 0)
+            if verdict == "live":
+                self.held.keep(Copy(head.key, ABSENT, head.version, None, (), 0, 0), self.held.drops)
+            counting.misses(head.key[0], "not_found").inc()
+            raise NotFound(NO_SUCH_KEY)
         return True
 
     async def _copy(self, key: Key, form: Form[T], drops: int, filling: bool, pointer: Pointer) -> Copy[T] | None:
-        head, era = pointer.row.head, self._holder.era
-        if not await self._check_links(pointer, filling):
-            era, pointer.ticket = -1, None
-        if (copy := self.held.peek(key, form)) and copy.version == head.version:
-            copy.era = era
+        head, checked = pointer.row.head, self.freshness.doubts.now
+        older = self.held.peek(key, form)
+        copy = older if older and older.version == head.version else None
+        if not filling:
+            counting.misses(key[0], "unconfirmed" if copy else "edited" if older else "not_held").inc()
+        hearing = pointer.cached or pointer.ticket  # With no cache, no notice tells of a key that a read has missed.
+        if older and not copy and hearing and older.links == _marks(head) and self.freshness.doubts.clears(older):
+            checked = older.checked  # An edit seldom changes what a row lists.
+        elif head.links:
+            seen = filling or bool(copy and self._stores.caches)
+            if not await self._check_links(pointer, seen=seen, wait=not filling):
+                checked, pointer.ticket = UNCHECKED, None
+        if copy:
+            copy.checked = checked
             if pointer.ticket:
-                self._tasks.spawn(self._is_whole(pointer, ask_store=False))
+                self._tasks.spawn(self._vouch(pointer))
             return copy
         if not (parts := await self._parts(pointer, filling)):
             return None
         self.freshness.fill(pointer, CachedRow(head) if filling else _entry(head, parts))
-        self.held.drop_others(key, head.version)
+        return self.keep(head, parts, form, checked, drops)
+
+    def keep(self, head: Head, parts: Parts, form: Form[T], checked: Moment, drops: int) -> Copy[T]:
+        """`checked` and `drops` are from before the row and its links were read."""
+        kind, name = head.key
         found = Found.of(head, parts.data, parts.body)
-        value = form.make(key[1], found)
-        copy = Copy(key, form, head.version, value, tuple(link for link in head.links if link.version), era, 0)
+        value = form.make(name, found)
+        copy = Copy((sys.intern(kind), name), form, head.version, value, _marks(head), checked, 0)
         if len(parts.data) + found.size <= MOST_HELD_BYTES:
             copy.size = form.size(value)
             self.held.keep(copy, drops)
+        self.held.drop_others(copy.key, head.version)
         return copy
 
     async def _parts(self, pointer: Pointer, filling: bool) -> Parts | None:
         head, data = pointer.row.head, pointer.row.data
         if pointer.body or not head.body:
-            data = await self._loader.data(head) if data is None else data
+            data = await self.loader.data(head) if data is None else data
             if data is not None:
                 return Parts(data, pointer.body)
-        elif parts := await self._loader.load(head, data):
+        elif parts := await self.loader.load(head, data):
             return parts
-        if pointer.cached:  # Its cache entry says that it is whole, and the rows that list it believe that.
-            await self._stores.evict([(head.key, head.version + 1)], failed=set())
+        await self._missed(pointer)
         if filling:
             raise Missing("Its content or file is missing at this site.")
-        return await self._wait_for(head, partial(self._loader.load, head, data))
+        return await self._wait_for(head, partial(self.loader.load, head, data))
+
+    async def _missed(self, pointer: Pointer) -> None:
+        """If it may have been whole here, other processes may hold rows that list it, and have to be told.
+
+        A failover can leave thousands of keys that never were, so their readers must stay quiet.
+        """
+        head, state, doubts = pointer.row.head, self._holder.state, self.freshness.doubts
+        if pointer.cached:
+            await self._stores.evict([(head.key, head.version + 1)], failed=set())
+        elif state and head.body and not doubts.has_heard_of(head.key):
+            written_here = state.writer == self._site.name and head.version > state.opened
+            verified = head.version <= state.sites[self._site.name].marks.get(head.body.store, 0)
+            with suppress(StoreError):
+                if not (written_here or verified) or await self.loader.with_findings([head.key]):
+                    return
+        else:
+            return
+        doubts.note(Notice([key_hash(head.key)]))
+        await self._notices.submit(head.key)
+
+    async def _post(self, keys: list[Key]) -> list[None]:
+        await doubt_keys(self._site, keys)
+        return [None] * len(keys)
 
     async def _wait_for(self, head: Head, look: Callable[[], Awaitable[T | None]]) -> T | None:
         """For this very version, which may be on its way or may be fetched. A busy key's newest is always ahead."""
@@ -172,58 +243,80 @@ class Reader:
             return arrived
         return await look() if await self._misses.fetch(head, self._holder.state) else None
 
-    async def _is_whole(self, pointer: Pointer, *, ask_store: bool = True) -> bool:
-        """Whether the row's body is here. If so, the cache then says so too."""
-        head, row = pointer.row.head, pointer.row
-        if pointer.cached:
-            return True
-        if ask_store and head.body and head.body.size <= _TINY_BYTES:
-            if not (parts := await self._loader.load(head, row.data)):
-                return False
-            row = _entry(head, parts)
-        elif await self._loader.has_body(head, ask_store=ask_store):
-            row = CachedRow(head, None if row.data else row.data)
+    async def _vouch(self, pointer: Pointer) -> None:
+        """Put a held key's pointer back in the cache, where it says that the key is whole."""
+        head = pointer.row.head
+        if not self.freshness.doubts.is_open(head.key) and await self.loader.is_on_record(head):
+            self.freshness.fill(pointer, CachedRow(head))
         else:
+            await self._is_whole(pointer)
+
+    async def _is_whole(self, pointer: Pointer, *, seen: bool = False) -> bool:
+        """Whether the row's body is here. It is read, unless the cache says that somebody has, or it has been `seen`
+        before and the records say that nothing has happened to it."""
+        head, row, doubts = pointer.row.head, pointer.row, self.freshness.doubts
+        began, doubted = doubts.now, doubts.is_open(head.key)
+        if not doubted and (pointer.cached or (seen and await self.loader.is_on_record(head))):
+            return True
+        if head.body and head.body.size <= _TINY_BYTES:
+            whole = bool(parts := await self.loader.load(head, row.data))
+            row = _entry(head, parts) if parts else row
+        else:
+            whole = await is_whole(self._stores, (head.key, head.version), head.body)
+            row = CachedRow(head, None if row.data else row.data)
+        if not whole:
+            await self._missed(pointer)
+            pointer.cached = False
             return False
+        if doubted:
+            doubts.prove(head.key, began)
         self.freshness.fill(pointer, row)
         return True
 
-    async def _check_links(self, pointer: Pointer, filling: bool) -> bool:
-        """Raises if a key that it lists is missing. False if one was excused by a delete that may yet be refused."""
-        head = pointer.row.head
-        if not (links := [link for link in head.links if link.version]):
+    async def _check_links(self, pointer: Pointer, *, seen: bool, wait: bool) -> bool:
+        """Raises if a key that it lists is missing. False if the answer may not last: one was excused by a delete that
+        may yet be refused, or only the cache vouches for it, since its database has gone backwards and may lose it."""
+        if not (links := [link for link in pointer.row.head.links if link.version]):
             return True
-        check = partial(self._check_link, filling)
-        try:
-            await (check(links[0]) if len(links) == 1 else each(links, check, at_once=64))
-        except Missing:
-            if pointer.cached:  # Other processes hold it, and check its files again only if the pointer goes.
-                await self._stores.evict([(head.key, head.version + 1)], failed=set())
-            raise
-        return all(self._holder.judge(link.key, link.version) != "undecided" for link in links)
+        check, lasting = partial(self.check_link, seen=seen, wait=wait), not self._any_rolled_back(links)
+        await (check(links[0]) if len(links) == 1 else each(links, check, at_once=64))
+        return lasting and all(self._holder.judge(link.key, link.version) != "undecided" for link in links)
 
-    async def _check_link(self, filling: bool, link: Link) -> None:
+    def _any_rolled_back(self, links: list[Link]) -> bool:
+        if not (state := self._holder.state) or not (site := state.sites[self._site.name]).rolled_back:
+            return False
+        reached = min(site.marks.get("rows", 0), site.marks.get("tombstones", 0))
+        return any(site.owed(self._stores.shard_index(link.key)) > reached for link in links)
+
+    async def check_link(self, link: Link, *, seen: bool, wait: bool) -> int:
+        """Raises if it is missing. Returns about how many bytes it may have had to read."""
         pointer = await self.freshness.look_up(link.key)
         head, judge = pointer.row.head, self._holder.judge
         if judge(link.key, link.version) != "live":
-            return
+            return 0
         if judge(link.key, head.version) != "live" or any(inner.version for inner in head.links):
             pointer.ticket = None  # An entry would also vouch for the keys that it lists, which nobody has checked.
-        if head.version >= link.version and await self._is_whole(pointer, ask_store=not filling):
-            return
+        size = head.body.size if head.body and not pointer.cached else 0
+        if head.version >= link.version and await self._is_whole(pointer, seen=seen):
+            return size
 
         async def holds() -> bool:
             return judge(link.key, link.version) != "live" or not await broken_links(self._stores, [link])
 
-        if not await holds() and (filling or not await self._wait_for_link(link, head, holds)):
+        if not await holds() and not (wait and await self._wait_for_link(link, head, holds)):
             raise Missing("A file that it lists is missing at this site.")
         if head.version < link.version:  # The cache trails, and would go on hiding the file from this reader.
             await self._stores.evict([(link.key, link.version)], failed=set())
+        return size
 
     async def _wait_for_link(self, link: Link, head: Head, holds: Callable[[], Awaitable[bool]]) -> bool:
         if await self._transit.arrival(link.version, holds):
             return True
         return await self._misses.fetch(head, self._holder.state) and await holds()
+
+
+def _marks(head: Head) -> tuple[int, ...]:
+    return tuple([link.version << HASH_BITS | key_hash(link.key) for link in head.links if link.version])
 
 
 def _entry(head: Head, parts: Parts) -> CachedRow:

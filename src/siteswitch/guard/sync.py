@@ -127,6 +127,7 @@ class SyncGuard:
     put = _blocking(Guard.put)
     delete = _blocking(Guard.delete)
     size = _blocking(Guard.size)
+    keys = _blocking(Guard.keys)
     is_lost = _blocking(Guard.is_lost)
     expect_read = _blocking(Guard.expect_read)
     expect_write = _blocking(Guard.expect_write)

@@ -17,19 +17,30 @@ T = TypeVar("T")
 
 _PAUSES_S = (0.02, 0.04, 0.09, 0.1, 0.1, 0.15, 0.2, 0.3)
 _LAGGING_S = 3.0
-"""After a wait in vain, nothing is waited for: looking again and again would only slow a store that is behind."""
+"""After a wait in vain no read waits, since each would tie up a connection for a second. One trial at a time waits in
+the background instead, so a lag that goes on delays only the first reads."""
 
 
 class Transit:
     def __init__(self, site: Site, holder: Holder) -> None:
         self._site, self._holder = site.name, holder
         self._stores: tuple[Lane, ...] = ("rows", *site.stores.bodies)
-        self._lagging_until = 0.0
+        self._tasks, self._lagging_until = site.tasks, 0.0
+        self._trial: asyncio.Task[object] | None = None
 
     async def arrival(self, version: Version, look: Callable[[], Awaitable[T | None]]) -> T | None:
         """The first thing that `look` finds, for as long as some part of this write may be about to arrive."""
+        if clock.now() >= self._lagging_until:
+            return await self._wait(version, look)
+        if self._is_due(version) and (not self._trial or self._trial.done()):
+            self._trial = self._tasks.spawn(self._wait(version, look, trial=True))
+        return None
+
+    async def _wait(
+        self, version: Version, look: Callable[[], Awaitable[T | None]], *, trial: bool = False
+    ) -> T | None:
         for pause_s in _PAUSES_S:
-            if not self._is_due(version):
+            if not self._is_due(version) or (clock.now() < self._lagging_until and not trial):
                 return None
             await asyncio.sleep(pause_s)
             if found := await look():
@@ -39,6 +50,6 @@ class Transit:
 
     def _is_due(self, version: Version) -> bool:
         state = self._holder.state
-        if not state or state.writer == self._site or clock.now() < self._lagging_until:
+        if not state or state.writer == self._site:
             return False
         return any(version > state.sites[self._site].marks.get(store, 0) for store in self._stores)

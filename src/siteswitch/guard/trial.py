@@ -2,7 +2,8 @@
 
 Its intent is made safe, its body is stored, and its row passes the fence. There it meets a condition that no key can
 satisfy, so it ends like any refused write: it is never seen, and the sweeper removes its body. One that committed would
-leave a key, or a tombstone for good, among the application's own.
+leave a key, or a tombstone for good, among the application's own. So the database is also given a row to store, wait
+for and take back, since one whose disk is full or whose replica is gone can still judge a condition.
 """
 
 import contextlib
@@ -39,6 +40,7 @@ async def write_each_kind(site: Site, cell: int) -> None:
     try:
         await lease.changed.until(lambda: (state := lease.holder.state) and state.writer == site.name, 1.0)
         # Kinds that keep their bodies in the same store take the same path.
-        await together(map(write, {kind.body: name for name, kind in site.config.kinds.items()}.values()))
+        kinds = {kind.body: name for name, kind in site.config.kinds.items()}.values()
+        await together([*map(write, kinds), site.stores.rows[cell].try_write()])
     finally:
         scoped.tasks.cancel()

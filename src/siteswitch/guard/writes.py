@@ -15,7 +15,7 @@ from siteswitch.guard.lease import Lease
 from siteswitch.network.calls import Unreachable
 from siteswitch.payload import Payload
 from siteswitch.protocol.journal import STORES, UNCONFIRMED, Fate, Intent
-from siteswitch.protocol.keys import TRIAL, Condition, Key, Link, Result, Verdict, Write
+from siteswitch.protocol.keys import TRIAL, Condition, Head, Key, Link, Result, Verdict, Write
 from siteswitch.protocol.messages.scribes import Confirm, Distrust
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
@@ -64,6 +64,11 @@ def _row_bytes(write: Write) -> int:
     return len(write.revision.data)
 
 
+async def _heads(rows: Rows, keys: list[Key]) -> list[tuple[Floors, Head | None]]:
+    floors, heads = await rows.heads(list(dict.fromkeys(keys)))
+    return [(floors, heads.get(key)) for key in keys]
+
+
 def _refusal(result: Result) -> Refused:
     kind, message = _REFUSALS[result]
     return kind(message)
@@ -75,9 +80,10 @@ class Writer:
         self.admission = Admission(site, lease)
         self._in_flight = 0
         self._commits = [
-            Batcher(site.tasks, partial(self._commit, rows), at_once=3, size=100, linger_s=0.002, weigh=_row_bytes)
+            Batcher(site.tasks, partial(self._commit, rows), at_once=3, size=100, apart_s=0.004, weigh=_row_bytes)
             for rows in site.stores.rows
         ]
+        self._looks = [Batcher(site.tasks, partial(_heads, rows), at_once=2) for rows in site.stores.rows]
         caches = range(len(site.stores.caches))
         self._evictions = [Batcher(site.tasks, partial(self._evict, index), at_once=64) for index in caches]
         self._cache_breakers = [Breaker(_CACHE_REST_S, _CACHE_REST_S) for _ in caches]
@@ -165,17 +171,26 @@ class Writer:
 
     async def _store_parts(self, write: Write, version: Version, body: Payload | None, links: Sequence[Key]) -> Write:
         revision = replace(write.revision, version=version, conditional=write.condition is not None)
-        if body is not None and await self._is_bound_to_fail(write):
-            # Nothing is stored for it. The database still gives the verdict, but can no longer let it commit.
-            return replace(write, revision=revision, condition=Condition(one_of=()))
-        if body is not None and revision.body:
-            cell = self._stores.cell(revision.key)
-            with cell.limiters[revision.body.store].live(body.size), self.admission.storing(version, body.size):
-                await cell.bodies[revision.body.store].put((revision.key, version), body)
-        if links:
-            live = {key: head.version for key, head in (await self._stores.heads(links)).items() if not head.deleted}
-            revision = replace(revision, links=tuple(Link(key, live.get(key, 0)) for key in links))
+        looks = [self._head(key) for key in links]  # They are answered while the body is being stored.
+        try:
+            if body is not None and await self._is_bound_to_fail(write):
+                # Nothing is stored for it. The database still gives the verdict, but can no longer let it commit.
+                return replace(write, revision=replace(revision, data=b""), condition=Condition(one_of=()))
+            if body is not None and revision.body:
+                cell = self._stores.cell(revision.key)
+                with cell.limiters[revision.body.store].live(body.size), self.admission.storing(version, body.size):
+                    await cell.bodies[revision.body.store].put((revision.key, version), body)
+            if links:
+                heads = [(await look)[1] for look in looks]
+                versions = (head.version if head and not head.deleted else 0 for head in heads)
+                revision = replace(revision, links=tuple(map(Link, links, versions)))
+        finally:
+            for look in looks:
+                look.cancel()
         return replace(write, revision=revision)
+
+    def _head(self, key: Key) -> asyncio.Future[tuple[Floors, Head | None]]:
+        return self._looks[self._stores.shard_index(key)].submit(key)
 
     async def _is_bound_to_fail(self, write: Write) -> bool:
         """A repair's writes are not asked about, since they come by the thousand and seldom fail. Nor is a trial,
@@ -184,7 +199,10 @@ class Writer:
             return False
         cell = self._stores.cell(write.revision.key)
         with cell.limiters["rows"].live():
-            return (await cell.rows.preview(write, self.floors(cell.index))).result == Result.CONDITION_FAILED
+            reached, head = await self._head(write.revision.key)
+        floors = self.floors(cell.index)
+        is_current = reached.rows >= floors.rows and reached.tombstones >= floors.tombstones
+        return is_current and not write.condition.holds(head)
 
     async def _commit(self, rows: Rows, writes: list[Write]) -> list[Verdict]:
         if self._holder.state is None:  # Without the floors, a database that has gone backwards would pass.

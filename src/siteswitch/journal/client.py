@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import random
 from collections.abc import AsyncIterator, Callable, Sequence
+from functools import partial
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -23,6 +25,7 @@ from siteswitch.runtime.tasks import Signal, Tasks
 
 R = TypeVar("R")
 _FRESH_S = 1.5
+_PEEK_S, _RARE_PEEK_S = 0.2, 1.0
 _FAR_PACE_S = 0.5
 
 
@@ -33,9 +36,10 @@ class Collected(Unreachable):
 class Journal:
     def __init__(self, config: Config, place: str, network: Network, tasks: Tasks) -> None:
         self.places = config.keepers()
-        self.keepers = [name for _, names in sorted(self.places.items(), key=lambda p: p[0] != place) for name in names]
-        """The nearest first."""
         self._near = self.places[place]
+        far = [name for names in self.places.values() for name in names if name not in self._near]
+        self.keepers = [*random.sample(self._near, len(self._near)), *far]
+        """The nearest first, in an order of this process's own, so that a site's keepers share its readers."""
         self.network = network
         self.changed = Signal()
         self._tasks = tasks
@@ -72,10 +76,11 @@ class Journal:
 
     # The state.
 
-    def watch(self) -> None:
-        """Keep `tips` and `state` current."""
+    def watch(self, *, closely: bool = True) -> None:
+        """Keep `tips` and `state` current. Processes of which a site has many watch only one keeper closely."""
         for keeper in self.keepers:
-            self._tasks.spawn(repeat(f"watching {keeper}", lambda k=keeper: self._peek(k), 0.2))  # type: ignore[misc]
+            pause_s = _PEEK_S if closely or keeper == self.keepers[0] else _RARE_PEEK_S
+            self._tasks.spawn(repeat(f"watching {keeper}", partial(self._peek, keeper), pause_s))
 
     async def _peek(self, keeper: str) -> None:
         self._note(keeper, await self.network.call(keeper, Peek(), _FRESH_S))

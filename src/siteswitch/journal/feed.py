@@ -1,45 +1,78 @@
-"""The journal as a process's lanes see it. Lanes that are near each other share a reader, which decodes it once.
+"""The journal as a process's followers see it. Those that are near each other share a reader, which decodes it once.
 
-A reader goes as fast as its quickest lane, and keeps its pages for the slowest. A lane that is further back than any
-reader has kept starts one of its own, and leaves it as soon as one that is further on can serve it.
+A reader goes as fast as its quickest follower, and keeps its pages for the slowest. A follower that is further back
+than any reader has kept starts one of its own, and leaves it as soon as one that is further on can serve it.
+
+It also keeps the pages above the site's watermarks. They are what a failover must go through, so it reads none again.
 """
 
 import asyncio
+import weakref
 from collections import deque
 from collections.abc import AsyncGenerator, Callable
-from dataclasses import dataclass, replace
 from itertools import takewhile
 
 from siteswitch.journal.client import Journal
+from siteswitch.network.calls import Unreachable
+from siteswitch.protocol.journal import whole_through
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.versions import Version, epoch_of, sequence_of
+from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import Tasks
 
 PACE_S = 0.05
+_REST_S, _HURRY_S = 0.2, 2.0
 _NEAR = 20_000
 """So many versions are kept behind every lane, for one that starts again from its stored mark."""
 _ABREAST = 2_000
 _GATHER_S = 0.01
 """Lanes start together, each from its own mark, so a new reader waits for them."""
-_KEPT_PAGES = 200
+_KEPT_PAGES, _MOST_PAGES = 200, 4_000
 _MOST_KEPT = 150_000
+_LINGER_S, _MOST_STOPPED = 15.0, 2
+"""The followers stop as a failover begins, just before it wants their pages."""
+_RECALLED_WRITES = 2_000
 _MERGED_WRITES, _MERGED_MS = 2_000, 1_000
 
 
-@dataclass(frozen=True)
 class _Page:
-    end: Version
-    parts: list[Batch]
-    """The batch, split by slice and shard."""
+    """A batch that the ledger has just read, split by slice and shard."""
+
+    def __init__(self, batch: Batch, ledger: Ledger, shards: int, parts: int) -> None:
+        self.whole, self.end, self._shards = batch, ledger.read, shards
+        self._through = ledger.through_by_shard(shards)  # One shard's open intents hold back no other's watermarks.
+        self._parts = {0: Batch(transactions=batch.transactions)}
+        for intent in batch.committed:
+            self._own(key_hash(intent.key) % parts).committed.append(intent)
+        for intent in batch.refused:
+            self._own(key_hash(intent.key) % parts).refused.append(intent)
+        for loss in batch.losses:
+            self._own(key_hash(loss.intent.key) % parts).losses.append(loss)
+
+    def _own(self, part: int) -> Batch:
+        return self._parts.get(part) or self._parts.setdefault(part, Batch())
+
+    def add_to(self, batch: Batch, part: int | None, mark: Version) -> None:
+        """One part's records, or with None all of them."""
+        if own := self.whole if part is None else self._parts.get(part):
+            batch.committed += [intent for intent in own.committed if intent.version > mark]
+            batch.refused += [intent for intent in own.refused if intent.version > mark]
+            batch.losses += own.losses
+            batch.transactions += [one for one in own.transactions if one.intent.version > mark]
+        batch.through = self.whole.through if part is None else self._through[part % self._shards]
+        batch.note(self.whole.state)
+        batch.elapsed_ms, batch.read = batch.elapsed_ms or self.whole.elapsed_ms, self.end
 
 
 class _Reader:
-    def __init__(self, journal: Journal, start: Version, split: Callable[[Batch, Ledger], list[Batch]]) -> None:
-        self._start = self._kept_after = self.read = start
-        self._journal, self._split = journal, split
-        self._begun = False
+    def __init__(
+        self, journal: Journal, start: Version, split: Callable[[Batch, Ledger], _Page], verified: Callable[[], Version]
+    ) -> None:
+        self._start = self.kept_after = self.read = start
+        self._journal, self._split, self._verified = journal, split, verified
+        self.ledger: Ledger | None = None
         self._pages = self._read_pages()
         self._reading: asyncio.Task[None] | None = None
         self.tasks = Tasks()
@@ -51,18 +84,18 @@ class _Reader:
     def can_serve(self, mark: Version, read: Version) -> bool:
         """It must know every intent that is open above the mark, and still have every page after `read`."""
         within_reach = read <= self.read or _is_near(self.read, read)
-        return not self.failed and self._start <= mark and self._kept_after <= read and within_reach
+        return not self.failed and self._start <= mark and self.kept_after <= read and within_reach
 
     def start_earlier(self, mark: Version) -> bool:
-        if possible := not self._begun and _is_near(mark, self._start):
-            self._start = self._kept_after = self.read = mark
+        if possible := not self.ledger and _is_near(mark, self._start):
+            self._start = self.kept_after = self.read = mark
         return possible
 
     async def _read_pages(self) -> AsyncGenerator[_Page]:
         await asyncio.sleep(_GATHER_S)
-        self._begun, ledger = True, Ledger(self._start)
+        self.ledger = ledger = Ledger(self._start)
         async for batch in self._journal.follow(ledger, pace_s=PACE_S):
-            yield _Page(ledger.read, self._split(batch, ledger))
+            yield self._split(batch, ledger)
 
     async def read_on(self) -> None:
         if self._reading is None or (self._reading.done() and not self.failed):
@@ -73,27 +106,71 @@ class _Reader:
         try:
             page = await anext(self._pages)
         except BaseException:
-            self.failed = True
+            self.failed = bool(self.lanes)  # Otherwise it was stopped, and its pages are still good.
             raise
         if page.end > self.read:
             self.read = page.end
             self.pages.append(page)
         needed = min(self.lanes.values(), default=self.read)
-        while self.pages:
-            behind = sequence_of(self.read) - sequence_of(self.pages[0].end)
-            spare = self.pages[0].end <= needed and (behind > _NEAR or len(self.pages) > _KEPT_PAGES)
-            if not spare and behind <= _MOST_KEPT:
-                break
-            self._kept_after = self.pages.popleft().end
+        unwanted = min(needed, self._verified())
+        while self.pages and self._can_drop_oldest(needed, unwanted):
+            self.kept_after = self.pages.popleft().end
+
+    def _can_drop_oldest(self, needed: Version, unwanted: Version) -> bool:
+        pages, oldest = self.pages, self.pages[0].end
+        if sequence_of(self.read) - sequence_of(oldest) > _MOST_KEPT or (oldest <= needed and len(pages) > _MOST_PAGES):
+            return True
+        many = len(pages) > _KEPT_PAGES and pages[_KEPT_PAGES // 2].end <= unwanted
+        return oldest <= unwanted and (many or sequence_of(unwanted) - sequence_of(oldest) > _NEAR)
 
 
 class Feed:
-    def __init__(self, journal: Journal, shards: int, slices: int) -> None:
-        self._journal, self._shards, self._parts = journal, shards, shards * slices
+    def __init__(self, journal: Journal, site: str, shards: int, slices: int) -> None:
+        self._journal, self._site, self._shards, self._parts = journal, site, shards, shards * slices
         self._readers: list[_Reader] = []
+        self._stopped: list[_Reader] = []
+        self._hurried_until = 0.0
 
-    async def follow(self, mark: Version, part: int) -> AsyncGenerator[Batch]:
-        """Like `Journal.follow`, for one part's keys. A record may come twice. The caller must close it."""
+    def hurry(self) -> None:
+        """Somebody is waiting for the watermarks."""
+        self._hurried_until = clock.now() + _HURRY_S
+        self._journal.changed.notify()
+
+    async def rest(self) -> None:
+        """For a follower that has caught up. A step costs the stores nearly the same whatever it holds, so steps are
+        few while all is well. They all end at the same beat, and so wake their process and its stores once."""
+        await self._journal.changed.until(self._is_hurried, _REST_S - clock.now() % _REST_S)
+
+    def _is_hurried(self) -> bool:
+        return self._journal.state.is_recovering or clock.now() < self._hurried_until
+
+    async def recall(self, since: Version, cell: int, through: Version) -> tuple[list[Batch], Ledger]:
+        """What is in memory of one cell's records after `since`, and a ledger that goes on from there.
+
+        If it has any, it has read on to the safe version `through`, which shows that none of them has been voided.
+        The last batches, and the ledger's open intents, may have other cells' keys too.
+        """
+        able = [reader for reader in self._readers + self._stopped if reader.can_serve(since, since)]
+        reader = max(able, key=lambda reader: reader.read, default=None)
+        pages = [page for page in reader.pages if page.end > since] if reader else []
+        if not (reader and reader.ledger and pages) or (pages[0].whole.since < since and pages[0].whole.losses):
+            return [], Ledger(since)
+        verified = self._verified()
+        if any(since < one.intent.version <= verified for page in pages for one in page.whole.transactions):
+            return [], Ledger(since)  # The keepers may have erased their values, which must then be of no more use.
+        ledger, past = reader.ledger.fork(since), [Batch(since=since)]
+        for page in pages:
+            if len(past[-1].committed) >= _RECALLED_WRITES:
+                past.append(Batch(since=past[-1].read))
+            for part in range(cell, self._parts, self._shards):
+                page.add_to(past[-1], part, since)
+        try:
+            return past + [batch async for batch in self._journal.replay(ledger, through)], ledger
+        except Unreachable:
+            return [], Ledger(since)
+
+    async def follow(self, mark: Version, part: int | None) -> AsyncGenerator[Batch]:
+        """Like `Journal.follow`, for one part's keys or all. A record may come twice. The caller must close it."""
         read, lane, reader = mark, object(), None
         try:
             while True:
@@ -111,11 +188,11 @@ class Feed:
                             raise
                     if not best.can_serve(mark, read):
                         continue
-                batch = Batch(since=read, through=mark)
+                batch = Batch(since=read, through=mark, read=read)
                 for page in reversed(list(takewhile(lambda page: page.end > read, reversed(best.pages)))):  # noqa: B023
-                    if batch.elapsed_ms and _is_full(batch, page.parts[part]):
+                    if batch.elapsed_ms and _is_full(batch, page.whole):
                         break
-                    _extend(batch, page.parts[part], mark)
+                    page.add_to(batch, part, mark)
                     read = page.end
                 best.lanes[lane], mark = read, max(mark, batch.through)
                 yield batch
@@ -132,7 +209,7 @@ class Feed:
         for reader in self._readers:
             if reader.start_earlier(mark):
                 return reader
-        self._readers.append(_Reader(self._journal, mark, self._split))
+        self._readers.append(_Reader(self._journal, mark, self._split, self._verified))
         return self._readers[-1]
 
     def _leave(self, reader: _Reader | None, lane: object) -> None:
@@ -141,22 +218,22 @@ class Feed:
             if not reader.lanes:
                 self._readers.remove(reader)
                 reader.tasks.cancel()
+                if not self._readers or reader.kept_after < min(other.kept_after for other in self._readers):
+                    self._stopped.append(reader)
+                    del self._stopped[:-_MOST_STOPPED]
+                    asyncio.get_running_loop().call_later(_LINGER_S, self._forget, weakref.ref(reader))
 
-    def _split(self, batch: Batch, ledger: Ledger) -> list[Batch]:
-        """The ledger has just read the batch. One shard's open intents do not hold back another's watermarks."""
-        through = ledger.through_by_shard(self._shards)
-        parts = [
-            replace(batch, committed=[], refused=[], losses=[], transactions=[], through=through[part % self._shards])
-            for part in range(self._parts)
-        ]
-        parts[0].transactions = batch.transactions
-        for intent in batch.committed:
-            parts[key_hash(intent.key) % self._parts].committed.append(intent)
-        for intent in batch.refused:
-            parts[key_hash(intent.key) % self._parts].refused.append(intent)
-        for loss in batch.losses:
-            parts[key_hash(loss.intent.key) % self._parts].losses.append(loss)
-        return parts
+    def _forget(self, reader: Callable[[], _Reader | None]) -> None:
+        self._stopped = [other for other in self._stopped if other is not reader()]
+
+    def _split(self, batch: Batch, ledger: Ledger) -> _Page:
+        return _Page(batch, ledger, self._shards, self._parts)
+
+    def _verified(self) -> Version:
+        try:
+            return whole_through(self._journal.state.sites[self._site].marks)
+        except Unreachable:
+            return 0
 
 
 def _is_near(earlier: Version, later: Version) -> bool:
@@ -168,13 +245,3 @@ def _is_full(batch: Batch, later: Batch) -> bool:
         len(batch.committed) + sum(one.intent.parts for one in batch.transactions) >= _MERGED_WRITES
         or later.elapsed_ms - batch.elapsed_ms > _MERGED_MS
     )
-
-
-def _extend(batch: Batch, later: Batch, mark: Version) -> None:
-    batch.committed += [intent for intent in later.committed if intent.version > mark]
-    batch.refused += [intent for intent in later.refused if intent.version > mark]
-    batch.losses += later.losses
-    batch.transactions += [one for one in later.transactions if one.intent.version > mark]
-    batch.through = later.through
-    batch.note(later.state)
-    batch.elapsed_ms = batch.elapsed_ms or later.elapsed_ms

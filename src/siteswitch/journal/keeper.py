@@ -22,6 +22,7 @@ from siteswitch.protocol.messages.keepers import (
     Append,
     Appended,
     AwaitCleared,
+    Ended,
     Gossip,
     Grant,
     Page,
@@ -31,7 +32,7 @@ from siteswitch.protocol.messages.keepers import (
     Renew,
     Tip,
 )
-from siteswitch.protocol.versions import Version, epoch_of
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version, epoch_of
 from siteswitch.runtime import clock, metrics
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import Signal, Tasks
@@ -45,7 +46,7 @@ _UNHEARD_TICKS = 100_000
 
 class Keeper:
     def __init__(self, config: Config, name: str, network: Network, disk: Log) -> None:
-        self._name, self._network = name, network
+        self._config, self._name, self._network = config, name, network
         self._tasks = Tasks()
         place = config.find(name)[0]
         self._journal = Journal(config, place, network, self._tasks)
@@ -90,6 +91,10 @@ class Keeper:
                 return await self._append(call)
             case Renew():
                 return await self._renew(call)
+            case Ended(holder, site):
+                grantors = [*self._journal.keepers, *self._config.places[site].relays]
+                await self._journal.ask(Renew(holder, site, self._facts.safe, NEWER_THAN_ANY), LEASE_S, nodes=grantors)
+                return None
             case AwaitCleared(version, wait_s):
                 self._clear()
                 cleared = await self._changed.until(lambda: self._cleared >= version, wait_s)

@@ -22,11 +22,13 @@ from siteswitch.network.frames import (
     PONG,
     REPLY,
     TICK_S,
+    WILL,
     Framed,
     encode,
     tls_context,
 )
 from siteswitch.network.rotation import Renewed
+from siteswitch.network.wills import Executor
 from siteswitch.protocol.messages.catalog import CALLS
 from siteswitch.runtime.faults import Fault
 
@@ -41,10 +43,15 @@ class _Answerer(Framed):
     """A handler runs to its end even if its caller has gone."""
 
     def __init__(
-        self, handler: Handler, peers: set["_Answerer"], tasks: set[asyncio.Task[None]], serving: Callable[[], bool]
+        self,
+        handler: Handler,
+        peers: set["_Answerer"],
+        tasks: set[asyncio.Task[None]],
+        serving: Callable[[], bool],
+        wills: Executor,
     ) -> None:
         super().__init__()
-        self._serving = serving
+        self._serving, self._wills = serving, wills
         self._handler, self._peers, self._tasks = handler, peers, tasks
         self._next_pong_at = 0.0
         self._last_begun = 0
@@ -82,6 +89,9 @@ class _Answerer(Framed):
             self.queue(PONG)
         elif not self._serving():
             self.queue(FAILURE, number, b"it is stopping")
+        elif kind == WILL:
+            if self.transport and self._wills.accept(self.transport, body):
+                self.close("it carries a will")
         elif len(self._tasks) >= MAX_OPEN_CALLS:
             self.queue(FAILURE, number, b"it is overloaded")
         else:
@@ -111,9 +121,9 @@ async def serve(config: Config, node: Node, handler: Handler) -> AsyncIterator[C
     """
     peers: set[_Answerer] = set()
     tasks: set[asyncio.Task[None]] = set()
-    serving = True
+    serving, wills = True, Executor(lambda call: handler(_decode_call(call)))
     server = await asyncio.get_running_loop().create_server(
-        lambda: _Answerer(handler, peers, tasks, lambda: serving),
+        lambda: _Answerer(handler, peers, tasks, lambda: serving, wills),
         *split_address(node.address),
         ssl=Renewed(config.tls, lambda: tls_context(config.tls, ssl.Purpose.CLIENT_AUTH)).for_server(),
         ssl_handshake_timeout=10,
@@ -141,6 +151,7 @@ async def serve(config: Config, node: Node, handler: Handler) -> AsyncIterator[C
         server.close()
         for peer in list(peers):
             peer.close("this process is stopping")
+        wills.tasks.cancel()
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)

@@ -14,6 +14,7 @@ from typing import Any, TypeVar, cast
 from msgspec import MsgspecError, msgpack
 
 from siteswitch.config import Config, split_address
+from siteswitch.network import wills
 from siteswitch.network.calls import NotDelivered, NotRunning, Restarting, Unreachable, failure_from
 from siteswitch.network.frames import (
     CALL,
@@ -29,6 +30,7 @@ from siteswitch.network.frames import (
 )
 from siteswitch.network.rotation import Renewed
 from siteswitch.protocol.messages import Call, reply_type
+from siteswitch.runtime.faults import in_plain_words
 
 RECONNECT_S = 0.05
 RESTART_S = 15.0
@@ -73,7 +75,7 @@ class _Caller(Framed):
             self.undelivered = NotRunning if isinstance(error, ConnectionError) else NotDelivered
             if self.loop.time() < self.expected_until:
                 self.undelivered = Restarting
-            self.close(f"no connection to {address} ({error!r})")
+            self.close(f"no connection to {address} ({in_plain_words(error)})")
 
     async def call(self, message: Call[R], timeout_s: float) -> R:
         body = encode(message)
@@ -162,6 +164,9 @@ class TlsNetwork:
                 peer.channels[name].dead_ticks = CHANNEL_DEAD_TICKS
             peer = peer.channels[name]
         return await peer.call(message, timeout_s)
+
+    async def leave_will(self, node: str, message: Call[None]) -> None:
+        await wills.leave(self._config.find(node)[2].address, self._context(""), message)
 
     def _context(self, channel: str) -> ssl.SSLContext:
         if channel not in self._contexts:

@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any, Protocol
 
 from siteswitch.protocol.messages import Call, Reply
-from siteswitch.runtime.faults import Busy, Fault, StoreError
+from siteswitch.runtime.faults import FAULTS, Busy, Fault, StoreError, in_plain_words
 
 
 class Unreachable(Fault):
@@ -42,7 +42,7 @@ _FAILURES = {"busy": (Busy, StoreBusy), "store": (StoreError, StoreFailed), "fai
 def describe_failure(error: Exception) -> str:
     """For the wire."""
     kind = next(kind for kind, (raised, _) in _FAILURES.items() if isinstance(error, raised))
-    return f"{kind}: {error if isinstance(error, Fault) else repr(error)}"[:1000]
+    return f"{kind}: {in_plain_words(error) if isinstance(error, FAULTS) else repr(error)}"[:1000]
 
 
 def failure_from(node: str, description: str) -> Unreachable:
@@ -52,6 +52,9 @@ def failure_from(node: str, description: str) -> Unreachable:
 
 class Network(Protocol):
     async def call(self, node: str, message: Call[Reply], timeout_s: float) -> Reply: ...
+
+    async def leave_will(self, node: str, message: Call[None]) -> None:
+        """The node may handle the call once this process has ended, and never sooner. Returns if the will lapses."""
 
 
 Handler = Callable[[Call[Any]], Awaitable[Any]]

@@ -22,7 +22,7 @@ TICK_S = 0.5
 """Silence is counted in ticks, so a process that was itself paused does not blame its peers."""
 
 _HEADER = struct.Struct(">IBQ")
-CALL, REPLY, FAILURE, PING, PONG, LEAVING = range(6)
+CALL, REPLY, FAILURE, PING, PONG, LEAVING, WILL = range(7)
 encode = msgpack.Encoder().encode
 
 log = logging.getLogger(__name__)

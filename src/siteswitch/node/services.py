@@ -6,7 +6,9 @@ from typing import Any
 from siteswitch.auditor.auditor import Auditor
 from siteswitch.controller.controller import Controller
 from siteswitch.protocol.messages import Call
+from siteswitch.protocol.messages.moves import Reach
 from siteswitch.protocol.messages.recovery import Work
+from siteswitch.recovery.drain import Drains
 from siteswitch.recovery.worker import CellWorker
 from siteswitch.relay.relay import Relay
 from siteswitch.scribe.scribe import Scribe
@@ -14,13 +16,15 @@ from siteswitch.site import Site
 
 
 class RecoveringAuditor(Auditor):
-    """It also promotes, reports on and repairs the cells that its site's scribes and controllers name."""
+    """It also drains, promotes, reports on and repairs the cells that its site's scribes and controllers name."""
 
     def __init__(self, site: Site, name: str) -> None:
         super().__init__(site, name)
-        self._worker = CellWorker(site)
+        self._worker, self._drains = CellWorker(site, self.make_way), Drains(site)
 
     async def handle(self, call: Call[Any]) -> Any:
+        if isinstance(call, Reach):
+            return await self._drains.handle(call)
         return await (self._worker.handle(call) if isinstance(call, Work) else super().handle(call))
 
 

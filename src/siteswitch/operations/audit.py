@@ -14,7 +14,7 @@ from siteswitch.protocol.messages.scrubbing import Scrub, WalkName
 from siteswitch.protocol.versions import ORIGIN
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
-from siteswitch.site.layouts import table_divergences
+from siteswitch.site.layouts import has_adopted, table_divergences
 
 _CATCH_UP_S = 10
 _EXCHANGE_S = 15
@@ -54,7 +54,7 @@ async def audit(run: Run, order: cases.Audit) -> Ended:
     finally:
         with contextlib.suppress(*FAULTS):
             await run.count([operation.id], by="finding")
-    unlike = await table_divergences(site) if both else []
+    unlike = await table_divergences(site) if both and await has_adopted(site) else []
     operation.complete, operation.stores_verified = both and not walks.unread and not unlike, True
     if order.dry_run:
         operation.counts = dict(walks.found)

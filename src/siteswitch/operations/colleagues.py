@@ -4,18 +4,28 @@ import asyncio
 from functools import partial
 
 from siteswitch.network.calls import NotDelivered, Unreachable
+from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.messages import Call, Reply
 from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.controllers import Changes, Sync
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import repeat
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
-from siteswitch.stores.casebooks import is_partial
+from siteswitch.stores.casebooks import held_back, passed_over, skipping
 
 CHANGES = 10_000
 _SILENT_S = 2.0
+
+
+class Partly(StoreError):
+    """The other site's findings are known here, but for these cells'."""
+
+    def __init__(self, message: str, cells: set[int]) -> None:
+        super().__init__(message)
+        self.cells = cells
 
 
 class Colleagues:
@@ -78,16 +88,37 @@ class Colleagues:
             # Our own copy has lost what we pulled if the database has gone backwards since.
             if (distrusted := self._site.journal.state.sites[self._site.name].rolled_back) != self._distrusted:
                 self._cursor, self._distrusted = "", distrusted
+            unstored: set[int] = set()
             while True:
-                cursor, operations, findings = await self.call_peer(Changes(self._cursor), 10.0)
+                asked = skipping(self._cursor, unstored, len(self._site.stores.cells))
+                cursor, operations, findings = await self.call_peer(Changes(asked), 10.0)
                 for operation in operations:
                     await self._casebook.save(operation)
-                await self._casebook.record(findings)
-                self._cursor = cursor
+                unstored |= await self._record(findings)
+                self._cursor = held_back(cursor, self._cursor, unstored)
                 if len(operations) + len(findings) < CHANGES // 2:
-                    if is_partial(cursor):
-                        raise StoreError(f"one of {self._site.peer_name}'s databases does not answer")
-                    return
+                    break
+        if cells := unstored | passed_over(cursor):
+            raise Partly(
+                f"one of {self._site.name if unstored else self._site.peer_name}'s databases does not answer", cells
+            )
+
+    async def _record(self, findings: list[Finding]) -> set[int]:
+        """Returns the cells that failed to."""
+        stores, by_cell, failed = self._site.stores, dict[int, list[Finding]](), set[int]()
+        for finding in findings:
+            by_cell.setdefault(stores.shard_index(finding.key), []).append(finding)
+
+        async def record(cell: int) -> None:
+            try:
+                await self._casebook.record(by_cell[cell])
+            except StoreError:
+                if len(stores.cells) == 1:
+                    raise
+                failed.add(cell)
+
+        await together(map(record, by_cell))
+        return failed
 
     async def exchange(self) -> None:
         await self.pull()

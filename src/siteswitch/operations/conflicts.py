@@ -1,24 +1,29 @@
 """Stranded writes whose key has changed since: showing them, and settling them as the operator chooses."""
 
 import contextlib
+from collections import Counter
+from collections.abc import AsyncIterator, Container, Iterable
 from typing import Literal, NamedTuple
 
 from msgspec import UNSET
 
 from siteswitch.guard.errors import GuardError, OutcomeUnknown
-from siteswitch.operations.run import Ended, Run
+from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.payload import Payload
 from siteswitch.protocol import cases
-from siteswitch.protocol.findings import Ending, end, was_kept
+from siteswitch.protocol.findings import Ending, end, search, was_kept
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.repair.means import Means, repair_writer, request_for
 from siteswitch.recovery.repair.rows import keep_row
 from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import load_body
+
+_PAGE, _AT_ONCE = 1000, 32
 
 
 class Side(NamedTuple):
@@ -92,12 +97,64 @@ async def resolve(run: Run, order: cases.Resolve) -> Ended:
     else:
         _require_expected(order, (await site.stores.heads([key])).get(key))
     if not order.dry_run:
-        note = f"the operator kept the {order.keep} write"
-        endings = [(f, Ending("restored" if f.version == kept else "discarded", note)) for f in conflicts]
-        await site.stores.casebook.record([end(*pair) for pair in endings])
+        await _record(site, conflicts, order.keep, {kept})
         with contextlib.suppress(*FAULTS):
             await run.colleagues.exchange()
     return Ended("done", f"The {order.keep} write {'would be' if order.dry_run else 'is'} kept.")
+
+
+async def _record(site: Site, conflicts: Iterable[cases.Finding], keep: str, kept: Container[Version | None]) -> None:
+    note = f"the operator kept the {keep} write"
+    endings = [(f, Ending("restored" if f.version in kept else "discarded", note)) for f in conflicts]
+    await site.stores.casebook.record([end(*pair) for pair in endings])
+
+
+async def resolve_all(run: Run, order: cases.ResolveAll) -> Ended:
+    """A row may need its parent first, so it goes over those that were refused again, for as long as that helps."""
+    run.step("resolve")
+    settled, refusals = 0, Counter[str]()
+    while True:
+        before, refusals = settled, Counter()
+        async for page in _matching(run.site, order):
+            settled += await _settle(run.site, order, page, refusals)
+            run.advance(settled)
+        if order.dry_run or not refusals or settled == before:
+            break
+    left = refusals.total()
+    state = "restored" if order.keep == "stranded" else "discarded"
+    run.operation.counts = dict(+Counter({state: settled, "conflict": left}))
+    if settled and not order.dry_run:
+        with contextlib.suppress(*FAULTS):
+            await run.colleagues.exchange()
+    done = f"The {order.keep} write {'would be' if order.dry_run else 'is'} kept in {counted(settled, 'conflict')}."
+    if not left:
+        return Ended("done", done if settled else "No conflict matches.")
+    why = f"{done} That leaves {left:,}, most often for this reason: {refusals.most_common(1)[0][0]}"
+    return Ended("needs_attention", why, "`conflicts list` has them.")
+
+
+async def _matching(site: Site, order: cases.ResolveAll) -> AsyncIterator[list[cases.Finding]]:
+    after = None
+    while page := await site.stores.casebook.findings(None, ["conflict"], after=after, limit=_PAGE):
+        yield search((line for line in page if order.kind in (None, line.key[0])), order.search)
+        after = page[-1].key, page[-1].operation
+
+
+async def _settle(site: Site, order: cases.ResolveAll, page: list[cases.Finding], refusals: Counter[str]) -> int:
+    """Returns how many it settled, and counts the others by their reason."""
+
+    async def keep(line: cases.Finding) -> Version | None:
+        try:
+            return await _keep_stranded(site, cases.Resolve(line.key, "stranded", dry_run=order.dry_run))
+        except Ended as refusal:
+            refusals[refusal.happened] += 1
+            return None
+
+    kept = set(await each(page, keep, _AT_ONCE)) if order.keep == "stranded" else set()
+    settled = [line for line in page if order.keep == "current" or line.version in kept]
+    if not order.dry_run:
+        await _record(site, settled, order.keep, kept)
+    return len(settled)
 
 
 def _require_expected(order: cases.Resolve, head: Head | None) -> None:

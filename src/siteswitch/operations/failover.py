@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 
 from siteswitch.operations import trial
@@ -16,7 +16,7 @@ from siteswitch.operations.unchecked import Reports
 from siteswitch.protocol import cases, quorum
 from siteswitch.protocol.election import Mandate, Refusal, Undecided
 from siteswitch.protocol.journal import State
-from siteswitch.protocol.messages.keepers import Peek
+from siteswitch.protocol.messages.keepers import Peek, Tip
 from siteswitch.protocol.messages.moves import Progress, Seize
 from siteswitch.protocol.messages.scribes import Reported
 from siteswitch.protocol.tips import remembering
@@ -73,21 +73,26 @@ async def _fail_over(
                 return Ended("done", f"{site.name} would go on from its data. Later writes and deletes would be lost.")
             operation.resume["after"] = ""
         else:
-            await _check_failover(run, order)
+            await _check_failover(run, order, trusting=not (order.dry_run or order.confirm_down))
             if order.dry_run:
                 return await _rehearse(run, order, observer)
             operation.resume["after"] = site.journal.state.operation
         await run.save()
     seize = partial(Seize, operation.id, order.confirm_down, order.expect_epoch)
     progress = await follow(run, partial(seize, accept_backup=bool(order.accept_backup)), OPEN_S)
+    if progress and progress.outcome == "refused" and not (run.resumed or order.accept_backup or _has_moved(run)):
+        await _check_failover(run, order)  # It knows better what to advise.
     return await _failure(run, progress) or await trial.after_failover(run, observer.survey, report())
+
+
+def _has_moved(run: Run) -> bool:
+    return any(tip.state and tip.state.operation == run.operation.id for tip in run.site.journal.tips.values())
 
 
 async def _failure(run: Run, progress: Progress | None) -> Ended | None:
     """How it ended, unless this site now writes."""
     site, operation = run.site, run.operation
-    moved = any(tip.state and tip.state.operation == operation.id for tip in site.journal.tips.values())
-    if progress and progress.outcome == "refused" and not moved:
+    if progress and progress.outcome == "refused" and not _has_moved(run):
         return Ended("refused", f"The failover was refused: {progress.reason}.", "See `status`.")
     silent = not (progress and progress.outcome)
     if progress and progress.outcome == "done":
@@ -130,11 +135,9 @@ async def _report(run: Run, reporting: Reporting, written: asyncio.Task[str | No
         await persist(lambda: site.journal.amend(Reported(site.name, operation.id)), 60)
     lines = sum((await run.count([operation.id], by="finding")).values())
     next_step = f"Comparing the stores with the rows may add more. {_after_the_report(site)}"
-    earlier_open = [
-        f for f in await site.stores.casebook.findings(None, ["open"], limit=1000) if f.operation != operation.id
-    ]
-    for id_ in dict.fromkeys(finding.operation for finding in earlier_open):
-        next_step += f" Findings of {id_} are still open too: see `report --operation {id_}`."
+    for id_ in sorted(await site.stores.casebook.unsettled() - {operation.id}):
+        if any(state == "open" for _, state in await site.stores.casebook.counts(id_)):
+            next_step += f" Findings of {id_} are still open too: see `report --operation {id_}`."
     if not operation.complete:
         return Ended("needs_attention", f"The report is incomplete: {operation.resume.get('doubt')}.", next_step)
     return Ended("done", f"Writes have moved. The report is complete, and lists {counted(lines, 'key')}.", next_step)
@@ -216,11 +219,18 @@ async def _goes_on_from_backup(run: Run) -> bool:
     return True
 
 
-async def _check_failover(run: Run, order: cases.Failover) -> None:
+async def _check_failover(run: Run, order: cases.Failover, *, trusting: bool = False) -> None:
+    """If `trusting`, what the keepers said a moment ago will do, which saves a round trip. The scribe asks again."""
     site, journal = run.site, run.site.journal
     if site.name in order.confirm_down:
         raise Ended("refused", f"{site.name} cannot both be down and take over.")
-    tips = await journal.ask(Peek(), 1.5, lambda tips: quorum.is_quorum(journal.places, tuple(journal.places), tips))
+
+    def enough(tips: Mapping[str, Tip]) -> bool:
+        return quorum.is_quorum(journal.places, tuple(journal.places), tips)
+
+    tips = {keeper: tip for keeper, tip in journal.tips.items() if keeper not in journal.places[site.peer_name]}
+    if not (trusting and enough(remembering(tips))):
+        tips = await journal.ask(Peek(), 1.5, enough)
     answering = quorum.holding(journal.places, remembering(tips))
     silent = [place for place in journal.places if place not in (*answering, *order.confirm_down)]
     if len(answering) < 2 and site.name not in answering:
@@ -271,7 +281,7 @@ async def _predict_loss(run: Run, observer: Observer) -> str:
         return f"{run.site.name} already writes."
     if status.at_risk_keys is None:
         return "How many keys a failover would lose is not known yet."
-    lost = status.sites[run.site.name].stores["rows"].behind_keys or 0
+    lost = min(status.sites[run.site.name].stores["rows"].behind_keys or 0, status.at_risk_keys)
     run.operation.counts = {"lost": lost, "dangling": max(0, status.at_risk_keys - lost)}
     cost = f"A failover now would leave up to {counted(status.at_risk_keys, 'key')} lost or unavailable."
     writing = status.writer and status.sites[status.writer].takes_writes

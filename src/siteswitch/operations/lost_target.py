@@ -4,6 +4,7 @@ from siteswitch.operations.moves import await_scribe
 from siteswitch.operations.run import Ended
 from siteswitch.protocol.cases import Operation
 from siteswitch.protocol.messages.moves import Inquire
+from siteswitch.protocol.moves import Checked
 from siteswitch.site import Site
 
 _ASK_S = 1.5
@@ -14,8 +15,8 @@ async def has_aborted(site: Site, switch: Operation) -> bool:
 
     No controller of the other site answers. Its scribe may be going on without them, and is then left to.
     """
-    places, journal = site.config.places, site.journal
-    if journal.state.writer != site.name or journal.state.operation != switch.resume.get("after"):
+    places, journal, checked = site.config.places, site.journal, Checked.of(switch)
+    if journal.state.writer != site.name or journal.state.operation != checked.after:
         return False
     theirs = await journal.ask(Inquire(switch.id), _ASK_S, nodes=list(places[site.peer_name].scribes))
     if any(progress and progress.outcome in (None, "done") for progress in theirs.values()):
@@ -23,14 +24,12 @@ async def has_aborted(site: Site, switch: Operation) -> bool:
     # A scribe that has been told this hands nothing over. One that restarts opens a new epoch, which does as well.
     words = await journal.ask(Inquire(switch.id, cancel=True), _ASK_S, nodes=list(places[site.name].scribes))
     state = await await_scribe(site, _ASK_S)
-    if not state or state.writer != site.name or state.operation != switch.resume["after"]:
+    if not state or state.writer != site.name or checked.is_overtaken(state):
         return False
-    if not (
-        state.epoch > int(switch.resume.get("epoch", state.epoch)) or ((w := words.get(state.scribe)) and w.outcome)
-    ):
+    if not (checked.is_sealed(state) or ((w := words.get(state.scribe)) and w.outcome)):
         return False
     pauses = [word.pause_s for word in words.values() if word and word.pause_s is not None]
-    switch.write_pause_seconds = max(pauses, default=0 if str(state.epoch) == switch.resume.get("epoch") else None)
+    switch.write_pause_seconds = max(pauses, default=0 if state.epoch == checked.epoch else None)
     return True
 
 

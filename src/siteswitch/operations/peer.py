@@ -2,43 +2,46 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 from siteswitch.network.calls import Unreachable
+from siteswitch.operations.colleagues import Partly
 from siteswitch.operations.run import Run, counted
 from siteswitch.protocol.cases import CHECK, REPAIR, SAVE
 from siteswitch.protocol.journal import LANES, Lane, whole_through
 from siteswitch.protocol.messages.auditors import Troubles
 from siteswitch.protocol.versions import Version, sequence_of
-from siteswitch.replication import watch
+from siteswitch.replication.watermarks import peer_marks
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
-from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
-from siteswitch.stores.base import StoreError
-from siteswitch.stores.sharded import Stores
 
 UNREACHABLE_S = 15.0
 _DURABLE: tuple[Lane, ...] = ("tombstones", "rows", "content", "blobs")
-_NO_HEADWAY_S = 10.0
+_STRAGGLERS_S = 3.0
 _PATIENT_S = 180.0
 
 
-async def usable_peer(run: Run, standings: tuple[str, ...] = ("member",)) -> Stores | None:
-    """The other site's stores, if it has rejoined and answers. Its findings are then known here too."""
-    site = run.site
-    if (await run.state()).sites[site.peer_name].standing in standings and run.colleagues.reachable(site.peer_name):
-        with contextlib.suppress(*FAULTS):
-            await persist(run.colleagues.exchange, UNREACHABLE_S)  # Its controller may only be restarting.
-            # It must have set aside every write that is known lost, or one would be taken for never committed.
-            await await_peer(run, site.journal.tip.last, lanes=("tombstones",))
-            await together(watch.admitted(site, cell) for cell in site.peer.cells)
-            return site.peer
-    return None
+async def usable_cells(run: Run, standings: tuple[str, ...] = ("member",)) -> set[int]:
+    """Those for which a repair can ask the other site: it has rejoined, and its findings there are now known here."""
+    site, began, usable = run.site, clock.now(), set[int]()
+    if site.journal.state.sites[site.peer_name].standing in standings and run.colleagues.reachable(site.peer_name):
+        # Its controller may only be restarting.
+        while clock.now() - began < (_STRAGGLERS_S if usable else UNREACHABLE_S):
+            try:
+                await run.colleagues.pull()
+            except Partly as partly:
+                usable = set(range(len(site.stores.cells))) - partly.cells
+            except FAULTS:
+                pass
+            else:
+                return set(range(len(site.stores.cells)))
+            await asyncio.sleep(0.05)
+    return usable
 
 
-async def await_peer(run: Run, version: Version, lanes: tuple[Lane, ...] = _DURABLE, *, patient: bool = False) -> None:
+async def await_peer(run: Run, version: Version, cells: Collection[int] | None = None) -> None:
     """`await_marks` as an operation's step: it shows its progress, and gives up on a site that has gone silent."""
     site, first, heard_at = run.site, None, clock.now()
 
@@ -57,8 +60,7 @@ async def await_peer(run: Run, version: Version, lanes: tuple[Lane, ...] = _DURA
         first = min(first or reached, reached)
         show(reached - first, sequence_of(version) - first)
 
-    patience_s = _PATIENT_S if patient else _NO_HEADWAY_S
-    await await_marks(site, version, patience_s, lanes, through_copy=patient, meanwhile=meanwhile)
+    await await_marks(site, version, _PATIENT_S, cells=cells, through_copy=True, meanwhile=meanwhile)
     if first is not None:
         show(sequence_of(version) - first, sequence_of(version) - first)
 
@@ -69,13 +71,16 @@ async def await_marks(
     patience_s: float,
     lanes: tuple[Lane, ...] = _DURABLE,
     *,
+    cells: Collection[int] | None = None,
     through_copy: bool = False,
     meanwhile: Callable[[dict[Lane, Version]], None] = lambda behind: None,
 ) -> None:
     """Until the other site has verified every write up to that version. Raises `Unreachable` once it has made no
     headway for so long. A full copy counts as headway only with `through_copy`."""
     journal, seen, moved_at = site.journal, None, clock.now()
-    while behind := await _behind(site, version, lanes):
+    for cell in site.stores.cells if cells is None else ():  # Being asked makes its auditors hurry.
+        site.tasks.spawn(peer_marks(site, cell.index, lanes, version))
+    while behind := await _behind(site, version, lanes, cells):
         if behind != seen or (through_copy and _copying(site)):
             seen, moved_at = behind, clock.now()
         if clock.now() - moved_at > patience_s:
@@ -86,7 +91,7 @@ async def await_marks(
             raise Unreachable("the writer has changed")
         if journal.tip.last >= version and journal.state.sites[site.peer_name].standing in ("fenced", "abandoned"):
             raise Unreachable(f"{site.peer_name} has been fenced again")
-        await asyncio.sleep(0.1)
+        await asyncio.sleep(0.05)
 
 
 def _not_catching_up(site: Site, lanes: Iterable[Lane]) -> str:
@@ -101,20 +106,26 @@ async def why_stuck(site: Site, name: str) -> str:
     # The later lanes may only be waiting for the earlier.
     troubles = sorted((trouble for part in told.values() for trouble in part), key=lambda t: LANES.index(t.lane))
     first, *others = [trouble.why for trouble in troubles] or [""]
-    return first + (f" (and {counted(len(others), 'more lane')})" if others else "")
+    return first + (f" ({counted(len(others), 'other task')} stuck too)" if others else "")
 
 
-async def _behind(site: Site, version: Version, lanes: tuple[Lane, ...]) -> dict[Lane, Version]:
-    published = site.journal.state.sites[site.peer_name].marks
-    marks = {lane: published.get(lane, 0) for lane in lanes}
-    if min(marks.values()) >= version:
-        # A store that came back empty may not have been noticed yet.
-        for name in (name for name in site.peer.bodies if name in lanes):
-            try:
-                marks[name] = min(await together(watch.stored_mark(cell, name) for cell in site.peer.cells))
-            except StoreError:
-                marks[name] = 0
-    return {lane: mark for lane, mark in marks.items() if mark < version}
+async def _behind(
+    site: Site, version: Version, lanes: tuple[Lane, ...], cells: Collection[int] | None
+) -> dict[Lane, Version]:
+    """For the whole site, the journal must have been told too."""
+
+    async def of_cell(cell: int) -> dict[Lane, Version]:
+        with contextlib.suppress(*FAULTS):
+            return await peer_marks(site, cell, lanes, version)
+        return {}
+
+    def lowest(all_marks: list[dict[Lane, Version]]) -> dict[Lane, Version]:
+        marks = {lane: min((one.get(lane, 0) for one in all_marks), default=version) for lane in lanes}
+        return {lane: mark for lane, mark in marks.items() if mark < version}
+
+    if cells is None and (behind := lowest([site.journal.state.sites[site.peer_name].marks])):
+        return behind
+    return lowest(await together(map(of_cell, range(len(site.stores.cells)) if cells is None else cells)))
 
 
 def _copying(site: Site) -> bool:

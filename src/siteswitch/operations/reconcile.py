@@ -2,56 +2,102 @@
 
 import contextlib
 
-from siteswitch.operations.peer import await_peer, usable_peer
-from siteswitch.operations.repair import Repairs, count_in_state
+from siteswitch.operations.peer import await_peer, usable_cells
+from siteswitch.operations.repair import Repairs
 from siteswitch.operations.report import await_report
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.verify import verify_now
 from siteswitch.protocol import cases
 from siteswitch.protocol.journal import State
+from siteswitch.replication.watermarks import has_set_aside
 from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.tasks import together
 
 
-async def reconcile(run: Run, order: cases.Reconcile, repairs: Repairs | None = None) -> Ended:
-    """`repairs` are those that the caller has made already."""
-    site, repairs = run.site, repairs or Repairs(run)
+async def reconcile(
+    run: Run, order: cases.Reconcile, repairs: Repairs | None = None, standings: tuple[str, ...] = ("member",)
+) -> Ended:
+    """`repairs` are those that the caller has made already. The other site is asked if it has one of the standings."""
+    site = run.site
     if not run.operation.steps:
         run.step(cases.CHECK)
-    state = await as_writer(run)
+    if repairs is None:
+        repairs = Repairs(run, (await as_writer(run, whole_report=bool(order.give_up_on)))[1])
+    state = site.journal.state
     if order.give_up_on == site.name:
         next_step = f"If {site.peer_name}'s data is gone, name that site."
-        return Ended("refused", f"{site.name} is the writer, so it cannot be given up on.", next_step)
+        raise Ended("refused", f"{site.name} is the writer, so it cannot be given up on.", next_step)
     if order.give_up_on and not order.dry_run:
         run.step("verify the stores")
         await verify_now(site)
-    peer = await usable_peer(run)
-    if order.give_up_on and not peer and not order.dry_run:
-        await run.set_peer_standing("abandoned", state)
+    repairs.peer_cells = await usable_cells(run, standings)
+    if order.give_up_on:
+        await _abandon_unless_whole(run, repairs, state)
     if order.dry_run:
-        left = await count_in_state(site, "open")
-        run.operation.counts = {"open": left}
-        source = "both sites" if peer else f"{site.name} alone"
-        ending = " What cannot be restored would be given up for good." if order.give_up_on else ""
-        if order.give_up_on and not peer:
-            ending += f" Nothing more would be kept for {site.peer_name}, which would have to rejoin."
-        if not peer:
-            ending += f" Lost writes, and files that never arrived, are only at {site.peer_name}."
-        return Ended("done", f"It would try to repair {counted(left, 'open finding')} from {source}.{ending}")
-    await repairs.repair_all(with_peer=peer is not None, give_up=bool(order.give_up_on))
-    behind = ""
-    if peer:
-        run.step(f"wait for {site.peer_name} to hold the repairs")
+        return await _rehearse(run, order, repairs)
+    await repairs.repair_all(give_up=bool(order.give_up_on))
+    behind = await _hand_over(run, repairs) if repairs.peer_cells and repairs.operations else ""
+    return await _sum_up(run, order, repairs, state.operation, behind)
+
+
+async def _abandon_unless_whole(run: Run, repairs: Repairs, state: State) -> None:
+    """What its other cells can still give is taken first."""
+    site, cells, last = run.site, sorted(repairs.peer_cells), run.site.journal.tip.last
+    ready = await together(has_set_aside(site, cell, last) for cell in cells)
+    repairs.peer_cells = {cell for cell, has in zip(cells, ready, strict=True) if has}
+    if len(repairs.peer_cells) < len(site.stores.cells):
+        if not run.operation.order.dry_run:
+            await repairs.repair_all(only_with_peer=True)
+            await run.set_peer_standing("abandoned", state)
+        repairs.peer_cells = set()
+
+
+async def _rehearse(run: Run, order: cases.Reconcile, repairs: Repairs) -> Ended:
+    site, peer, left = run.site, bool(repairs.peer_cells), (await repairs.count())["open"]
+    run.operation.counts = {"open": left}
+    source = "both sites" if peer else f"{site.name} alone"
+    ending = " What cannot be restored would be given up for good." if order.give_up_on else ""
+    if order.give_up_on and not peer:
+        ending += f" Nothing more would be kept for {site.peer_name}, which would have to rejoin."
+    if not peer:
+        ending += f" Lost writes, and files that never arrived, are only at {site.peer_name}."
+    happened = f"It would try to repair {counted(left, 'open finding')} from {source}.{ending}"
+    return Ended("done", f"{happened} {_passed_over(repairs)}".strip())
+
+
+async def _hand_over(run: Run, repairs: Repairs) -> str:
+    """Waits until the other site holds the repairs, or says why it does not."""
+    site = run.site
+    run.step(f"wait for {site.peer_name} to hold the repairs")
+
+    async def exchange() -> None:
         with contextlib.suppress(*FAULTS):
             await run.colleagues.exchange()
-        try:
-            await await_peer(run, repairs.written_through, patient=True)
-        except FAULTS as error:
-            behind = f" {site.peer_name} does not hold the repairs yet, and cannot serve those keys: {error}."
-    counts = await run.count(sorted({*repairs.operations, state.operation} - {""}), by="state")
+
+    cells = repairs.peer_cells - repairs.passed_over.keys()
+    try:
+        await together([exchange(), await_peer(run, repairs.written_through, cells)])
+    except FAULTS as error:
+        return f" {site.peer_name} does not hold the repairs yet, and cannot serve those keys: {error}."
+    return ""
+
+
+async def _sum_up(run: Run, order: cases.Reconcile, repairs: Repairs, moved_by: str, behind: str) -> Ended:
+    site, peer = run.site, len(repairs.peer_cells) == len(run.site.stores.cells)
+    counts = await repairs.count(sorted({*repairs.operations, moved_by} - {""}))
     # Another run may have begun on other operations' findings, so what still needs someone is counted for them all.
-    left, waiting = await count_in_state(site, "open"), await count_in_state(site, "conflict")
-    run.operation.counts = {name: n for name, n in (counts | {"open": left, "conflict": waiting}).items() if n}
-    conflicts = f" `conflicts list` has {counted(waiting, 'conflict')}." if waiting else ""
+    every = await repairs.count()
+    left, waiting = every["open"], every["conflict"]
+    run.operation.counts = {name: n for name, n in {**counts, "open": left, "conflict": waiting}.items() if n}
+    conflicts = f" {_to_choose(waiting)}" if waiting else ""
+    if repairs.passed_over:
+        others = f"The other shards have {counted(left, 'finding')} left open."
+        happened = (
+            f"{_passed_over(repairs)} {others}"
+            if repairs.passed_over.keys() != set(range(len(site.stores.cells)))
+            else _passed_over(repairs)
+        )
+        return Ended("needs_attention", happened + behind, "Mend what `check` names, then run the same command again.")
     if left:
         hint = f"Run `rejoin --site {site.peer_name}` when it is back, or" if not peer else "If their data is gone, run"
         next_step = f"{hint} `reconcile --give-up-on {site.peer_name}`."
@@ -60,19 +106,51 @@ async def reconcile(run: Run, order: cases.Reconcile, repairs: Repairs | None = 
             next_step = f"Change the table, if only until the repair is done, and run `reconcile`: {obstacle}."
         if order.give_up_on and site.journal.state.alone:
             next_step = "A site that writes alone can remove no key. Run it again once a second place is back."
-        return Ended("needs_attention", f"It leaves {counted(left, 'finding')} open.{conflicts}{behind}", next_step)
+        failure = repairs.failure and f" The last failure was: {repairs.failure}."
+        return Ended(
+            "needs_attention", f"It leaves {counted(left, 'finding')} open.{failure}{conflicts}{behind}", next_step
+        )
     if behind:
-        return Ended("needs_attention", f"No finding is open.{conflicts}{behind}", "Run `check`, then watch `status`.")
-    return Ended("done", f"No finding is open.{conflicts}")
+        return Ended("needs_attention", f"{what_remains(waiting)}{behind}", "Run `check`, then watch `status`.")
+    return Ended("done", what_remains(waiting))
 
 
-async def as_writer(run: Run) -> State:
-    journal = run.site.journal
-    if (await run.state()).writer == run.site.name:
-        await await_report(run.site, 300)
-    if journal.state.writer == run.site.name and (pending := journal.state.failover):
-        why = f"The report of failover {pending.operation} is not finished."
-        raise Ended("refused", why, "Mend what `check` names, then run the same command again.")
-    if journal.state.writer != run.site.name:
+def _passed_over(repairs: Repairs) -> str:
+    if not repairs.passed_over:
+        return ""
+    (cell, why), *others = sorted(repairs.passed_over.items())
+    more = f" Nor can {counted(len(others), 'other shard')}." if others else ""
+    return f"Shard {cell + 1} cannot be repaired now: {why}.{more}"
+
+
+def what_remains(conflicts: int) -> str:
+    """Once the repair has nothing more to do."""
+    return f"The repair is finished, but for conflicts. {_to_choose(conflicts)}" if conflicts else "No finding is open."
+
+
+def _to_choose(conflicts: int) -> str:
+    return f"`conflicts list` has {counted(conflicts, 'conflict')}, where you must choose which write to keep."
+
+
+def losses_are_final(state: State, peer: str) -> bool:
+    """Otherwise only the other site's return settles which writes are lost, and what lies beneath them."""
+    return not state.voids and not state.sites[peer].overcollected
+
+
+async def as_writer(run: Run, *, whole_report: bool = False) -> tuple[State, set[int]]:
+    """Also returns the cells whose part of a failover's report is still missing."""
+    site, journal, unreported = run.site, run.site.journal, set[int]()
+    if (await run.state()).writer == site.name:
+        await await_report(site, 300)
+    if journal.state.writer == site.name and (pending := journal.state.failover):
+        failover = await site.stores.casebook.operation(pending.operation)
+        unreported = {*pending.waiting, *(failover.unchecked if failover else ())}
+        answered = (
+            pending.promoted and failover and failover.outcome and losses_are_final(journal.state, site.peer_name)
+        )
+        if whole_report or not answered or len(unreported) in (0, len(site.stores.cells)):
+            why = f"The report of failover {pending.operation} is not finished."
+            raise Ended("refused", why, "Mend what `check` names, then run the same command again.")
+    if journal.state.writer != site.name:
         raise Ended("refused", "A switch or a failover came first.", "Run the same command again.")
-    return journal.state
+    return journal.state, unreported

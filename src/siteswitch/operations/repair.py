@@ -1,6 +1,7 @@
-"""Has each cell's auditor go over its open findings, and adds up what they say."""
+"""Has each cell's auditor go over its open findings, and adds up what they say. No cell waits for another's stores."""
 
-import contextlib
+from collections import Counter
+from collections.abc import Collection, Iterable
 from functools import partial
 
 from siteswitch.operations.run import Ended, Run
@@ -8,7 +9,7 @@ from siteswitch.protocol.cases import REPAIR
 from siteswitch.protocol.messages.recovery import Repair, Share, Tally
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.worker import Workers
-from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 
@@ -24,37 +25,87 @@ async def count_in_state(site: Site, wanted: str) -> int:
 class Repairs:
     """Those of one operation."""
 
-    def __init__(self, run: Run) -> None:
-        self._run, self._workers = run, Workers(run.site)
+    def __init__(self, run: Run, unreported: Collection[int]) -> None:
+        self._run, self._site, self._workers = run, run.site, Workers(run.site, takes_a_share=True)
         self.operations: set[str] = set()
         """Those whose findings it has worked on."""
         self.written_through: Version = 0
-        """No write that it has made is above this."""
+        """The other site can serve the repaired keys once it holds every write up to here."""
+        self.passed_over = dict.fromkeys(unreported, "its part of the failover's report is not finished")
+        """This site's cells that cannot be repaired now, and why."""
+        self.peer_cells: set[int] = set()
+        """The cells for which the other site can be asked."""
+        self.failure = ""
+        """The last that left a finding open."""
+        self._done: dict[Share, int] = {}
+        self._total = self._done_before = 0
 
-    async def repair_all(self, *, with_peer: bool, give_up: bool = False) -> None:
+    async def count(self, operations: Iterable[str | None] = (None,)) -> Counter[str]:
+        """Findings by state, in the cells that answer."""
+        cells = [cell.index for cell in self._site.stores.cells]
+        return sum(await together(self._count(cell, id_) for id_ in operations for cell in cells), Counter[str]())
+
+    async def _count(self, cell: int, operation: str | None = None) -> Counter[str]:
+        states = Counter[str]()
+        if cell not in self.passed_over:
+            try:
+                for (_, state), lines in (await self._site.stores.cells[cell].findings.counts(operation)).items():
+                    states[state] += lines
+            except FAULTS as error:
+                self.passed_over[cell] = in_plain_words(error)
+        return states
+
+    async def repair_all(self, *, give_up: bool = False, only_with_peer: bool = False) -> None:
         """Go on until a pass ends no finding, since one key may wait for another that it lists."""
-        run, site, before = self._run, self._run.site, None
-        while (count := await count_in_state(site, "open")) and count != before:
-            run.step(REPAIR, before := count)
-            await self._pass(Repair(with_peer, give_up, site.journal.tip.last))
-        if count:
-            await self._pass(Repair(with_peer, give_up, site.journal.tip.last, unlink=True))
+        while True:
+            asked = set(self.peer_cells)
+            before, left = await self._pass(give_up=give_up, only_with_peer=only_with_peer)
+            if not left or (left == before and (only_with_peer or asked == self.peer_cells)):
+                break
+        if left and not only_with_peer:
+            await self._pass(give_up=give_up, unlink=True)
 
-    async def _pass(self, task: Repair) -> None:
-        run, site, done = self._run, self._run.site, dict[Share, int]()
+    async def _pass(self, *, give_up: bool, only_with_peer: bool = False, unlink: bool = False) -> tuple[int, int]:
+        """Returns how many findings were open before it, and how many are now."""
+        run, site, seen = self._run, self._site, self._site.journal.tip.last
+        self._done, self._total = {}, self._done_before
 
-        def hear(share: Share, tally: Tally) -> None:
-            self.operations |= tally.operations
-            done[share] = tally.done
-            run.advance(sum(done.values()))
+        async def in_cell(cell: int) -> tuple[int, int]:
+            if not (before := (await self._count(cell))["open"]):
+                return 0, 0
+            run.step(REPAIR)
+            self._total += before
+            task = Repair(cell in self.peer_cells, give_up, seen, unlink)
+            await together(self._work(share, task) for share in self._workers.shares(cell))
+            return before, (await self._count(cell))["open"]
 
-        async def work(share: Share) -> None:
-            for _ in range(_ATTEMPTS):
-                with contextlib.suppress(*FAULTS):
-                    await self._workers.do(share, task, partial(hear, share))
-                    return
-
-        await together(work(share) for cell in site.stores.cells for share in self._workers.shares(cell.index))
-        if (await run.state()).writer != site.name:
+        counts = await together(
+            map(in_cell, sorted(self.peer_cells) if only_with_peer else range(len(site.stores.cells)))
+        )
+        before, left = sum(before for before, _ in counts), sum(left for _, left in counts)
+        self._done_before += max(before - left, 0)
+        if before and (await run.state()).writer != site.name:
             raise Ended("needs_attention", "Writes moved during the repair.", "Run `reconcile` again.")
-        self.written_through = site.journal.tip.last
+        return before, left
+
+    async def _work(self, share: Share, task: Repair) -> None:
+        for _ in range(_ATTEMPTS):
+            try:
+                tally = await self._workers.do(share, task, partial(self._hear, share))
+            except FAULTS as error:
+                self.failure = in_plain_words(error)
+                await self._site.journal.refresh_nearest()  # It may have written anything so far.
+                self.written_through = max(self.written_through, self._site.journal.tip.last)
+                if not (await self._count(share.cell))["open"]:
+                    return
+            else:
+                self.written_through = max(self.written_through, tally.written_through)
+                self.failure = tally.note or self.failure
+                if tally.peer_behind and not task.give_up:
+                    self.peer_cells.discard(share.cell)
+                return
+
+    def _hear(self, share: Share, tally: Tally) -> None:
+        self.operations |= tally.operations
+        self._done[share] = tally.done
+        self._run.advance(min(self._done_before + sum(self._done.values()), self._total), self._total)

@@ -20,7 +20,7 @@ from siteswitch.protocol.trust import Trust
 from siteswitch.recovery.worker import Workers
 from siteswitch.replication import watch
 from siteswitch.runtime import clock
-from siteswitch.runtime.faults import FAULTS, Fault
+from siteswitch.runtime.faults import FAULTS, Fault, in_plain_words
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 
@@ -34,7 +34,8 @@ _FINISHING_S = 10.0
 
 class Reporting:
     def __init__(self, site: Site, operation: str, progress: Callable[[int, int], object] = lambda *_: None) -> None:
-        self._site, self._operation, self._progress, self._workers = site, operation, progress, Workers(site)
+        self._site, self._operation, self._progress = site, operation, progress
+        self._workers = Workers(site, takes_a_share=True)
         self._tallies: dict[Share, Tally] = {}
         self._failures: dict[int, str] = {}
         self._reported: dict[int, tuple[float, dict[Store, Trust]]] = {}
@@ -89,7 +90,7 @@ class Reporting:
                 await journal.changed.until(lambda: not journal.state.waiting, math.inf)
             except FAULTS as error:
                 self.unchecked.add(index)
-                self._failures[index] = str(error) or repr(error)
+                self._failures[index] = in_plain_words(error)
             await asyncio.sleep(_AGAIN_S)
 
     async def _share(self, share: Share, state: State) -> Tally:

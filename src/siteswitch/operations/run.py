@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.colleagues import Colleagues
-from siteswitch.protocol.cases import Operation, Outcome, Step
+from siteswitch.protocol.cases import Failover, Operation, Outcome, Step, Switch
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.scribes import Standing
 from siteswitch.protocol.versions import Version
@@ -144,3 +144,15 @@ class Run:
 async def notable(site: Site) -> list[Operation]:
     """The operations that are running or have a report, newest first, however many others have ended since."""
     return await site.stores.casebook.operations(200, routine=False)
+
+
+def site_running(site: Site, operation: Operation) -> str:
+    """Its controller may have been renamed or removed since. Then it falls to the site that would get the order now."""
+    for name in site.config.sites:
+        if operation.controller in site.config.places[name].controllers:
+            return name
+    if isinstance(operation.order, Switch | Failover):
+        return operation.order.to
+    with contextlib.suppress(Unreachable):
+        return site.journal.state.writer
+    return site.peer_name

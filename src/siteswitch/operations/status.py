@@ -11,17 +11,20 @@ from collections import deque
 from collections.abc import Callable
 from functools import cache, partial
 
+from msgspec.structs import replace
+
 from siteswitch.operations.colleagues import Colleagues
 from siteswitch.operations.peer import why_stuck
-from siteswitch.operations.run import notable
+from siteswitch.operations.run import notable, site_running
 from siteswitch.operations.survey import Survey
 from siteswitch.protocol import quorum
 from siteswitch.protocol.cases import Operation, SiteStatus, Status, StoreLag
 from siteswitch.protocol.journal import DURABLE, STORES, Intent, Lane, State, Store, whole_through
-from siteswitch.protocol.ledger import Ledger
+from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.transfers import Copied, Left
 from siteswitch.protocol.readiness import Verdict, sentences
 from siteswitch.protocol.tips import newest
+from siteswitch.protocol.transactions import rows_of
 from siteswitch.protocol.versions import Version, sequence_of
 from siteswitch.replication import watch
 from siteswitch.replication.progress import in_words, what_is_left
@@ -34,6 +37,18 @@ from siteswitch.site import Site
 _WRITES_KEPT = 200_000
 _MOST_UNREAD = 20_000
 _SILENT_S = 2.0
+_FEW_SHARDS = 3
+_CARRIED = b"carried"
+
+
+def _writes_of(batch: Batch) -> list[Intent]:
+    carried = [replace(row, request=_CARRIED) for one in batch.transactions for row in rows_of(one.intent)]
+    return batch.committed + carried
+
+
+def _hash(intent: Intent) -> int:
+    """It is odd for a row whose value is in the journal. The standby may trail by that, but no failover loses it."""
+    return hash(intent.key) & ~1 | (intent.request == _CARRIED)
 
 
 class _Backlog:
@@ -53,7 +68,7 @@ class _Backlog:
     def add(self, intents: list[Intent], elapsed_ms: int) -> None:
         if intents := sorted((i for i in intents if i.version > self.mark), key=lambda i: i.version):
             self._versions.extend(intent.version for intent in intents)
-            self._hashes.extend(hash(intent.key) for intent in intents)
+            self._hashes.extend(map(_hash, intents))
             if len(self._batches) > 100 and elapsed_ms - self._batches[-1][1] < 1000:
                 elapsed_ms = self._batches.pop()[1]
             self._batches.append((intents[-1].version, elapsed_ms))
@@ -74,7 +89,7 @@ class _Backlog:
             self.spilled -= self._spilled.popleft()[1]
 
     def keys(self, latest: list[Intent]) -> set[int]:
-        return {hash(i.key) for i in latest if i.version > self.mark and _concerns(i, self._store)}.union(self._hashes)
+        return {_hash(i) for i in latest if i.version > self.mark and _concerns(i, self._store)}.union(self._hashes)
 
     def lag(self, keys: set[int], now_ms: float) -> StoreLag:
         behind = len(keys) + self.spilled
@@ -83,6 +98,8 @@ class _Backlog:
 
 
 def _concerns(intent: Intent, store: Store) -> bool:
+    if intent.request == _CARRIED:
+        return store == "rows"
     return store in ("rows", "cache") or (intent.body is not None and intent.body.store == store)
 
 
@@ -134,7 +151,14 @@ class Observer:
         return site in self._backlogs and clock.now() - self._backlogs[site][store].moved_at > 1.5
 
     async def _read_marks(self) -> None:
-        self._own_marks = clock.now(), await self._site.stores.marks()
+        """The auditors' word is a few tenths of a second older, but takes no call to each shard."""
+        journal, stores = self._journal, self._site.stores
+        if len(stores.cells) > _FEW_SHARDS and any(tip.state for tip in journal.tips.values()):
+            tip, here = journal.tip, journal.state.sites[self._site.name]
+            if (age_s := tip.silent_s + (tip.elapsed_ms - here.reported_ms) / 1000) < _SILENT_S / 4:
+                self._own_marks = clock.now() - age_s, here.marks
+                return
+        self._own_marks = clock.now(), await stores.marks()
 
     def _marks(self, site: str) -> dict[Lane, Version]:
         if site == self._site.name and clock.now() - self._own_marks[0] < _SILENT_S:
@@ -161,8 +185,9 @@ class Observer:
         async for batch in self._journal.follow(self._ledger, pace_s=0.1):
             if not self._prune():
                 return
+            writes = _writes_of(batch)
             for store in STORES:
-                intents = [intent for intent in batch.committed if _concerns(intent, store)]
+                intents = [intent for intent in writes if _concerns(intent, store)]
                 for backlogs in self._backlogs.values():
                     backlogs[store].add(intents, batch.elapsed_ms)
 
@@ -208,12 +233,12 @@ class Observer:
             and not self._flaws.get(standby)
             and all(self._marks(standby).get(store, 0) >= journal.tip.start for store in DURABLE)
         ):
-            at_risk = set().union(*(keys(standby, store) for store in DURABLE))
+            at_risk = {key for store in DURABLE for key in keys(standby, store) if key % 2 == 0}
             status.at_risk_keys = len(at_risk) + max(self._backlogs[standby][store].spilled for store in DURABLE)
         return status
 
     def _is_running(self, operation: Operation) -> bool:
-        return operation.outcome is None and self._colleagues.reachable(self._site.config.find(operation.controller)[0])
+        return operation.outcome is None and self._colleagues.reachable(site_running(self._site, operation))
 
     async def _latest(self) -> list[Intent] | None:
         """The writes that may have been acknowledged, and that the backlogs lack. None if they cannot be known."""
@@ -227,7 +252,7 @@ class Observer:
                     return None
                 if sequence_of(newest(tips).last) - sequence_of(ledger.read) < _MOST_UNREAD:
                     while ledger.read < newest(tips).last:
-                        committed += (await journal.read_toward(ledger, tips)).committed
+                        committed += _writes_of(await journal.read_toward(ledger, tips))
                     return [*committed, *ledger.open.values()]
         return None
 

@@ -26,7 +26,7 @@ from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.site.introspection import ANSWER_S, describe
-from siteswitch.site.layouts import table_divergences
+from siteswitch.site.layouts import has_adopted, table_divergences
 from siteswitch.site.trials import Part, parts_of
 
 _NODES_S = 1.0
@@ -213,14 +213,12 @@ class Survey:
         return problems, []
 
     async def _tables(self, leaving: str = "") -> list[Problem]:
-        site, tables = self._site, self._site.stores.tables()
         try:
-            # Only an application that has adopted tables pays for a look across the link.
-            adopted = site.config.adopt.tables or (tables and await tables.in_use())
+            adopted = await has_adopted(self._site)
         except (ConfigError, *FAULTS):  # The trial of its rows says why.
             return []
         try:
-            found = await table_divergences(site, leaving=leaving) if adopted else []
+            found = await table_divergences(self._site, leaving=leaving) if adopted else []
         except (ConfigError, *FAULTS) as error:
             found = [f"The two sites' tables could not be compared: {str(error).rstrip('.') or 'no answer'}."]
         return [Problem("adopt.tables", sentence, "", "blocker") for sentence in found]

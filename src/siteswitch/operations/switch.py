@@ -13,71 +13,85 @@ from siteswitch.protocol import cases
 from siteswitch.protocol.journal import DURABLE, State, Store
 from siteswitch.protocol.messages.controllers import Sync
 from siteswitch.protocol.messages.moves import Inherit, Inquire, Progress
+from siteswitch.protocol.moves import Checked
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist
 
 
 async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
+    if not run.resumed and (ended := await _check(run, order, observer)):
+        return ended
+    checked = Checked.of(run.operation)
+    order = cases.Switch(order.to, min(order.max_pause_s, MAX_PAUSE_S), order.drain_timeout_s, checked.epoch)
+    # The scribe drains, has the old site fenced, drains the rest and opens the new epoch: see `scribe/handoff.py`.
+    progress = await follow(run, partial(Inherit, run.operation.id, order), order.drain_timeout_s + order.max_pause_s)
+    ended = await _how_it_ended(run, progress, checked)
+    return await trial.after_switch(run, order, observer.survey, ended)
+
+
+async def _check(run: Run, order: cases.Switch, observer: Observer) -> Ended | None:
+    """None if the switch is to go ahead. That is then on record."""
     site, operation = run.site, run.operation
-    if not run.resumed:
-        run.step(cases.CHECK)
-        state = await _state_or_refuse(run)
-        expect_epoch(state, order.expect_epoch)
-        if state.writer == site.name and await wait_for_moves_away(run, order):
+    run.step(cases.CHECK)
+    state = await _state_or_refuse(run, order)
+    if state.writer == site.name:
+        if await wait_for_moves_away(run, order):
             run.step(cases.CHECK)
-        if state.writer == site.name:
-            state = await _state_or_refuse(run)
-            expect_epoch(state, order.expect_epoch)
-        if state.writer == site.name:
-            operation.write_pause_seconds = 0
-            return Ended("done", f"{site.name} already writes.")
-        warnings = await trial.before_switch(run, state, observer.survey)
-        if order.dry_run:
-            predicted = await _predict_pause(run, order, observer)
-            return Ended(predicted.outcome, predicted.happened + warnings, predicted.next_step)
-        operation.resume |= {"after": state.operation, "epoch": str(state.epoch)}
-        await run.save()
-        site.tasks.spawn(run.colleagues.call_peer(Sync(), 5))  # Should this site be lost, the other ends the switch.
-    epoch = int(operation.resume["epoch"]) if "epoch" in operation.resume else None
-    order = cases.Switch(order.to, min(order.max_pause_s, MAX_PAUSE_S), order.drain_timeout_s, epoch)
-    patience_s = order.drain_timeout_s + order.max_pause_s
-    progress = await follow(run, partial(Inherit, operation.id, order), patience_s)
-    return await trial.after_switch(run, order, observer.survey, await _how_it_ended(run, progress, epoch))
+        state = await _state_or_refuse(run, order)
+    if state.writer == site.name:
+        operation.write_pause_seconds = 0
+        return Ended("done", f"{site.name} already writes.")
+    warnings = await trial.before_switch(run, state, observer.survey)
+    if order.dry_run:
+        predicted = await _predict_pause(run, order, observer)
+        return Ended(predicted.outcome, predicted.happened + warnings, predicted.next_step)
+    Checked(state.operation, state.epoch).note_in(operation)
+    await run.save()
+    site.tasks.spawn(run.colleagues.call_peer(Sync(), 5))  # Should this site be lost, the other ends the switch.
+    return None
 
 
-async def _how_it_ended(run: Run, progress: Progress | None, epoch: int | None) -> Ended:
+async def _how_it_ended(run: Run, progress: Progress | None, checked: Checked) -> Ended:
     site, operation = run.site, run.operation
-    fenced = any(step.name == cases.FENCE for step in operation.steps)
     if progress and progress.outcome == "done":
         operation.write_pause_seconds = progress.pause_s or 0
         await site.journal.survey()
         return _moved(run, f"Writes have moved, and none was lost.{progress.reason and f' {progress.reason}.'}")
+    fenced = any(step.name == cases.FENCE for step in operation.steps)
     # A scribe that was told to end a switch before it began may have carried it out in an earlier life.
     lost = not (progress and progress.outcome and progress.step != cases.CHECK)
     if fenced or lost:
-        # The old site either sees our opening or opens a later epoch itself. Say which.
-        run.step("wait for writes to reopen")
-        fenced_at = clock.now() - sum(
-            step.seconds for step in operation.steps if step.name not in (cases.CHECK, cases.TURN, cases.DRAIN)
-        )
-        deadline = fenced_at + MAX_PAUSE_S - 2
-        words = await _bar(run, deadline)
-        after = await await_scribe(site, deadline - clock.now())
-        word = words.get(after.scribe) if after else None
-        if word and word.pause_s is not None:
-            operation.write_pause_seconds = word.pause_s
-        else:
-            operation.write_pause_seconds = clock.now() - fenced_at if fenced else 0
-        if after and after.writer == site.name:
+        now, barred = await _wait_for_writes(run, fenced=fenced)
+        if now and now.writer == site.name:
             return _moved(run, "Writes have moved.")
-        if lost and after and after.operation != operation.resume.get("after", after.operation):
+        if lost and now and checked.is_overtaken(now):
             return Ended("unknown", "A later move has overtaken the switch, which may have finished.", "See `history`.")
-        if lost and not (word or (after and epoch and after.epoch > epoch)):
+        if lost and not (barred or (now and checked.is_sealed(now))):
             return Ended("unknown", "Contact was lost in the middle of the switch.", "Ask `status`.")
     else:
         operation.write_pause_seconds = 0
     why = progress.reason if progress and progress.outcome else "its scribe was lost"
     return Ended("aborted", f"The switch was aborted: {why}.", "See `status`, then run the same command again.")
+
+
+async def _wait_for_writes(run: Run, *, fenced: bool) -> tuple[State | None, bool]:
+    """The old site either sees our opening or opens a later epoch itself. Notes how long writes paused.
+
+    Returns the state by then, and whether its scribe has said that it will not hand over.
+    """
+    operation = run.operation
+    run.step("wait for writes to reopen")
+    paused = [step for step in operation.steps if step.name not in (cases.CHECK, cases.TURN, cases.DRAIN)]
+    fenced_at = clock.now() - sum(step.seconds for step in paused)
+    deadline = fenced_at + MAX_PAUSE_S - 2
+    words = await _bar(run, deadline)
+    state = await await_scribe(run.site, deadline - clock.now())
+    word = words.get(state.scribe) if state else None
+    if word and word.pause_s is not None:
+        operation.write_pause_seconds = word.pause_s
+    else:
+        operation.write_pause_seconds = clock.now() - fenced_at if fenced else 0
+    return state, word is not None
 
 
 def _moved(run: Run, happened: str) -> Ended:
@@ -123,11 +137,13 @@ async def abort(run: Run) -> Ended:
     return Ended("done", "No switch is draining.")
 
 
-async def _state_or_refuse(run: Run) -> State:
+async def _state_or_refuse(run: Run, order: cases.Switch) -> State:
     try:
-        return await run.state(1.0)
+        state = await run.state(1.0)
     except Unreachable as error:
         raise Ended("refused", f"From {run.site.name}, {error}.", "See `status`.") from error
+    expect_epoch(state, order.expect_epoch)
+    return state
 
 
 async def _predict_pause(run: Run, order: cases.Switch, observer: Observer) -> Ended:
@@ -143,8 +159,8 @@ async def _predict_pause(run: Run, order: cases.Switch, observer: Observer) -> E
         return Ended("refused", str(error), "See `status`.")
     store = max(lags, key=lambda name: lags[name].behind_seconds or 0)
     behind_s = lags[store].behind_seconds or 0
-    # The handoff crosses the link once. Under load, the last writes must also commit, and their files be fetched.
-    round_trips = 2.5 if any(lag.behind_keys for lag in lags.values()) else 0.6
+    # The handoff crosses the link once. Under load, the last writes must also commit, and their files be stored.
+    round_trips = 1.5 if any(lag.behind_keys for lag in lags.values()) else 0.6
     # Under a second is the auditors' own delay, which a switch does not wait for.
     run.operation.write_pause_seconds = pause_s = round_trips * run.site.journal.round_trip_s + (
         behind_s if behind_s > 1 else 0

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable
 
+from siteswitch.auditor.probes import LONGEST_S
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.moves import MAX_PAUSE_S, OPEN_S
 from siteswitch.operations.run import Ended, Run
@@ -46,8 +47,9 @@ async def before_switch(run: Run, state: State, survey: Survey) -> str:
         trying.cancel()
         next_step = f"If {state.writer} is lost, use `failover`."
         raise Ended("refused", f"{state.writer}'s scribe does not answer.", next_step) from error
-    verdict = await trying
-    while not verdict.ready and clock.now() - began < _SETTLING_S:
+    verdict, patience_s = await trying, LONGEST_S  # One slow answer is no reason to refuse.
+    while not verdict.ready and clock.now() - began < patience_s:
+        patience_s = _SETTLING_S
         await asyncio.sleep(2 * _AGAIN_S)
         verdict = await survey.try_site(site.name)
     if not verdict.ready:

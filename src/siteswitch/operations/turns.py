@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 
+from siteswitch.operations.reconcile import what_remains
 from siteswitch.operations.repair import count_in_state
-from siteswitch.operations.run import Ended, Run, counted, notable
+from siteswitch.operations.run import Ended, Run, notable
 from siteswitch.protocol import cases
 from siteswitch.protocol.messages.moves import Inquire
 from siteswitch.runtime import clock
@@ -46,9 +47,8 @@ async def join_earlier_rejoin(run: Run, order: cases.Rejoin) -> Ended | None:
             whole = state.writer == site.name and state.sites[order.site].standing == "member"
             if record and record.outcome == "done" and whole and not await count_in_state(site, "open"):
                 mine.counts = record.counts
-                waiting = await count_in_state(site, "conflict")
-                conflicts = f" `conflicts list` has {counted(waiting, 'conflict')}." if waiting else ""
-                return Ended("done", f"Rejoin {first.id} was running, and has ended. No finding is open.{conflicts}")
+                remains = what_remains(await count_in_state(site, "conflict"))
+                return Ended("done", f"Rejoin {first.id} was running, and has ended. {remains}")
     return None
 
 

@@ -10,8 +10,10 @@ from bisect import bisect_right
 from collections import Counter
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from siteswitch.protocol.cases import Finding, FindingState, Operation
-from siteswitch.protocol.journal import DURABLE
+from siteswitch.protocol.journal import DURABLE, Intent
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.transactions import rows_of
@@ -21,6 +23,12 @@ from siteswitch.stores.base import Casebook
 from siteswitch.stores.casebooks import only
 
 _NOTE = "its shard has not been checked yet"
+
+
+def _line(operation: str, write: Intent) -> Finding:
+    """Only its shard could say whether a put created or changed the key."""
+    line = Finding(operation, write.key, write.version, "maybe_lost", DURABLE, note=_NOTE, written_at=write.at)
+    return replace(line, action="deleted") if write.deleted else line
 
 
 def _place(line: Finding) -> tuple[Key, str]:
@@ -58,18 +66,17 @@ class Reports:
             state = self._site.journal.state  # A write may have arrived and yet be hidden by a stale cache entry.
             since = min(pending.since, state.sites[state.writer].marks.get("cache", 0))
             newest = await self._newest(since, pending.opened, operation.unchecked)
-            lines = [Finding(operation.id, k, v, "maybe_lost", DURABLE, note=_NOTE) for k, v in sorted(newest.items())]
-            self._read = name, lines
+            self._read = name, [_line(operation.id, newest[key]) for key in sorted(newest)]
         checked = set(range(len(stores.cells))) - operation.unchecked
         return only(stores.casebook, checked) if checked else None, self._read[1]
 
-    async def _newest(self, since: Version, opened: Version, cells: set[int]) -> dict[Key, Version]:
+    async def _newest(self, since: Version, opened: Version, cells: set[int]) -> dict[Key, Intent]:
         journal, shard_index = self._site.journal, self._site.stores.shard_index
-        ledger, newest = Ledger(max(since, journal.tip.start)), dict[Key, Version]()
+        ledger, newest = Ledger(max(since, journal.tip.start)), dict[Key, Intent]()
         async for batch in journal.replay(ledger, opened):
             writes = [*batch.committed, *(loss.intent for loss in batch.losses)]
             for write in [*writes, *(ledger.open.values() if ledger.read >= opened else ())]:
                 for one in rows_of(write) if write.names else [write]:
-                    if one.version < opened and shard_index(one.key) in cells:
-                        newest[one.key] = max(one.version, newest.get(one.key, 0))
+                    if newest.get(one.key, one).version <= one.version < opened and shard_index(one.key) in cells:
+                        newest[one.key] = one
         return newest

@@ -12,6 +12,7 @@ from siteswitch.protocol.versions import Version
 
 FindingName = Literal["lost", "maybe_lost", "stale", "dangling", "resurrected", "orphan"]
 FindingState = Literal["open", "restored", "conflict", "removed", "given_up", "discarded"]
+Action = Literal["created", "changed", "deleted"]
 Outcome = Literal["done", "refused", "aborted", "needs_attention", "unknown"]
 
 MAX_WAIT_S = 86_400
@@ -39,6 +40,9 @@ class Finding(Struct, frozen=True, array_like=True, gc=False):
     """For a conflict, the write that waits. It is older than `version` if that one never committed."""
     reopened: int = 0
     """How often this version was found damaged again after a repair."""
+    written_at: int = 0
+    action: Action | None = None
+    """When the write was made, in Unix time, and what it did to the key. Only the journal knows, so audits do not."""
 
     @property
     def rank(self) -> tuple[Version, int]:
@@ -75,10 +79,10 @@ class Failover(Order, frozen=True):
     to: str
     confirm_down: tuple[str, ...] = ()
     expect_epoch: int | None = None
-    accept_missed_deletes: bool | UnsetType = UNSET
-    """Left out unless given, so that a controller that is not upgraded yet can read the order."""
+    accept_missed_deletes: bool = False
     accept_backup: bool | UnsetType = UNSET
-    """The journal is gone. Whatever was written or deleted since the site's backup is given up."""
+    """The journal is gone. Whatever was written or deleted since the site's backup is given up. It is left out unless
+    given, so that a controller of 0.3.0 can read the order."""
 
 
 class Rejoin(Order, frozen=True):
@@ -97,6 +101,14 @@ class Resolve(Order, frozen=True):
     """The key's current version, as the operator saw it. A key that has no row here is at 0."""
 
 
+class ResolveAll(Order, frozen=True, tag="resolve-all"):
+    """Settles every conflict, or those of one kind, or those whose key contains `search`."""
+
+    keep: Literal["current", "stranded"]
+    kind: str | None = None
+    search: str = ""
+
+
 class Audit(Order, frozen=True):
     keys_per_s: float = 20_000
 
@@ -105,10 +117,10 @@ class Abort(Order, frozen=True):
     """Ends a switch that is still draining."""
 
 
-AnyOrder = Switch | Failover | Rejoin | Reconcile | Resolve | Audit | Abort
+AnyOrder = Switch | Failover | Rejoin | Reconcile | Resolve | ResolveAll | Audit | Abort
 
 
-CHECK, DRAIN, FENCE, OPEN = "check", "drain", "fence", "open the new epoch"
+CHECK, DRAIN, FENCE, DRAIN_THE_REST, OPEN = "check", "drain", "fence", "drain the rest", "open the new epoch"
 """The steps that another process acts on."""
 TURN = "wait for an earlier operation"
 SAVE, REPAIR = "save the stranded writes", "repair"

@@ -1,6 +1,6 @@
 """Whether a site may open an epoch, under which number, and in what state. `scribe/election.py` does the asking."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -40,6 +40,25 @@ class Mandate:
 
 def opening_version(epoch: int, previous: Version) -> Version:
     return pack(epoch, sequence_of(previous) + 1)
+
+
+def rival_voids(stored: Iterable[tuple[Version, Version]], state: State) -> list[tuple[Version, Version]]:
+    """Those of a database's void ranges that were made by an epoch that is itself void. Each ends at its opening."""
+    return [(above, opened) for above, opened in stored if any(low < opened < high for low, high in state.voids)]
+
+
+def with_rival_voids(
+    state: State, stored: Iterable[tuple[Version, Version]], peer: str, caches: Iterable[str]
+) -> State:
+    """For a failover to a site that went on by itself, and has not rejoined. Its database will never take the other
+    site's writes in those ranges, so the journal voids them too, and the next rejoin lists and replays them."""
+    if not (state.failover and (rivals := set(rival_voids(stored, state)).difference(state.voids))):
+        return state
+    doubt = f"{state.writer} had gone on by itself, so some writes that it missed are not listed until the next rejoin"
+    failover = replace(state.failover, doubt=state.failover.doubt or doubt)
+    emptied = state.sites[peer].required | dict.fromkeys(caches, state.opened)
+    sites = state.sites | {peer: replace(state.sites[peer], required=emptied, overcollected=True)}
+    return replace(state, voids=(*state.voids, *sorted(rivals)), failover=failover, sites=sites)
 
 
 @dataclass(frozen=True)
@@ -136,7 +155,9 @@ class Ballot:
         """The site's database may remember epochs that its keepers have forgotten."""
         promised = [tip.promised for tip in self.tips.values()]
         if self.doubt:
-            return quorum.blind_epoch([*promised, highest_stored], self.candidate.sites.index(self.candidate.site))
+            index = self.candidate.sites.index(self.candidate.site)
+            was_stopped = not any(tip.attentive for tip in self.tips.values())
+            return quorum.blind_epoch([*promised, highest_stored], index, was_stopped=was_stopped)
         return quorum.next_epoch(promised)
 
     def is_won(self, promises: Promises) -> bool:

@@ -4,6 +4,7 @@ A report has one line for each key. The two sites' copies of a line merge by `Fi
 transition raises the rank. So a copy that is late, or a step that is repeated, never takes a line back.
 """
 
+import unicodedata
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -14,7 +15,10 @@ from siteswitch.protocol.versions import Version, show
 
 TRANSITIONS: dict[tuple[FindingState, FindingState], str] = {
     ("open", "restored"): "a repair put the write or its body back, or found it there",
-    ("open", "removed"): "the write never committed, or its key was deleted afterwards",
+    (
+        "open",
+        "removed",
+    ): "no site has the `maybe_lost` write and none shows a restore, or its key was deleted afterwards",
     ("open", "conflict"): "the key has changed since, so the stranded write waits for an operator",
     ("open", "given_up"): "no site has the data, and an operator said that it is gone",
     ("conflict", "restored"): "an operator kept the stranded write",
@@ -70,3 +74,13 @@ def lines_for(sightings: Iterable[Finding], known: Iterable[Finding]) -> list[Fi
                 recorded.append(replace(seen, operation=operation, reopened=reopened))
                 break
     return recorded
+
+
+def search(lines: Iterable[Finding], text: str) -> list[Finding]:
+    """The lines whose key's name contains the text, whatever its case, and however its accented letters are spelled."""
+    sought = _folded(text)
+    return [line for line in lines if not sought or sought in _folded(line.key[1])]
+
+
+def _folded(text: str) -> str:
+    return unicodedata.normalize("NFKD", unicodedata.normalize("NFKD", text).casefold())

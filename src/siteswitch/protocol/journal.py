@@ -48,6 +48,8 @@ class Intent(Struct, frozen=True, array_like=True, gc=False):
     """How many rows that transaction has."""
     names: bytes = b""
     """If the intent stands for the whole transaction, all its rows' keys. The other fields are its first row's."""
+    at: int = 0
+    """Unix time on its scribe's clock, or 0. It is for reports, and decides nothing."""
 
     @property
     def first_version(self) -> Version:
@@ -169,6 +171,14 @@ class SiteState(Struct, frozen=True):
         return max(self.marks.get("rows", 0), self.rolled_back)
 
 
+Hold = dict[Literal["content", "blobs"], int]
+"""For each store, the size above which a write waits for a switch before it makes its intent. See `holds`."""
+
+
+def is_held(intent: Intent, hold: Hold) -> bool:
+    return intent.body is not None and intent.body.size > hold.get(intent.body.store, intent.body.size)
+
+
 class State(Struct, frozen=True):
     """Everything about the journal that is not a write. It is small, so entries carry it whole."""
 
@@ -191,6 +201,7 @@ class State(Struct, frozen=True):
     sites have undone one, only their databases remember it."""
     deployment: str = ""
     """A random id, which each store records too. See `owners`."""
+    hold: Hold = field(default_factory=dict)
 
     @property
     def epoch(self) -> int:
@@ -210,6 +221,12 @@ class State(Struct, frozen=True):
     def waiting(self) -> tuple[int, ...]:
         """The writer's shards that serve nothing, though the others take writes."""
         return self.failover.waiting if self.failover else ()
+
+    @property
+    def is_recovering(self) -> bool:
+        """Whether a failover, a rejoin or a restarted database is waiting for the watermarks."""
+        sites = self.sites.values()
+        return bool(self.failover) or any(site.standing == "rejoining" or site.incarnations for site in sites)
 
     def is_promoted(self, shard: int) -> bool:
         return self.promoted and shard not in self.waiting

@@ -72,6 +72,14 @@ class Condition(Struct, frozen=True, array_like=True, gc=False):
     below: Version | None = None
     """The key has no revision, tombstones included, at or above this version. Only repairs use it."""
 
+    def holds(self, head: Head | None) -> bool:
+        exists, version = bool(head and not head.deleted), head.version if head else 0
+        return (
+            self.exists in (None, exists)
+            and (self.one_of is None or (exists and version in self.one_of))
+            and (self.below is None or version < self.below)
+        )
+
 
 class Write(Struct, frozen=True, gc=False):
     revision: Revision

@@ -30,6 +30,8 @@ class Batch:
     """When its first entry was made."""
     transactions: list[Carried] = field(default_factory=list)
     """Those of adopted tables that committed, in the order in which to apply them. They are not in `committed`."""
+    read: Version = 0
+    """How far the ledger has now read."""
 
     def note(self, later: State | None) -> None:
         """A database that was restored must still undo a range that the journal has since forgotten."""
@@ -46,9 +48,12 @@ class Ledger:
         self.open: dict[Version, Intent] = {}
         self._pieces: dict[Version, dict[int, bytes]] = {}
 
-    def fork(self) -> "Ledger":
+    def fork(self, mark: Version = 0) -> "Ledger":
+        """With a mark, it forgets the intents up to there."""
         other = copy.copy(self)
-        other.open, other._pieces = dict(self.open), dict(self._pieces)
+        other._mark = max(self._mark, mark)
+        other.open = {version: intent for version, intent in self.open.items() if version > mark}
+        other._pieces = {version: dict(pieces) for version, pieces in self._pieces.items()}
         return other
 
     def through_by_shard(self, shards: int) -> list[Version]:
@@ -83,6 +88,7 @@ class Ledger:
             batch.losses += records.losses
             batch.note(entry.state)
         batch.through = next(iter(self.open)) - 1 if self.open else self.read
+        batch.read = self.read
         return batch
 
     def _end_transaction(self, intent: Intent, fate: Fate, batch: Batch) -> None:

@@ -1,20 +1,60 @@
-"""When a planned switch should fence.
+"""What a planned switch was checked against, and when it should fence.
 
 Every writer pays for the pause, and only the operator for the wait. So it waits for a moment at which little is left,
 and accepts a longer pause only as its drain timeout nears.
 """
 
+import math
+from collections.abc import Mapping
 from dataclasses import dataclass
 
-_QUICK_S = 0.3
-_SHORT_S = 1.0
-"""Accepted at once if waiting has stopped helping."""
+from siteswitch.protocol.cases import Operation
+from siteswitch.protocol.journal import State
+from siteswitch.protocol.messages.transfers import Copied, Left
+
+SHORT_S = 1.0
+"""The longest drain after the fence that is accepted without an apology."""
+HUNG_S = 20.0
+_QUICK_S = 0.08
+"""Accepted at once. What is accepted then doubles in this time, or sooner under a short drain timeout:"""
+_DOUBLING_S = 0.75
 _MARGIN = 1.5
 _LAST_CHANCE = 0.9
 """The share of the drain timeout from which any pause that fits is accepted."""
 _ASSUMED = 10_000, 12.5e6
 """Keys and bytes a second, until more have been seen. A round shows only what was asked of the link, not what it can
 carry. A link that is slower than this shows in the rounds themselves."""
+_LEAST_SPAN_S = 0.3
+_FEW_VERSIONS, _FEW_BYTES = 8_000, 16 << 20
+
+
+@dataclass(frozen=True)
+class Checked:
+    """A switch holds only for the epoch that it was checked in. Both are None if its check never ended."""
+
+    after: str | None
+    """The operation that had last moved the writer."""
+    epoch: int | None
+
+    @classmethod
+    def of(cls, switch: Operation) -> "Checked":
+        return cls(switch.resume.get("after"), int(switch.resume["epoch"]) if "epoch" in switch.resume else None)
+
+    def note_in(self, switch: Operation) -> None:
+        switch.resume |= {"after": self.after or "", "epoch": str(self.epoch)}
+
+    def is_overtaken(self, state: State) -> bool:
+        return self.after not in (None, state.operation)
+
+    def is_sealed(self, state: State) -> bool:
+        return self.epoch is not None and state.epoch > self.epoch
+
+
+def is_backlog_small(versions_behind: int, left: Mapping[Copied, Left], *, patient: bool) -> bool:
+    """Until it is, the followers work it off. The rounds drop their copies of files, which would then cross twice."""
+    files_s = left.get("blobs", Left()).seconds
+    files_near = (files_s is not None and files_s <= SHORT_S) or not patient
+    return files_near and versions_behind < _FEW_VERSIONS and sum(one.bytes for one in left.values()) < _FEW_BYTES
 
 
 @dataclass(frozen=True)
@@ -25,7 +65,7 @@ class Round:
     keys: int
     bytes: int
     keys_left: int
-    """At its end: those committed since, and those that may commit before a fence."""
+    """At its end: those that have committed since."""
     bytes_left: int
 
 
@@ -33,25 +73,29 @@ class Approach:
     def __init__(self, drain_timeout_s: float) -> None:
         self._timeout_s = drain_timeout_s
         self._keys_per_s, self._bytes_per_s = map(float, _ASSUMED)
-        self._before_s = float("inf")
-        self.predicted_s = float("inf")
+        self._before_s = self._short_since_s = math.inf
+        self.predicted_s = math.inf
         """How long the rest would take to drain after a fence."""
+        self.is_late = False
 
     def may_fence(self, last: Round, waited_s: float, budget_s: float, round_trip_s: float) -> bool:
         """`budget_s` is the part of the allowed pause that draining may take."""
-        self._keys_per_s = max(self._keys_per_s, last.keys / max(last.seconds, _QUICK_S))
-        self._bytes_per_s = max(self._bytes_per_s, last.bytes / max(last.seconds, _QUICK_S))
-        # A round begins by asking the keepers where the journal ends. It is what shows a store that lags.
+        self._keys_per_s = max(self._keys_per_s, last.keys / max(last.seconds, _LEAST_SPAN_S))
+        self._bytes_per_s = max(self._bytes_per_s, last.bytes / max(last.seconds, _LEAST_SPAN_S))
+        # A round begins by asking the old site where the journal ends, so the rest of it rehearses the last drain.
         lag_s = last.seconds - round_trip_s
         self.predicted_s = max(lag_s, last.keys_left / self._keys_per_s, last.bytes_left / self._bytes_per_s)
-        shrinking, self._before_s = lag_s < 0.8 * self._before_s and lag_s >= _QUICK_S, lag_s
+        shrinking, self._before_s = lag_s < 0.8 * self._before_s, lag_s
+        late = min(1.0, waited_s / (_LAST_CHANCE * self._timeout_s))
+        self.is_late = late == 1
         if max(_MARGIN * (self.predicted_s + round_trip_s), 2 * round_trip_s) > budget_s:
             return False
-        if self.predicted_s < _QUICK_S:
-            return True
-        late = min(1.0, waited_s / (_LAST_CHANCE * self._timeout_s))
-        return (late == 1 or not shrinking) and self.predicted_s <= _SHORT_S + budget_s * late**2
+        if self.is_long:
+            return (self.is_late or not shrinking) and self.predicted_s <= SHORT_S + budget_s * late**2
+        self._short_since_s = min(self._short_since_s, waited_s)
+        doublings = (waited_s - self._short_since_s) / min(_DOUBLING_S, self._timeout_s / 20)
+        return self.is_late or self.predicted_s <= _QUICK_S * 2 ** min(doublings, 10)
 
     @property
     def is_long(self) -> bool:
-        return self.predicted_s > _SHORT_S
+        return self.predicted_s > SHORT_S

@@ -12,6 +12,8 @@ Places = Mapping[str, tuple[str, ...]]
 """The keepers of each place."""
 
 _BLIND_STRIDE = 1000
+_STRIDES_AFTER_A_STOP = 5
+"""It outranks a running site that has been given the order up to four times."""
 _UNFINISHED_GAP = 100
 
 
@@ -65,7 +67,11 @@ def may_follow_blind(promised: int, epoch: int) -> bool:
     return promised // half > epoch // half and promised - epoch > _UNFINISHED_GAP
 
 
-def blind_epoch(promised: Iterable[int], site_index: int) -> int:
-    """For a failover that cannot know what the other site did alone: far above its epochs, and never one of them."""
-    half = _BLIND_STRIDE // 2
-    return ((max(promised) + half) // _BLIND_STRIDE + 1) * _BLIND_STRIDE + site_index * half + 2
+def blind_epoch(promised: Iterable[int], site_index: int, *, was_stopped: bool = False) -> int:
+    """For a failover that cannot know what the other site did alone: far above its epochs, and never one of them.
+
+    If both sites are told to go on, the one that is told later was stopped when the other was told. So a site that
+    has been stopped counts further than one that has not, and the later order wins when they meet.
+    """
+    half, strides = _BLIND_STRIDE // 2, _STRIDES_AFTER_A_STOP if was_stopped else 1
+    return ((max(promised) + half) // _BLIND_STRIDE + strides) * _BLIND_STRIDE + site_index * half + 2

@@ -4,6 +4,7 @@ Others look, and these functions say what the sightings mean. Whatever could not
 that silence never passes for health.
 """
 
+import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -71,7 +72,18 @@ def failing(by_cell: Mapping[int, Sequence[Problem]], *, own: bool) -> list[Prob
 
 
 def sentences(problems: Iterable[Problem]) -> list[str]:
-    return [f"{problem.where}: {problem.problem}" for problem in problems]
+    """Many that differ only in their numbers, as those of a site's shards may, become one. `check` lists each."""
+    alike: dict[str, list[Problem]] = defaultdict(list)
+    for problem in problems:
+        alike[re.sub(r"[0-9]+", "", f"{problem.where}: {problem.problem}")].append(problem)
+    lines = []
+    for first, *others in alike.values():
+        if len(others) < _NAMED:
+            lines += [f"{problem.where}: {problem.problem}" for problem in (first, *others)]
+        else:
+            named = f"{others[0].where}, {others[1].where} and {len(others) - 2:,} more"
+            lines.append(f"{first.where}: {first.problem} The same goes for {named}.")
+    return lines
 
 
 def summary(problems: Sequence[Problem]) -> str:
@@ -99,7 +111,7 @@ def of_nodes(site: str, roles: Mapping[str, str], silent: Mapping[str, str]) -> 
 def of_keepers(names: Iterable[str], tips: Tips) -> Iterator[Problem]:
     for name in names:
         if (tip := tips.get(name)) and tip.health != "voting":
-            yield Problem(name, f"The keeper is {tip.health}.", "Start its peers, and wait for it to catch up.")
+            yield Problem(name, "The keeper is catching up, and does not vote yet.", "Start its peers, and wait.")
         if tip and tip.full:
             yield Problem(name, "The keeper's disk is full.", "Make room on it.")
 

@@ -42,7 +42,7 @@ def intent_for(rows: Sequence[tuple[str, str, bool]]) -> Intent:
 
 def rows_of(intent: Intent) -> list[Intent]:
     return [
-        Intent((kind, name), intent.version + offset, deleted, part=offset + 1, parts=intent.parts)
+        Intent((kind, name), intent.version + offset, deleted, part=offset + 1, parts=intent.parts, at=intent.at)
         for offset, (kind, name, deleted) in enumerate(_decode_names(zlib.decompress(intent.names)))
     ]
 

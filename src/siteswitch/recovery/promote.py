@@ -5,34 +5,28 @@ scribe can record a loss or an outcome, and no row is undone before that record 
 an attempt that ends part way leaves the next to start again.
 """
 
-from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import Finding, promotion_notes
-from siteswitch.protocol.journal import Fate, Intent, Loss
-from siteswitch.protocol.keys import Key, Result, Revision, Write
+from siteswitch.protocol.journal import Fate, Intent, Lane, Loss
+from siteswitch.protocol.keys import Result, Revision, Write
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.recovery import Promote, Share, Tally
 from siteswitch.protocol.messages.scribes import Decide
+from siteswitch.protocol.promotion import decide_outcomes
 from siteswitch.protocol.versions import Version
 from siteswitch.replication import watch
 from siteswitch.replication.rows import missing_rows
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
 from siteswitch.replication.transactions import apply_transactions
-from siteswitch.runtime.tasks import each, each_streamed
+from siteswitch.runtime.tasks import chained, each, each_streamed, together
 from siteswitch.site import Site
 from siteswitch.stores.base import Floors, StoreError
 from siteswitch.stores.sharded import cache_name
 
-
-def _excludes(delete: Intent, other: Intent) -> bool:
-    """Whether a condition may have kept the two from both committing. A put's intent does not say if it had one."""
-    if other.version == delete.version or (other.request and other.request == delete.request):
-        return False
-    if other.version < delete.version:
-        return other.deleted and delete.covers < other.version
-    return not other.deleted or other.covers < delete.version
+_MOST_UNRECORDED = 4_000
+_LANES: tuple[Lane, ...] = ("tombstones", "rows", "cache")
 
 
 class Promotion:
@@ -41,12 +35,14 @@ class Promotion:
         self._site, self._share, self._task, self._tally = site, share, task, tally
         self._cell, self._failover = site.stores.cells[share.cell], task.state.failover
         self._notes = promotion_notes(self._failover.operation)
-        self._attempt, self._doubt = attempt, ""
+        self._attempt, self._doubt, self._deciding = attempt, "", False
         self._since: Version = 0
         self._arrived: Version = 0
+        self._unrecorded: list[Loss] = []
+        """A few losses wait to share a round trip with the last decisions."""
         self._set_aside: set[Version] = set()
         """Losses that were applied as soon as they were safe, and have yet to come back through the journal."""
-        self._rivals: dict[Key, list[Intent]] = defaultdict(list)
+        self._rivals: list[Intent] = []
         """For keys with an undecided delete, the writes that may have committed instead."""
         self._answered: set[bytes] = set()
         """The requests of lost commits. The old site cannot have committed a resend of one."""
@@ -61,19 +57,18 @@ class Promotion:
         if record.mark("rows") < start:
             self._doubt = f"{site.name} lacks writes that are older than the journal, until it has been copied in full"
         self._since = max(start, min(record.mark("rows"), marks["cache"], state.settled))
-        ledger = Ledger(self._since)
+        past, ledger = await site.feed.recall(self._since, cell.index, self._failover.opened)
 
         async def take(batch: Batch) -> None:
             self._note_rivals(ledger.open.values(), [*batch.committed, *(loss.intent for loss in batch.losses)])
-            await self._take(batch, applied=ledger.read <= marks["tombstones"])
+            await self._take(batch, applied=batch.read <= marks["tombstones"])
 
-        await self._replay(ledger, self._task.through, take)
+        await self._replay(ledger, self._task.through, take, past)
         old = [i for i in ledger.open.values() if i.version < self._failover.opened and self._share.has(i.key)]
         # These last come back through the journal like everyone else's, so they are safe before any row is undone.
         await self._replay(ledger, end := await self._decide(old), self._take)
         reached = min(end, ledger.through_by_shard(self._share.cells)[cell.index])
-        for lane in ("tombstones", "rows", "cache"):
-            await cell.rows.advance(lane, None, self._since, reached, record.life)
+        await together(cell.rows.advance(lane, None, self._since, reached, record.life) for lane in _LANES)
         if (await cell.rows.record()).life != record.life:
             raise StoreError("the database has restarted, and may have lost rows that had been checked")
 
@@ -85,8 +80,10 @@ class Promotion:
             raise Unreachable("another attempt has replaced this promotion")
         return version
 
-    async def _replay(self, ledger: Ledger, through: Version, take: Callable[[Batch], Awaitable[None]]) -> None:
-        await each_streamed(self._own(self._site.journal.replay(ledger, through)), take, at_once=8)
+    async def _replay(
+        self, ledger: Ledger, through: Version, take: Callable[[Batch], Awaitable[None]], past: Iterable[Batch] = ()
+    ) -> None:
+        await each_streamed(self._own(chained(past, self._site.journal.replay(ledger, through))), take, at_once=8)
 
     async def _own(self, batches: AsyncIterator[Batch]) -> AsyncIterator[Batch]:
         """This cell's part of each, once its transactions have been applied in order.
@@ -116,9 +113,13 @@ class Promotion:
             [Finding(self._notes, i.key, i.version, "resurrected", ("rows",), "removed") for i in missing if i.deleted]
         )
         batch.losses = [loss for loss in batch.losses if loss.moot or loss.intent.version not in self._set_aside]
-        if losses:
-            await self._record(losses)
+        if self._deciding or len(self._unrecorded) + len(losses) > _MOST_UNRECORDED:
+            if losses:
+                await self._record(losses)
             batch.losses += losses
+        else:
+            self._unrecorded += losses
+            absent = set()
         await apply_tombstones(stores, Batch(losses=batch.losses) if applied else batch, [self._cell])
         await stores.evict(evictions_of(batch), failed_caches)
         self._set_aside |= absent
@@ -130,41 +131,23 @@ class Promotion:
 
     def _note_rivals(self, undecided: Iterable[Intent], writes: Iterable[Intent]) -> None:
         keys = {intent.key for intent in undecided if intent.deleted}
-        for write in writes:
-            if write.key in keys:
-                self._rivals[write.key].append(write)
+        self._rivals += (write for write in writes if write.key in keys)
 
     async def _decide(self, intents: list[Intent]) -> Version:
         """The old site never said how these ended. Returns a safe entry that holds their outcomes."""
-        fates = {intent.version: Fate.UNKNOWN for intent in intents if intent.names}
-        intents = [intent for intent in intents if not intent.names]
-        here = {revision.version for revision in await self._site.stores.revisions(objects_of(intents))}
-
-        async def decide(intent: Intent) -> None:
-            if intent.version in here:
-                fates[intent.version] = Fate.COMMITTED
-            elif intent.part:
-                fates[intent.version] = Fate.UNKNOWN
-            elif await self._known_refused(intent):
-                fates[intent.version] = Fate.REFUSED
-            else:
-                fates[intent.version] = Fate.COMMITTED if intent.deleted else Fate.UNKNOWN
-
-        await each(intents, decide, at_once=4)
-        possible = [i for i in intents if fates[i.version] != Fate.REFUSED and i.request not in self._answered]
-        self._note_rivals(intents, possible)
-        for intent in intents:
-            # Either it or its rival may have been acknowledged. So it is applied, but no resend is told of a success.
-            guessed = fates[intent.version] == Fate.COMMITTED and intent.version not in here
-            if guessed and any(_excludes(intent, other) for other in self._rivals[intent.key]):
-                fates[intent.version] = Fate.PRESUMED
-        unknown = [Loss(intent, certain=False) for intent in intents if fates[intent.version] == Fate.UNKNOWN]
-        return await self._record(unknown, list(fates.items()))
+        self._deciding, single = True, [intent for intent in intents if not intent.names]
+        here = {revision.version for revision in await self._site.stores.revisions(objects_of(single))}
+        asked = [i for i in single if i.version not in here and not i.part and (i.request or i.expected)]
+        verdicts = await each(asked, self._known_refused, at_once=6)
+        refused = {intent.version for intent, known in zip(asked, verdicts, strict=True) if known}
+        outcomes = decide_outcomes(intents, here, refused, self._rivals, self._answered)
+        unknown = [Loss(intent, certain=False) for intent in single if outcomes[intent.version] == Fate.UNKNOWN]
+        return await self._record(self._unrecorded + unknown, list(outcomes.items()))
 
     async def _known_refused(self, intent: Intent) -> bool:
         """It is a resend of a write that is here, or a delete whose key had moved past the version it expected."""
         rows = self._cell.rows
-        if intent.request:
+        if intent.request and intent.request not in self._answered:  # That request is about to be forgotten.
             resend = Write(Revision(intent.key, intent.version, intent.deleted), request=intent.request)
             verdict = await rows.preview(resend, Floors(0, 0))
             # An auditor may have noted its own request, from a fate that these keepers lack.

@@ -18,7 +18,7 @@ from siteswitch.recovery.promote import Promotion
 from siteswitch.recovery.repair.cell import repair_share
 from siteswitch.recovery.report.cell import report_share
 from siteswitch.runtime import clock
-from siteswitch.runtime.faults import FAULTS, Fault
+from siteswitch.runtime.faults import FAULTS, Fault, in_plain_words
 from siteswitch.site import Site
 
 log = logging.getLogger(__name__)
@@ -37,11 +37,12 @@ class _Job:
     task: asyncio.Task[None]
     tally: Tally
     asked_at: float = field(default_factory=lambda: clock.now())
+    told: int | None = None
 
 
 class CellWorker:
-    def __init__(self, site: Site) -> None:
-        self._site = site
+    def __init__(self, site: Site, on_headway: Callable[[], object] = lambda: None) -> None:
+        self._site, self._on_headway = site, on_headway
         self._jobs: dict[str, _Job] = {}
 
     async def handle(self, call: Work) -> Tally:
@@ -50,6 +51,9 @@ class CellWorker:
             self._site.tasks.spawn(self._drop_once_unasked(call.attempt))
         job = self._jobs[call.attempt]
         job.asked_at = clock.now()
+        if job.tally.done != job.told:
+            job.told = job.tally.done
+            self._on_headway()
         await asyncio.wait([job.task], timeout=_POLL_S)
         job.tally.failed = job.task.done() and not job.tally.finished
         return job.tally
@@ -64,7 +68,7 @@ class CellWorker:
                 case Repair():
                     await repair_share(self._site, call.share, call.task, tally)
         except (WrongSite, *FAULTS) as error:
-            tally.obstacle = str(error) or repr(error)
+            tally.obstacle = in_plain_words(error)
         else:
             tally.finished, tally.obstacle = True, ""
 
@@ -77,14 +81,16 @@ class CellWorker:
 class Workers:
     """A site's auditors, for one who asks."""
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: Site, *, takes_a_share: bool = False) -> None:
+        """The caller `takes_a_share` only of a site's single cell, where it is one more core beside very few."""
         self._site, self._here = site, CellWorker(site)
         self._auditors = list(site.config.places[site.name].auditors)
+        self._takes_a_share = takes_a_share and len(site.stores.cells) == 1
         self._failed_at = dict.fromkeys(self._auditors, -math.inf)
 
     def shares(self, cell: int) -> list[Share]:
         cells = len(self._site.stores.cells)
-        return Share(cell, cells).split(max(1, min(len(self._auditors) // cells, _MOST_PARTS)))
+        return Share(cell, cells).split(max(1, min(len(self._auditors) // cells + self._takes_a_share, _MOST_PARTS)))
 
     async def do(
         self, share: Share, task: Promote | Report | Repair, hear: Callable[[Tally], object], attempt: str = ""
@@ -108,6 +114,8 @@ class Workers:
 
     async def _choose(self, share: Share) -> str:
         """The first that answers, in an order of this share's own. Empty if none does."""
+        if self._takes_a_share and share.part == len(self._auditors):
+            return ""
         turn = (share.part * share.cells + share.cell) % max(len(self._auditors), 1)
         in_turn = self._auditors[turn:] + self._auditors[:turn]
         tried = [name for name in in_turn if clock.now() - self._failed_at[name] > _PASSED_OVER_S][:_AUDITORS_TRIED]

@@ -1,4 +1,4 @@
-"""A relay passes one read lease on to many guards."""
+"""A relay passes one read lease on to many guards, and their intents on to the scribe."""
 
 import asyncio
 import secrets
@@ -12,6 +12,8 @@ from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.keepers import Grant, Renew
 from siteswitch.protocol.messages.relays import AwaitReaders
+from siteswitch.protocol.messages.scribes import Intend, Settle
+from siteswitch.relay.forwarding import Forwarder
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import Signal
@@ -30,6 +32,7 @@ class Relay:
         self._keepers = KeeperLink(
             site, f"{name} {secrets.token_hex(8)}", self._holder, self._note, lambda: self._sublessor.seen(clock.now())
         )
+        self._forwarder = Forwarder(site, self._holder)
         self._stirred = asyncio.Event()
         self._round = 0
         self._next_round = Signal()
@@ -45,6 +48,10 @@ class Relay:
         match call:
             case Renew():
                 return await self._renew(call)
+            case Intend():
+                return await self._forwarder.intend(call)
+            case Settle():
+                return self._forwarder.settle(call)
             case Ping():
                 return []
             case AwaitReaders(version, voters):

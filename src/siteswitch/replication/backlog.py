@@ -11,9 +11,9 @@ import math
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from contextlib import aclosing
-from dataclasses import dataclass
 
 from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.messages.scrubbing import Suspect
 from siteswitch.protocol.messages.transfers import Copied, Wanted
 from siteswitch.protocol.versions import Version, show
 from siteswitch.replication.bodies import is_superseded, record_dangling, uncollected
@@ -23,15 +23,17 @@ from siteswitch.replication.rendering import Rendering, is_rendered_here
 from siteswitch.replication.rows import settle_absent_rows
 from siteswitch.replication.source import Source, peer_source
 from siteswitch.replication.stream import Stream
+from siteswitch.replication.superseded import Queued, StandIns, fold, may_stand_in
 from siteswitch.replication.tombstones import objects_of, undeleted
 from siteswitch.replication.transfer import transfer
 from siteswitch.runtime import clock
 from siteswitch.runtime.breaker import Breaker
-from siteswitch.runtime.faults import FAULTS, Fault
+from siteswitch.runtime.faults import FAULTS, Fault, in_plain_words
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import Signal, Tasks, together
 from siteswitch.site import Site
+from siteswitch.site.auditors import ask_auditor
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.wholeness import flaws
 
@@ -39,6 +41,8 @@ _PAGE = {"rows": 1_000, "content": 400, "blobs": 96}
 _PAGE_BYTES = 8 << 20
 _LEAST_PAGE = 16
 _PAUSE_S = 0.02
+_SLOW_LOOK_S = 3.0
+"""Cassandra gives a read up after 5 s."""
 _NEWEST = 8
 """So many of the newest writes are looked for, to see whether the stream has gone past the oldest."""
 _SHRINKING = 4
@@ -46,17 +50,13 @@ _SHRINKING = 4
 _MOST_REST_S = 1.0
 _HOPELESS = 8
 """After so many failures, a newer body that is whole here stands in for one."""
+_ROTTED = 60
+"""After so many, which take about a minute, a finding does."""
+_SUSPECT_S = 30.0
 _OLD_S = 2.0
-
-
-@dataclass(slots=True)
-class _Write:
-    intent: Intent
-    size: int
-    made_at: float
-    missed: bool = False
-    failures: int = 0
-    retry_at: float = 0
+_FOLDED_FROM = 1_000
+"""With so many bodies waiting, only the newest of each key is copied."""
+_FOLDED_PER_S = 50_000
 
 
 class Backlog:
@@ -69,6 +69,7 @@ class Backlog:
         *,
         may_copy: Callable[[], bool] = lambda: True,
         source: Source | None = None,
+        skips_superseded: bool = False,
     ) -> None:
         self._site, self._cell, self._store = site, cell.at(Priority.RECOVERY), store
         self._poll_s, self._may_copy = poll_s, may_copy
@@ -76,12 +77,14 @@ class Backlog:
         if store != "rows" and any(kind.render_at_standby for kind in site.config.kinds.values()):
             self._source = Rendering(site.config, cell, self._source)
         self._stream = Stream(store)
-        self._writes: dict[Version, _Write] = {}
+        self._writes: dict[Version, Queued] = {}
         self._versions: list[Version] = []
         """A heap. Like the queue, it may still have writes that are done."""
-        self._queue: deque[_Write] = deque()
-        self._failed: list[_Write] = []
+        self._queue: deque[Queued] = deque()
+        self._failed: list[Queued] = []
         self._copying: set[Version] = set()
+        self._stand_ins = StandIns(cell.rows, self._release)
+        self._fold_at = -math.inf if skips_superseded and store != "rows" else math.inf
         self.tally = Tally()
         self._page = _PAGE[store] // _SHRINKING
         """How many are looked for at once. It doubles after a success."""
@@ -99,7 +102,7 @@ class Backlog:
         for intent in intents:
             ours = self._store == "rows" or (intent.body and intent.body.store == self._store)
             if ours and intent.version not in self._writes:
-                self._writes[intent.version] = write = _Write(intent, self._wanted(intent).size, made_at)
+                self._writes[intent.version] = write = Queued(intent, self._wanted(intent).size, made_at)
                 self.tally.add(1, write.size)
                 self._queue.append(write)
                 heapq.heappush(self._versions, intent.version)
@@ -137,18 +140,24 @@ class Backlog:
         if (oldest := self.oldest) is None:
             return "nothing"
         (kind, name), more = self._writes[oldest].intent.key, len(self._writes) - 1
-        return f"{kind} {name!r} at {show(oldest)}" + (f" and {more:,} more" if more else "")
+        return f"{kind} {name!r} (version {show(oldest)})" + (f" and {more:,} more" if more else "")
 
     async def run(self) -> None:
         """Until it is cancelled. If it ends otherwise, running it again takes up all that is not done."""
         tasks = Tasks()
         self._queue, self._failed, self._copying = deque(self._writes.values()), [], set()
+        for write in self._queue:
+            write.older = None
+        self._stand_ins = StandIns(self._cell.rows, self._release)
         try:
+            tasks.spawn(repeat(f"passing over superseded {self._store}", self._stand_ins.run, 0))
+            if self._store != "blobs":
+                tasks.spawn(repeat(f"looking behind slow copies of {self._store}", self._look_behind_copies, _OLD_S))
             async with aclosing(transfer(self._source, self._cell, self._pages(tasks), self._copy_failed)) as steps:
                 async for step in steps:
                     self._breaker.succeeded()
                     self._stream.note_reply()
-                    copied = self._finish(item.version for item in step.copied)
+                    copied = self._finish((item.version for item in step.copied), whole=True)
                     if copied and self._store != "rows":  # A delete may have overtaken a copy.
                         tasks.spawn(undeleted(self._site.stores, copied))
                     if step.absent:
@@ -181,8 +190,30 @@ class Backlog:
                 # Looking must not take the time of the store that is being written to.
                 await asyncio.sleep(max(self._poll_s, min(3 * (clock.now() - began), 0.4) if more else 0))
 
-    def _next_page(self) -> list[_Write]:
-        page, size = list[_Write](), 0
+    def _fold(self) -> None:
+        now, state, site = clock.now(), self._site.journal.state, self._site.name
+        queue = [write for write in self._queue if write.intent.version in self._writes]
+        self._queue = deque(fold(queue, lambda w: now - w.made_at > _OLD_S and may_stand_in(w.intent, state, site)))
+        self._fold_at = now + 0.25 + len(queue) / _FOLDED_PER_S
+        for older in (older for write in self._queue for older in write.older or () if older.size):
+            self.tally.add(0, -older.size)
+            older.size = 0
+
+    def _release(self, older: list[Queued], passed: bool) -> None:
+        if passed:
+            self._finish(write.intent.version for write in older)
+            return
+        for write in older:
+            size = self._wanted(write.intent).size
+            self.tally.add(0, size - write.size)
+            write.size, write.alone = size, True
+        self._queue.extendleft(sorted(older, key=lambda write: -write.intent.version))
+        self._added.notify()
+
+    def _next_page(self) -> list[Queued]:
+        if len(self._queue) >= _FOLDED_FROM and clock.now() >= self._fold_at:
+            self._fold()
+        page, size = list[Queued](), 0
         count = _LEAST_PAGE if self._breaker.is_open else self._page
         while self._queue and len(page) < count and size < _PAGE_BYTES:
             if (write := self._queue.popleft()).intent.version in self._writes:
@@ -190,8 +221,8 @@ class Backlog:
                 size += write.size
         return page
 
-    def _retries(self) -> list[list[_Write]]:
-        now, groups = clock.now(), list[list[_Write]]()
+    def _retries(self) -> list[list[Queued]]:
+        now, groups = clock.now(), list[list[Queued]]()
         for write in sorted((w for w in self._failed if w.retry_at <= now), key=lambda w: (w.failures, w.made_at)):
             if not groups or len(groups[-1]) >= _PAGE[self._store] / _SHRINKING ** min(write.failures, 8):
                 if groups and self._breaker.is_open:
@@ -202,7 +233,7 @@ class Backlog:
         self._failed = [write for write in self._failed if write.retry_at < math.inf]
         return groups
 
-    def _due(self, missing: list[_Write]) -> set[Version]:
+    def _due(self, missing: list[Queued]) -> set[Version]:
         if not missing or not self._may_copy():
             return set()
         due = {write.intent.version for write in missing if self._is_due(write)}
@@ -210,18 +241,26 @@ class Backlog:
             return {missing[0].intent.version}
         return due
 
-    def _is_due(self, write: _Write) -> bool:
+    def _is_due(self, write: Queued) -> bool:
         rendered = self._store != "rows" and is_rendered_here(self._site.config, write.intent.key[0])
         return rendered or self._stream.will_not_bring(write.made_at)
+
+    async def _look_behind_copies(self) -> None:
+        """A copy can be held up for minutes, while the store's own replication brings the write after all."""
+        while self.oldest in self._copying and self.age_s > _OLD_S:
+            oldest = [self._writes[v] for v in heapq.nsmallest(_LEAST_PAGE, self._copying) if v in self._writes]
+            await self._look([write for write in oldest if write.size < _PAGE_BYTES] or oldest[:1], queued=True)
+            if oldest[0].intent.version in self._writes:
+                return
 
     async def _look_at_newest(self) -> None:
         newest = [self._queue[-back] for back in range(1, min(_NEWEST, len(self._queue)) + 1)]
         if newest := [write for write in newest if write.intent.version in self._writes and write.size < _PAGE_BYTES]:
             await self._look(newest, queued=True)
 
-    async def _look(self, writes: list[_Write], *, queued: bool = False) -> dict[Version, bool]:
+    async def _look(self, writes: list[Queued], *, queued: bool = False) -> dict[Version, bool]:
         """Finishes those that need nothing. For each of the others, whether a bad copy is in its place."""
-        intents = [write.intent for write in writes]
+        intents, began = [write.intent for write in writes], clock.now()
         try:
             old = clock.now() - writes[0].made_at > _OLD_S
             arrived, missing = await (
@@ -232,13 +271,16 @@ class Backlog:
             if not queued:
                 self._fail(writes, error)
             return {}
-        if len(writes) >= self._page:
+        if self._store == "content" and clock.now() - began > _SLOW_LOOK_S:
+            self._page = max(self._page // 2, _PAGE["content"] // _SHRINKING)
+        elif len(writes) >= self._page:
             self._page = min(2 * self._page, _PAGE[self._store])
         for write in writes:
             write.missed = True
         if arrived:
             self._stream.note_arrival(max(write.made_at for write in writes if write.intent.version in arrived))
-        if self._finish(intent.version for intent in intents if intent.version not in missing):
+        whole = self._finish(sorted(arrived - missing.keys()), whole=True)
+        if self._finish(intent.version for intent in intents if intent.version not in missing) or whole:
             self._breaker.succeeded()
         return missing
 
@@ -253,36 +295,53 @@ class Backlog:
         site = self._site
         if old:  # By now a busy key has often been deleted.
             intents = await undeleted(site.stores, intents)
-        found = await flaws(self._cell.bodies[self._store], intents)
+        found = await flaws(self._to_look_in().bodies[self._store], intents)
         flawed = [intent for intent in intents if intent.version in found]
         needed = await uncollected(site, flawed if old else await undeleted(site.stores, flawed))
         # A body that cannot be had would hold the watermark for good. Writing its key again must be a way out.
-        for intent in [i for i in needed if (write := self._writes.get(i.version)) and write.failures >= _HOPELESS]:
-            if await is_superseded(site.stores, intent):
-                needed.remove(intent)
+        for write in [w for i in needed if (w := self._writes.get(i.version)) and w.failures >= _HOPELESS]:
+            if await is_superseded(site.stores, write.intent) or await self._has_rotted(write):
+                needed.remove(write.intent)
         return {i.version for i in intents} - found.keys(), {i.version: found[i.version] != "absent" for i in needed}
 
-    def _to_copy(self, writes: list[_Write], missing: dict[Version, bool], tasks: Tasks) -> list[Wanted]:
+    def _to_look_in(self) -> Cell:
+        """A standby's content store is swamped by its own replication, such as hints after an outage. Copies give way
+        to that, and so leave it what it will bring. If looks did too, they would never keep up with it."""
+        at_standby = self._store == "content" and self._site.journal.state.writer != self._site.name
+        return self._cell.at(Priority.LIVE) if at_standby else self._cell
+
+    async def _has_rotted(self, write: Queued) -> bool:
+        """A bad link breaks a download too. So the other site reads its own copy, and reports it if that fails."""
+        site, intent = self._site, write.intent
+        lines = await site.stores.findings_of([intent.key], "open")
+        if any(line.finding == "dangling" and line.version >= intent.version for line in lines):
+            return write.failures >= _ROTTED
+        if write.failures % _HOPELESS == 0:
+            site.tasks.spawn(ask_auditor(site, site.peer_name, self._cell.index, Suspect([intent.key]), _SUSPECT_S))
+        return False
+
+    def _to_copy(self, writes: list[Queued], missing: dict[Version, bool], tasks: Tasks) -> list[Wanted]:
         site, writes = self._site, [write for write in writes if write.intent.version in missing]
         standing = site.journal.state.sites[site.peer_name].standing
-        if writes and standing == "fenced":
+        # A failover does not wait for the old site's rows, and nor does a writer that is restored before that rejoins.
+        if writes and standing == "fenced" and not (self._store == "rows" and site.journal.state.writer == site.name):
             self._fail(writes, Fault(f"{len(writes)} writes lack their {self._store}, and {site.peer_name} is fenced"))
-        elif writes and standing == "abandoned":
+        elif writes and standing in ("fenced", "abandoned"):
             tasks.spawn(self._settle(writes))
         else:
             self._copying.update(missing)
             return [self._wanted(write.intent, missing[write.intent.version]) for write in writes]
         return []
 
-    async def _settle(self, writes: list[_Write]) -> None:
-        """The other site has no copy of these, or has been given up on."""
+    async def _settle(self, writes: list[Queued]) -> None:
+        """The other site has no copy of these, or may not be asked."""
         site, intents = self._site, [write.intent for write in writes]
-        abandoned = site.journal.state.sites[site.peer_name].standing == "abandoned"
+        standing = site.journal.state.sites[site.peer_name].standing
         try:
             if self._store == "rows":
-                await settle_absent_rows(site, self._cell, intents, abandoned=abandoned)
+                await settle_absent_rows(site, self._cell, intents, with_peer=standing in ("member", "rejoining"))
             else:
-                await record_dangling(site, self._cell, self._store, intents, abandoned=abandoned)
+                await record_dangling(site, self._cell, self._store, intents, abandoned=standing == "abandoned")
         except BaseException as error:  # Even a driver's cancellation must not leave them out of every queue.
             self._fail(writes, error)
             raise
@@ -291,24 +350,27 @@ class Backlog:
     def _wanted(self, intent: Intent, replace: bool = False) -> Wanted:
         return Wanted.row(intent) if self._store == "rows" else Wanted.body(intent, replace=replace)
 
-    def _undone(self, items: Sequence[Wanted]) -> list[_Write]:
+    def _undone(self, items: Sequence[Wanted]) -> list[Queued]:
         return [self._writes[item.version] for item in items if item.version in self._writes]
 
     def _copy_failed(self, items: Sequence[Wanted], error: Exception) -> None:
         self._fail(self._undone(items), error)
 
-    def _fail(self, writes: list[_Write], error: BaseException) -> None:
-        self.failure = str(error) or repr(error)
+    def _fail(self, writes: list[Queued], error: BaseException) -> None:
+        self.failure = in_plain_words(error)
         if any(not write.failures for write in writes) or len(writes) > 1 or self._breaker.is_open:
             self._breaker.failed()
         for write in writes:
             self._copying.discard(write.intent.version)
             write.failures += 1
+            if write.older and write.failures >= _HOPELESS:
+                self._release(write.older, passed=False)
+                write.older = None
             write.retry_at = clock.now() + min(0.025 * 2 ** min(write.failures, 8), _MOST_REST_S)
         self._failed += writes
         self._added.notify()
 
-    def _finish(self, versions: Iterable[Version]) -> list[Intent]:
+    def _finish(self, versions: Iterable[Version], *, whole: bool = False) -> list[Intent]:
         oldest = self.oldest
         done = [write for version in versions if (write := self._writes.pop(version, None))]
         if done:
@@ -316,6 +378,11 @@ class Backlog:
             self.tally.finish(len(done), sum(write.size for write in done))
             self.failure = self.failure if oldest in self._writes else ""
             self.changed.notify()
+        for write in done:
+            if write.older and whole:
+                self._stand_ins.add(write)
+        if orphans := [older for write in done if not whole for older in write.older or ()]:
+            self._release(orphans, passed=False)
         return [write.intent for write in done]
 
 

@@ -11,6 +11,7 @@ from siteswitch.replication.tombstones import undeleted
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
+from siteswitch.site.notices import doubt_keys
 from siteswitch.stores.base import Garbage, Rows
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.damage import record_damage
@@ -67,4 +68,5 @@ async def record_dangling(
     sites = (site.stores,) if abandoned else (site.stores, site.peer)
     found = await together(stores.heads(intent.key for intent in lacking) for stores in sites)
     current = [i for i in lacking if max((h[i.key].version for h in found if i.key in h), default=0) == i.version]
-    await record_damage(site.stores, [Finding(DAMAGE, i.key, i.version, "dangling", (store,)) for i in current])
+    lines = await record_damage(site.stores, [Finding(DAMAGE, i.key, i.version, "dangling", (store,)) for i in current])
+    await doubt_keys(site, [line.key for line in lines])

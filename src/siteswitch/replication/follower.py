@@ -19,10 +19,10 @@ from msgspec.structs import replace
 from siteswitch.journal.client import Collected
 from siteswitch.journal.feed import PACE_S, Feed
 from siteswitch.protocol.journal import Intent, Lane
-from siteswitch.protocol.ledger import Batch, Ledger
+from siteswitch.protocol.ledger import Batch
 from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.messages.transfers import Left
-from siteswitch.protocol.versions import NEWER_THAN_ANY, Version, epoch_of, sequence_of, show
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version, epoch_of, sequence_of
 from siteswitch.replication import watch
 from siteswitch.replication.backlog import Backlog, Backlogs
 from siteswitch.replication.progress import Tally
@@ -30,7 +30,7 @@ from siteswitch.replication.stream import OVERDUE_S
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
 from siteswitch.replication.transactions import apply_transactions
 from siteswitch.runtime import clock
-from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import Tasks, first_to_end, together
 from siteswitch.site import Site
@@ -44,6 +44,8 @@ _DROP_KEYS, _DROP_BYTES = 500, 4 << 20
 """With an overdue backlog of this much, the rows' own stream is dropped."""
 _MOST_REST_S = 1.0
 _REREAD_S = 10.0
+_CAUGHT_UP_S = 0.5
+_WORK = {"tombstones": "applying of deletes", "cache": "eviction of old cache entries"}
 
 
 FullCopy = Callable[[Site, Lane, int, Tally], Awaitable[None]]
@@ -53,7 +55,7 @@ FullCopy = Callable[[Site, Lane, int, Tally], Awaitable[None]]
 class Follower:
     def __init__(self, site: Site, feed: Feed, full_copy: FullCopy, lane: Lane, shard: int, slice_: int) -> None:
         self._full_copy = full_copy
-        self.name = f"{lane} lane {shard}.{slice_}"
+        self.name = f"the {_WORK.get(lane) or f'copying of {lane}'} in shard {shard + 1}"
         self._site, self._feed, self.lane, self._shard, self._slice = site, feed, lane, shard, slice_
         self._rows, self._part = site.stores.rows[shard], slice_ * len(site.stores.rows) + shard
         self._mark: Version = 0
@@ -80,16 +82,21 @@ class Follower:
             self._start_again = True
             self._backlog.changed.notify()
         self._copies_from = clock.now() + seconds
+        self._feed.hurry()
 
     def trouble(self) -> str:
         """Why its mark stands still, if it does."""
+        if self._copied and self._copied.left().keys_per_s:
+            self._moved_at = clock.now()  # A full copy moves no mark until it is done.
         if (still_s := clock.now() - self._moved_at) < _STUCK_S:
             return ""
         doing, failure = self._doing, self._failure
         if backlog := self._backlog:
             doing, failure = f"checking or copying {backlog.describe()}", backlog.failure or failure
         failure = failure and f", and last failed with: {failure}"
-        return f"{self.name} has stood at {show(self._mark)} for {still_s:.0f} s. It is {doing}{failure}"
+        work = _WORK.get(self.lane) or f"copying of {self.lane}"
+        shard = f" in shard {self._shard + 1}" if len(self._site.stores.rows) > 1 else ""
+        return f"the {work}{shard} has made no progress for {still_s:.0f} s. It is {doing}{failure}"
 
     def left(self) -> Left | None:
         """What it has yet to read is taken to be like what it has."""
@@ -108,7 +115,7 @@ class Follower:
         return max(_MOST_WAITING // (len(self._site.stores.cells) * self._site.config.slices), 10_000)
 
     async def run(self) -> None:
-        self._moved_at, self._doing, self._failure = clock.now(), "reading its mark", ""
+        self._moved_at, self._doing, self._failure = clock.now(), "reading its watermark", ""
         try:
             await repeat(self.name, self._attempt, 0.1)
         finally:
@@ -127,6 +134,8 @@ class Follower:
                 except Collected:
                     self._collected = self._mark, clock.now()
             self._doing = "making or waiting for a full copy"
+            if self._slice or (lane != "rows" and min(record.marks["rows"]) < site.journal.tip.start):
+                self._moved_at = clock.now()  # It waits for another follower, which speaks for both.
             if self._slice == 0 or (await rows.marks())[lane][0] >= site.journal.tip.start:
                 self._copied = Tally(counted=False)
                 try:
@@ -134,7 +143,7 @@ class Follower:
                 finally:
                     self._copied = None
         except FAULTS as error:
-            self._failure, self._rest_s = str(error) or repr(error), min(2 * self._rest_s + PACE_S, _MOST_REST_S)
+            self._failure, self._rest_s = in_plain_words(error), min(2 * self._rest_s + PACE_S, _MOST_REST_S)
             raise
 
     async def _follow(self, incarnation: str) -> None:
@@ -144,7 +153,7 @@ class Follower:
             work = [self._read(incarnation, Backlogs(site, tasks, PACE_S))]
             if lane != "tombstones" and lane != "cache":
                 cell, may_copy = site.stores.cells[self._shard], lambda: clock.now() >= self._copies_from
-                self._backlog = Backlog(site, cell, lane, PACE_S, may_copy=may_copy)
+                self._backlog = Backlog(site, cell, lane, PACE_S, may_copy=may_copy, skips_superseded=True)
                 work += [self._backlog.run(), self._keep_mark(self._backlog, incarnation)]
             await first_to_end(work)
         finally:
@@ -173,6 +182,10 @@ class Follower:
                 elif not await self._advance(batch.through, incarnation):
                     return
                 self._doing = "waiting for the journal to say how the next write ended"
+                # The standby's readers wait for files and for adopted rows, which only these lanes bring.
+                awaited = lane == "blobs" or (lane == "tombstones" and site.config.adopt.tables)
+                if not awaited and site.journal.age_s(batch) < _CAUGHT_UP_S:
+                    await self._feed.rest()
 
     async def _apply(self, batch: Batch, adopted: Backlogs) -> None:
         """The work that needs only the journal."""
@@ -201,7 +214,9 @@ class Follower:
                 # What it has yet to bring is being copied, compressed and several times quicker, and would come twice.
                 self._site.tasks.spawn(self._rows.follow(self._site.peer.rows[self._shard], from_now=True))
                 dropped = True
-            await backlog.changed.until(lambda: done() > self._mark or self._start_again, 2 * PACE_S)
+            if self.lane == "blobs":
+                await self._feed.rest()
+            await backlog.changed.until(lambda: done() > self._mark or self._start_again, 4 * PACE_S)
 
     def _is_stream_too_late(self, backlog: Backlog) -> bool:
         state, peer = self._site.journal.state, self._site.peer_name
@@ -273,17 +288,18 @@ async def run_cache_node(site: Site, index: int) -> None:
     began = journal.tip.last
     if mark >= void_before():
         with contextlib.suppress(Collected):
-            async for batch in journal.follow(ledger := Ledger(mark), pace_s=PACE_S):
-                # Evicting before the tombstone is in the database would let a reader put the old row back.
-                await journal.changed.until(lambda: applied() >= ledger.read, 3600)
-                required = batch.state.sites[site.name].required if batch.state else {}
-                if mark < max(void_before(), required.get(cache_name(index), 0)) or applied() < ledger.read:
-                    return
-                # A node that was out of the configuration has missed edits too.
-                objects = evictions_of(batch) + objects_of([i for i in batch.committed if i.version <= began])
-                await cache.evict([o for o in objects if index in site.stores.cache_homes(o[0])])
-                if not await cache.advance(mark, batch.through):
-                    return
-                mark = max(mark, batch.through)
+            async with aclosing(site.feed.follow(mark, None)) as batches:
+                async for batch in batches:
+                    # Evicting before the tombstone is in the database would let a reader put the old row back.
+                    await journal.changed.until(lambda: applied() >= batch.read, 3600)  # noqa: B023
+                    required = batch.state.sites[site.name].required if batch.state else {}
+                    if mark < max(void_before(), required.get(cache_name(index), 0)) or applied() < batch.read:
+                        return
+                    # A node that was out of the configuration has missed edits too.
+                    objects = evictions_of(batch) + objects_of([i for i in batch.committed if i.version <= began])
+                    await cache.evict([o for o in objects if index in site.stores.cache_homes(o[0])])
+                    if not await cache.advance(mark, batch.through):
+                        return
+                    mark = max(mark, batch.through)
     elif (now_applied := applied()) >= void_before():
         await cache.reset(now_applied)

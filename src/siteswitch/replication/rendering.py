@@ -29,13 +29,14 @@ def is_rendered_here(config: Config, kind: str) -> bool:
 
 class Rendering:
     """A source that waits for the cell's own rows and renders them. The other site sends what comes out differently,
-    and bodies so large that they go in pieces."""
+    and bodies so large that they go in pieces. A repair has its rows already, and renders every kind that it can."""
 
-    def __init__(self, config: Config, cell: Cell, other: Source) -> None:
-        self._config, self._cell, self._other = config, cell, other
+    def __init__(self, config: Config, cell: Cell, other: Source, *, at_standby: bool = True) -> None:
+        self._config, self._cell, self._other, self._at_standby = config, cell, other, at_standby
+        self._kinds = {name for name, k in config.kinds.items() if (k.render_at_standby if at_standby else k.render)}
 
     async def read(self, wanted: Sequence[Wanted], max_bytes: int) -> list[Part | Absent]:
-        ours = {item.version: item for item in wanted if is_rendered_here(self._config, item.key[0]) and not item.span}
+        ours = {item.version: item for item in wanted if item.key[0] in self._kinds and not item.span}
         parts: dict[int, Part | Absent] = {}
         for revision in await self._rows(list(ours.values())) if ours else ():
             if (body := self._render(revision)) and body.digest == ours[revision.version].digest:
@@ -46,12 +47,13 @@ class Rendering:
 
     async def _rows(self, wanted: list[Wanted]) -> list[Revision]:
         waiting, poll_s = [(item.key, item.version) for item in wanted], _POLL_S
-        while True:
+        while self._at_standby:
             held = await self._cell.rows.holds(waiting)
             if not (waiting := [object_ for object_ in waiting if object_[1] not in held]):
-                return await self._cell.rows.revisions([item.version for item in wanted])
+                break
             await asyncio.sleep(poll_s)
             poll_s = min(1.5 * poll_s, _MOST_POLL_S)
+        return await self._cell.rows.revisions([item.version for item in wanted])
 
     def _render(self, revision: Revision) -> Payload | None:
         try:

@@ -5,9 +5,12 @@ from collections.abc import Sequence
 from siteswitch.protocol.cases import DAMAGE, Finding
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Revision
+from siteswitch.protocol.transactions import is_row
+from siteswitch.protocol.versions import Version
 from siteswitch.replication.source import peer_source
 from siteswitch.replication.tombstones import discard_bodies, lose, objects_of, undeleted
 from siteswitch.replication.transfer import Wanted, copy
+from siteswitch.runtime.faults import Fault
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.cell import Cell
@@ -20,9 +23,13 @@ async def missing_rows(stores: Stores, intents: Sequence[Intent]) -> list[Intent
     return [intent for intent in intents if intent.version not in held]
 
 
-async def settle_absent_rows(site: Site, cell: Cell, intents: Sequence[Intent], *, abandoned: bool) -> None:
-    """The other site lacks these rows, or has been given up on. Make up for each, or record it lost."""
-    peer, lacking = None if abandoned else site.peer, [intent for intent in intents if not intent.deleted]
+async def settle_absent_rows(site: Site, cell: Cell, intents: Sequence[Intent], *, with_peer: bool) -> None:
+    """The other site lacks these rows, or may not be asked. Make up for each, or record it lost."""
+    peer, lacking = site.peer if with_peer else None, [intent for intent in intents if not intent.deleted]
+    if not peer and not any(is_row(intent.key) for intent in intents):  # The tombstones' follower waits for those.
+        record = await cell.rows.record()
+        if min(record.marks["tombstones"]) < record.owed["rows"]:
+            raise Fault("the database has yet to get back its record of earlier losses")
     if peer:
         heads = await peer.heads(intent.key for intent in lacking)
         newer = {i.key: heads[i.key] for i in lacking if i.key in heads and heads[i.key].version >= i.version}
@@ -42,6 +49,14 @@ async def _record_lost(site: Site, peer: Stores | None, gone: list[Intent]) -> N
     earlier = await together(stores.lost(objects_of(gone)) for stores in (site.stores, peer) if stores)
     known = {loss.intent.version for part in earlier for loss in part}
     losses = [Loss(intent, certain=True) for intent in gone]
-    findings = [Finding(DAMAGE, loss.intent.key, loss.intent.version, loss.finding, ("rows",)) for loss in losses]
+    pending = site.journal.state.failover
+
+    def operation(version: Version) -> str:
+        """A report that is still being written may come upon the loss too."""
+        return pending.operation if pending and version < pending.opened else DAMAGE
+
+    findings = [
+        Finding(operation(i.version), i.key, i.version, Loss(i, True).finding, ("rows",), written_at=i.at) for i in gone
+    ]
     await site.stores.casebook.record([finding for finding in findings if finding.version not in known])
     await lose(site, losses)

@@ -15,7 +15,8 @@ from msgspec import msgpack
 
 from siteswitch.network.calls import StoreFailed, Unreachable
 from siteswitch.payload import Payload
-from siteswitch.protocol.messages.transfers import Absent, Fetch, Part, Wanted
+from siteswitch.protocol.keys import Key, Revision
+from siteswitch.protocol.messages.transfers import Absent, Fetch, FetchStranded, Part, Wanted
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import fitting
 from siteswitch.runtime.limiter import Priority
@@ -41,6 +42,13 @@ class Source(Protocol):
 
         It answers at least one, and stops with the one that reaches `max_bytes`.
         """
+
+
+class Nowhere:
+    """The source while the other site is away."""
+
+    async def read(self, wanted: Sequence[Wanted], max_bytes: int) -> list[Part | Absent]:
+        return [Absent.MISSING] * len(wanted)
 
 
 @dataclass
@@ -110,42 +118,58 @@ class Sender:
     """An auditor's answers to the other site."""
 
     def __init__(self, site: Site) -> None:
-        self._sources = [CellSource(cell) for cell in site.stores.cells]
+        self._rows, self._sources = site.stores.rows, [CellSource(cell) for cell in site.stores.cells]
         self._compressor = zstandard.ZstdCompressor(level=1)
 
-    async def fetch(self, call: Fetch) -> bytes:
+    async def fetch(self, call: Fetch | FetchStranded) -> bytes:
+        if isinstance(call, FetchStranded):
+            return self._compressor.compress(msgpack.encode(await self._rows[call.cell].stranded(call.keys)))
         source, deadline = self._sources[call.cell], clock.now() + call.wait_s
         while Absent.MISSING in (parts := await source.read(call.wanted, call.max_bytes)) and clock.now() < deadline:
             await asyncio.sleep(_POLL_S)
         return self._compressor.compress(msgpack.encode(parts))
 
 
+async def _fetch(site: Site, call: Fetch | FetchStranded) -> list[Part | Absent] | None:
+    """None if no auditor answers."""
+    auditors = list(site.config.places[site.peer_name].auditors)
+    turn = call.cell % max(len(auditors), 1)
+    tried = (auditors[turn:] + auditors[:turn])[:_AUDITORS_TRIED]
+    # Where auditors outnumber cells the stores share the work. All the pieces of a body come from the same one.
+    shared = call.channel == "content" and len(auditors) > len(site.stores.cells)
+    for auditor in tried[:: -1 if shared else 1]:
+        if (breaker := site.breakers[auditor]).allows():
+            try:
+                reply = await site.network.call(auditor, call, _PATIENCE_S)
+            except StoreFailed:
+                breaker.succeeded()
+                raise
+            except Unreachable:
+                breaker.failed()
+                continue
+            breaker.succeeded()
+            return _decode_parts(zstandard.decompress(reply))
+    return None
+
+
 class _PeerSource:
     def __init__(self, site: Site, cell: int, wait_s: float) -> None:
         self._site, self._cell, self._wait_s = site, cell, wait_s
         self._stores = CellSource(site.peer.cells[cell], far=True)
-        auditors = list(site.config.places[site.peer_name].auditors)
-        turn = cell % max(len(auditors), 1)
-        self._auditors = (auditors[turn:] + auditors[:turn])[:_AUDITORS_TRIED]
 
     async def read(self, wanted: Sequence[Wanted], max_bytes: int) -> list[Part | Absent]:
-        site, call = self._site, Fetch(self._cell, list(wanted), max_bytes, self._wait_s)
-        # The stores share the work between the auditors, and all the pieces of a body come from the same one.
-        for auditor in self._auditors[:: -1 if call.channel == "content" else 1]:
-            if (breaker := site.breakers[auditor]).allows():
-                try:
-                    reply = await site.network.call(auditor, call, _PATIENCE_S)
-                except StoreFailed:
-                    breaker.succeeded()
-                    raise
-                except Unreachable:
-                    breaker.failed()
-                    continue
-                breaker.succeeded()
-                return _decode_parts(zstandard.decompress(reply))
-        return await self._stores.read(wanted, max_bytes)
+        parts = await _fetch(self._site, Fetch(self._cell, list(wanted), max_bytes, self._wait_s))
+        return await self._stores.read(wanted, max_bytes) if parts is None else parts
 
 
 def peer_source(site: Site, cell: Cell, wait_s: float = 0) -> Source:
     """The other site's copy of this cell. Its auditor waits so long for a body that is missing."""
     return _PeerSource(site, cell.index, wait_s)
+
+
+async def stranded_at_peer(site: Site, keys: Sequence[Key]) -> list[Revision]:
+    """The keys are all of one cell."""
+    cell = site.stores.shard_index(keys[0])
+    if (parts := await _fetch(site, FetchStranded(cell, list(keys)))) is None:
+        return await site.peer.rows[cell].stranded(keys)
+    return [part for part in parts if isinstance(part, Revision)]

@@ -1,10 +1,12 @@
 """What a site can apply with nothing from the other: deletes, refusals and losses."""
 
 from collections.abc import Sequence
+from typing import TypeVar
 
 from siteswitch.protocol.cases import DAMAGE, Finding
 from siteswitch.protocol.findings import Ending, end
 from siteswitch.protocol.journal import Intent, Loss
+from siteswitch.protocol.keys import Head
 from siteswitch.protocol.ledger import Batch
 from siteswitch.protocol.messages.scribes import Lose
 from siteswitch.protocol.transactions import LEFT_OUT, is_left_out
@@ -13,6 +15,8 @@ from siteswitch.site import Site
 from siteswitch.stores.base import Garbage, ObjectId
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.sharded import Stores
+
+W = TypeVar("W", Intent, Head)
 
 
 def objects_of(intents: Sequence[Intent]) -> list[ObjectId]:
@@ -31,7 +35,7 @@ async def apply_tombstones(stores: Stores, batch: Batch, cells: Sequence[Cell] =
     With `cells`, the batch has only their keys.
     """
     for above, below in batch.state.voids if batch.state else ():
-        if batch.since < below:
+        if batch.state and batch.since < max(below, batch.state.opened):  # An opening may void an older range too.
             for cell in cells or stores.cells:
                 await cell.rows.void(above, below)
     remembered = [intent for intent in batch.committed if intent.deleted or intent.request]
@@ -47,19 +51,19 @@ async def list_in_flight(stores: Stores, losses: Sequence[Loss]) -> None:
     """Before they are set aside, since a loss that has no open finding is let go."""
 
     def line(loss: Loss) -> Finding:
-        note = "it was in flight when its database restarted"
-        finding = Finding(DAMAGE, loss.intent.key, loss.intent.version, "maybe_lost", ("rows",), note=note)
+        intent, note = loss.intent, "it was in flight when its database restarted"
+        finding = Finding(DAMAGE, intent.key, intent.version, "maybe_lost", ("rows",), note=note, written_at=intent.at)
         return end(finding, Ending("removed", LEFT_OUT)) if is_left_out(loss) else finding
 
     if lines := [line(loss) for loss in losses if loss.at_restart and not loss.moot]:
         await stores.casebook.record(lines)
 
 
-async def discard_bodies(stores: Stores, intents: Sequence[Intent]) -> None:
+async def discard_bodies(stores: Stores, intents: Sequence[Intent | Head]) -> None:
     await stores.discard(Garbage(i.body.store, (i.key, i.version)) for i in intents if i.body)
 
 
-async def undeleted(stores: Stores, intents: Sequence[Intent]) -> list[Intent]:
+async def undeleted(stores: Stores, intents: Sequence[W]) -> list[W]:
     """Those that no delete has removed since. The others' bodies are discarded, for their rows may never come."""
     heads = await stores.heads(intent.key for intent in intents)
     gone = {i.version: i for i in intents if i.key in heads and heads[i.key].last_delete > i.version}

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from siteswitch.protocol.holes import as_hole
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.transactions import Carried, rows_of
@@ -30,13 +31,13 @@ async def apply_transactions(site: Site, transactions: Sequence[Carried], above:
             if values := sealing.unseal(keys, one.intent.names, one.sealed):
                 revisions += [Revision(row.key, row.version, row.deleted, values[row.part - 1]) for row in missing]
             else:
-                lacking += missing
+                lacking += [row if row.deleted else as_hole(row) for row in missing]
     await store.apply_whole(revisions)
     return lacking
 
 
 async def share_keys(site: Site) -> None:
-    """Gives this site the other's sealing keys. The writer makes the first, which the standby has before it is used.
+    """Gives this site the other's sealing keys. The writer makes the first, which both have before either uses it.
 
     That goes for a fenced site too, since a failover may choose it before it has rejoined.
     """
@@ -44,9 +45,10 @@ async def share_keys(site: Site) -> None:
         return
     own, theirs, state = carrying(site.stores), carrying(site.peer), site.journal.state
     standing = state.sites[site.peer_name].standing
-    if standing == "fenced" and await own.sealing_keys():
+    if standing == "fenced" and sealing.agreed(await own.sealing_keys()):
         return
     beside = standing != "abandoned"
-    if not await own.sealing_keys(await theirs.sealing_keys() if beside else ()) and state.writer == site.name:
-        key = sealing.new_key()
+    keys = await own.sealing_keys(await theirs.sealing_keys() if beside else ())
+    if not sealing.agreed(keys) and state.writer == site.name:
+        await own.sealing_keys([sealing.offered(key := sealing.new_key())])
         await own.sealing_keys(await theirs.sealing_keys([key]) if beside else [key])

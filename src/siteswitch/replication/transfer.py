@@ -1,9 +1,7 @@
 """The only loop that copies rows and bodies from one site to the other.
 
 Batches are asked for in the order given, and as soon as the window has room, so the link does not wait for a round trip
-or for the target's writes. The window is sized in bytes: it holds what was stored in the last second, and a little
-more. So it doubles each round trip while it is the limit, and otherwise keeps about a second of work queued. A large
-body goes in pieces, which take turns with the batches behind it.
+or for the target's writes. A large body goes in pieces, which take turns with the batches behind it.
 
 A transfer keeps nothing of its own. Its caller resumes by wanting again whatever has not been reported.
 """
@@ -13,17 +11,19 @@ from collections import deque
 from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, cast
 
 from msgspec.structs import replace
 
+from siteswitch.config import BodyStore
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.messages.transfers import Absent, Part, Wanted
+from siteswitch.replication.pace import Pace
 from siteswitch.replication.source import Source
-from siteswitch.runtime import clock, metrics
+from siteswitch.runtime import metrics
 from siteswitch.runtime.batcher import runs_of
-from siteswitch.runtime.faults import FAULTS, Fault
+from siteswitch.runtime.faults import FAULTS, Busy, Fault
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import Tasks, together
 from siteswitch.runtime.window import Window
@@ -35,9 +35,6 @@ _BATCH_BYTES = 512 << 10
 _PIECE_BYTES = 1 << 20
 _OVERHEAD_BYTES = {"rows": 1 << 10, "content": 4 << 10, "blobs": 16 << 10}
 """What each item counts for besides its size, since a store's work goes by the item too."""
-_FIRST_WINDOW_BYTES = 2 << 20
-_MOST_WINDOW_BYTES = 64 << 20
-_QUEUED_S = 1.0
 _LARGE_BYTES = 1 << 30
 """Large bodies wait in temporary files at both ends. From 2 to 32 of them share so many bytes."""
 _ROW_BATCHES_AT_ONCE = 2
@@ -60,15 +57,20 @@ class _Gone(Exception):
 
 
 async def transfer(
-    source: Source, target: Cell, wanted: AsyncIterable[Sequence[Wanted]], on_failure: OnFailure | None = None
+    source: Source,
+    target: Cell,
+    wanted: AsyncIterable[Sequence[Wanted]],
+    on_failure: OnFailure | None = None,
+    pace: Pace | None = None,
 ) -> AsyncGenerator[Progress]:
     """Copy these pages of rows and bodies. The next page is asked for once all of the last one is on its way.
 
     It has the priority of recovery, unless the target is at another. Each item is reported once.
     A fault ends the transfer, unless `on_failure` is there to be told what it struck.
+    Transfers that follow each other may share a `pace`, so that only the first starts slowly.
     A caller that may leave early must close the generator, as with `contextlib.aclosing`.
     """
-    run = _Transfer(source, target, on_failure)
+    run = _Transfer(source, target, on_failure, pace or Pace())
     try:
         run.start(run.ask_for(wanted))
         while run.running or not run.news.empty():
@@ -80,7 +82,13 @@ async def transfer(
         run.tasks.cancel()
 
 
-async def copy(source: Source, target: Cell, wanted: Sequence[Wanted]) -> Progress:
+async def copy(
+    source: Source,
+    target: Cell,
+    wanted: Sequence[Wanted],
+    on_failure: OnFailure | None = None,
+    pace: Pace | None = None,
+) -> Progress:
     """One whole transfer."""
 
     async def one_page() -> AsyncIterator[Sequence[Wanted]]:
@@ -88,7 +96,7 @@ async def copy(source: Source, target: Cell, wanted: Sequence[Wanted]) -> Progre
 
     total = Progress()
     if wanted:
-        async with aclosing(transfer(source, target, one_page())) as steps:
+        async with aclosing(transfer(source, target, one_page(), on_failure, pace)) as steps:
             async for step in steps:
                 total.copied += step.copied
                 total.absent += step.absent
@@ -105,7 +113,7 @@ def _room(item: Wanted) -> int:
 
 
 class _Transfer:
-    def __init__(self, source: Source, target: Cell, on_failure: OnFailure | None) -> None:
+    def __init__(self, source: Source, target: Cell, on_failure: OnFailure | None, pace: Pace) -> None:
         self._source, self._target, self._on_failure = (
             source,
             target if target.unlimited else target.at(Priority.RECOVERY),
@@ -114,9 +122,7 @@ class _Transfer:
         self.tasks = Tasks()
         self.running = 0
         self.news: asyncio.Queue[Progress | BaseException | None] = asyncio.Queue()
-        self._window = Window(_FIRST_WINDOW_BYTES)
-        self._lately: deque[tuple[float, int]] = deque()
-        self._lately_bytes = 0
+        self._window = pace
         self._large = Window(_LARGE_BYTES)
         self._writing = asyncio.Semaphore(_ROW_BATCHES_AT_ONCE)
 
@@ -148,14 +154,17 @@ class _Transfer:
         weight, rest = sum(map(_weight, batch)), batch
         try:
             while rest:
-                parts = await self._source.read(rest, max(2 * weight, _PIECE_BYTES))
+                parts = await self._read(rest, max(2 * weight, _PIECE_BYTES))
                 await self._store(list(zip(rest, parts, strict=False)))
                 rest = rest[len(parts) :]
-            self._widen(weight)
+            self._window.widen(weight)
         except FAULTS as error:
             self._fail(rest, error)
         finally:
             self._window.release(weight)
+
+    async def _read(self, wanted: list[Wanted], max_bytes: int) -> list[Part | Absent]:
+        return await self._window.timed(self._source.read(wanted, max_bytes))
 
     async def _store(self, answers: list[tuple[Wanted, Part | Absent]]) -> None:
         progress = Progress(absent=[item for item, part in answers if isinstance(part, Absent)])
@@ -163,8 +172,29 @@ class _Transfer:
             async with self._writing:
                 await self._target.rows.copy_in([revision for _, revision in rows])
             progress.copied, progress.bytes = [item for item, _ in rows], sum(len(row.data) for _, row in rows)
-        await together(self._put(item, Payload(part), progress) for item, part in answers if isinstance(part, bytes))
+        bodies = [(item, Payload(part)) for item, part in answers if isinstance(part, bytes)]
+        if len(bodies) > 1 and self._takes_many(bodies[0][0]):
+            plain = [(item, payload) for item, payload in bodies if payload.digest == item.digest and not item.replace]
+            await self._put_all(plain, progress)
+            bodies = [(item, payload) for item, payload in bodies if payload.digest != item.digest or item.replace]
+        await together(self._put(item, payload, progress) for item, payload in bodies)
         self._report(progress)
+
+    def _takes_many(self, item: Wanted) -> bool:
+        assert item.store != "rows"
+        return getattr(self._target.bodies[item.store], "put_all", None) is not None
+
+    async def _put_all(self, bodies: list[tuple[Wanted, Payload]], progress: Progress) -> None:
+        if not (items := [item for item, _ in bodies]):
+            return
+        store: Any = self._target.bodies[cast(BodyStore, items[0].store)]
+        try:
+            await store.put_all([((item.key, item.version), payload) for item, payload in bodies])
+        except FAULTS as error:
+            self._fail(items, error)
+        else:
+            progress.copied += items
+            progress.bytes += sum(item.size for item in items)
 
     async def _put(self, item: Wanted, payload: Payload, progress: Progress) -> None:
         assert item.store != "rows"
@@ -198,7 +228,7 @@ class _Transfer:
 
         def arrived(read: asyncio.Task[list[Part | Absent]]) -> None:
             if not read.cancelled() and not read.exception():
-                self._widen(_PIECE_BYTES)
+                self._window.widen(_PIECE_BYTES)
             self._window.release(_PIECE_BYTES)
 
         async def oldest() -> bytes:
@@ -214,21 +244,13 @@ class _Transfer:
                     yield await oldest()
                 await self._window.acquire(_PIECE_BYTES)
                 piece = replace(item, span=(offset, _PIECE_BYTES))
-                asked.append(self.tasks.spawn(self._source.read([piece], _PIECE_BYTES)))
+                asked.append(self.tasks.spawn(self._read([piece], _PIECE_BYTES)))
                 asked[-1].add_done_callback(arrived)
             while asked:
                 yield await oldest()
         finally:
             for task in asked:
                 task.cancel()
-
-    def _widen(self, weight: int) -> None:
-        now = clock.now()
-        self._lately.append((now, weight))
-        self._lately_bytes += weight
-        while self._lately[0][0] < now - _QUEUED_S:
-            self._lately_bytes -= self._lately.popleft()[1]
-        self._window.limit = min(_FIRST_WINDOW_BYTES + self._lately_bytes, _MOST_WINDOW_BYTES)
 
     def _report(self, progress: Progress) -> None:
         if progress.copied:
@@ -239,4 +261,6 @@ class _Transfer:
     def _fail(self, items: Sequence[Wanted], error: Exception) -> None:
         if self._on_failure is None:
             raise error
+        if isinstance(error, Busy):
+            self._window.narrow()
         self._on_failure(items, error)

@@ -9,8 +9,10 @@ import contextlib
 import logging
 from collections.abc import Iterable, Mapping
 
+from msgspec.structs import replace
+
 from siteswitch.config import BodyStore
-from siteswitch.protocol.journal import Lane, Store
+from siteswitch.protocol.journal import Lane, State, Store
 from siteswitch.protocol.messages.scribes import Announce
 from siteswitch.protocol.trust import (
     Record,
@@ -27,6 +29,7 @@ from siteswitch.protocol.versions import ORIGIN, Version, show
 from siteswitch.replication.commits import CommitSearch
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
+from siteswitch.site.notices import doubt_cell
 from siteswitch.stores.base import Busy, StoreError
 from siteswitch.stores.cell import Cell
 
@@ -34,6 +37,7 @@ log = logging.getLogger(__name__)
 WATCH_S = 1.0
 _ANSWER_S = 1.0
 _CLEARED_S = 5.0
+_NO_SCRIBE_S = 1.0
 
 
 async def look(site: Site, cell: Cell, timeout_s: float = _ANSWER_S) -> dict[Store, Trust]:
@@ -93,6 +97,8 @@ async def admit(site: Site, cell: Cell) -> Record:
         search = CommitSearch(site, cell, record)
         # The scribe settles none of the shard's intents until it has heard this first verdict.
         gone_back = has_fallen(record, state, site.name, cell.index) or await search.lacks_any(journal.tip.safe)
+        if not (gone_back or record.admitted) and _is_standby_without_scribe(site, state, record, cell):
+            await cell.rows.admit_readers(record.life)
         version = await journal.amend(Announce(site.name, cell.index, record.life, gone_back))
         if not gone_back and (gone_back := await search.lacks_any(version, open_too=True)):
             version = await journal.amend(Announce(site.name, cell.index, record.life, gone_back))
@@ -102,6 +108,14 @@ async def admit(site: Site, cell: Cell) -> Record:
         news = journal.state.sites[site.name].incarnations.get(cell.index)
         if news and news.life == record.life and journal.tip.last >= version:
             await cell.rows.admit(news.life, news.announced, news.owed)
+
+
+def _is_standby_without_scribe(site: Site, state: State, record: Record, cell: Cell) -> bool:
+    """A standby may trail, and readers hold it to their floors, so its reads need not wait for the writer's site.
+    Everything else does, until the new life has been announced."""
+    silent_s = min((tip.silent_s for tip in site.journal.tips.values()), default=0)
+    known = is_admitted(replace(record, admitted=True), state, site.name, cell.index)
+    return known and state.writer != site.name and silent_s > _NO_SCRIBE_S
 
 
 async def verify_commits(site: Site, cell: Cell) -> Record:
@@ -118,6 +132,7 @@ async def report_loss(site: Site, cell: Cell, store: BodyStore) -> None:
     """The store lacks bodies that it had, and nothing says which. It is rolled back until a full copy has finished."""
     log.warning("the %s of shard %d have lost a part, and are to be checked in full", store, cell.index + 1)
     await cell.rows.rewind(store, 0, owed=site.journal.tip.start)
+    await doubt_cell(site, cell.index)
 
 
 async def begin_copy(cell: Cell, store: Store) -> str:
@@ -170,13 +185,21 @@ class BodyWatch:
         """What the store is known to have held. Only an empty store holds less than 1."""
         self._watched_in = ""
         """The database's life, for as long as the store has not been out of sight."""
+        self._hurried = asyncio.Event()
+
+    def hurry(self) -> None:
+        """Someone is waiting for the store's copy of the watermark."""
+        self._hurried.set()
 
     async def run(self) -> None:
         try:
             while True:
                 with contextlib.suppress(Busy):
                     await self._check()
-                await asyncio.sleep(WATCH_S)
+                self._hurried.clear()
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(WATCH_S):
+                        await self._hurried.wait()
         finally:
             self._watched_in = ""
 
@@ -203,4 +226,6 @@ class BodyWatch:
         if after != state:
             log.warning("the %s of shard %d went back to %s", store, cell.index + 1, show(found))
         await cell.rows.rewind(store, found, owed=after.owed if isinstance(after, RolledBack) else 0)
+        if after != state and isinstance(after, RolledBack):
+            await doubt_cell(self._site, cell.index)
         return True

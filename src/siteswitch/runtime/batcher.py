@@ -1,11 +1,13 @@
 """Grouping items into calls."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from itertools import accumulate
 from typing import Any, Generic, TypeVar
 
+from siteswitch.runtime import clock
 from siteswitch.runtime.faults import StoreError
 from siteswitch.runtime.tasks import Tasks
 
@@ -38,7 +40,8 @@ def fitting(sizes: Sequence[int], full: int) -> int:
 class Batcher(Generic[T, R]):
     """Sends items that arrive close together as one call. An item never joins a call that has already begun.
 
-    A call has at most `size` items, and ends with the one that brings what they `weigh` to `max_bytes`.
+    A call has at most `size` items, and ends with the one that brings what they `weigh` to `max_bytes`. One that is not
+    full waits `linger_s` for more, and until `apart_s` after the last began, which costs a lone item nothing.
     """
 
     def __init__(
@@ -49,11 +52,13 @@ class Batcher(Generic[T, R]):
         at_once: int,
         size: int = 500,
         linger_s: float = 0,
+        apart_s: float = 0,
         weigh: Callable[[T], int] | None = None,
         max_bytes: int = 1 << 20,
     ) -> None:
         self._tasks, self._send = tasks, send
         self._at_once, self._size, self._linger_s = at_once, size, linger_s
+        self._apart_s, self._next_at = apart_s, -math.inf
         self._weigh, self._max_bytes = weigh, max_bytes
         self._queue: list[tuple[T, asyncio.Future[R]]] = []
         self._senders = 0
@@ -73,8 +78,11 @@ class Batcher(Generic[T, R]):
             self._tasks.spawn(self._flush(batch)).add_done_callback(partial(self._flushed, batch))
 
     async def _flush(self, batch: list[tuple[T, asyncio.Future[R]]]) -> None:
-        if self._linger_s and len(self._queue) < self._size:
-            await asyncio.sleep(self._linger_s)
+        wait_s = max(self._linger_s, self._next_at - clock.now()) if self._apart_s else self._linger_s
+        if wait_s and len(self._queue) < self._size:
+            await asyncio.sleep(wait_s)
+        if self._apart_s:
+            self._next_at = clock.now() + self._apart_s
         batch += self._queue[: self._size]
         if self._weigh:
             del batch[fitting([self._weigh(item) for item, _ in batch], self._max_bytes) :]

@@ -1,5 +1,7 @@
 """What other machines do to us, as opposed to bugs."""
 
+import os
+
 
 class Fault(Exception):
     """A store or another node failed, or did not answer."""
@@ -14,3 +16,10 @@ class Busy(StoreError):
 
 
 FAULTS = (Fault, TimeoutError)
+
+
+def in_plain_words(error: BaseException) -> str:
+    """For operators, who should not need to know Python. A timeout has no message of its own."""
+    if isinstance(error, OSError) and error.errno and error.errno > 0 and type(error).__module__ == "builtins":
+        return os.strerror(error.errno).lower()
+    return str(error) or ("no answer came in time" if isinstance(error, TimeoutError) else "the call was broken off")

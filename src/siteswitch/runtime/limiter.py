@@ -1,4 +1,5 @@
 """The one limiter. A process has one for each store of each shard, so that trouble in one slows no other.
+A web process has two more for its own processor, one for reads and one for writes.
 
 Live requests never queue. They are refused while the store is jammed, so that those already admitted finish in time.
 Recovery, and after it scrubbing, share a window that narrows when the store answers late or fails, and widens while it
@@ -8,20 +9,20 @@ requests in another. If the narrowest window is still too much, recovery rests b
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Awaitable, Callable
 from enum import IntEnum
+from itertools import islice
 from typing import TypeVar
 
 from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
 from siteswitch.runtime import clock
-from siteswitch.runtime.faults import StoreError
+from siteswitch.runtime.faults import Busy, StoreError
 from siteswitch.runtime.window import Window
 
 T = TypeVar("T")
 
 _JAMMED_S = 1.5
-_ALWAYS_ADMITTED = 16
+_ALWAYS_ADMITTED = 17
 """So that one stuck request jams nothing, and a store that has recovered is noticed."""
 _SLOW_S = _JAMMED_S / 3
 """Beyond the store's quickest answer."""
@@ -41,9 +42,28 @@ class Priority(IntEnum):
     """Also the removal of bodies."""
 
 
+class _Live:
+    __slots__ = ("_ended",)
+
+    def __init__(self, ended: Callable[[object], None]) -> None:
+        self._ended = ended
+
+    def __enter__(self) -> None:
+        pass
+
+    def end(self, *_: object) -> None:
+        self._ended(self)
+
+    __exit__ = end
+
+
 class Limiter:
-    def __init__(self, narrowest: int) -> None:
-        self.narrowest = narrowest
+    def __init__(
+        self, narrowest: int = 1, always_admitted: int = _ALWAYS_ADMITTED, is_late: Callable[[], object] | None = None
+    ) -> None:
+        """`is_late` is for a resource that has a better sign of a jam than how long its requests take."""
+        self.narrowest, self._always_admitted = narrowest, always_admitted
+        self._is_late = is_late
         self._window = Window(_FIRST_TIMES * narrowest)
         self._quickest_s = math.inf
         self._narrowed_at = self._swamped_at = self._rest_until = -math.inf
@@ -53,25 +73,36 @@ class Limiter:
         self._late_in_a_row = 0
 
     @property
+    def in_hand(self) -> int:
+        return len(self._late_at)
+
+    @property
     def is_jammed(self) -> bool:
         """Whether a further live request should be refused at once."""
-        if len(self._late_at) <= _ALWAYS_ADMITTED:
+        if len(self._late_at) < self._always_admitted:
             return False
+        if self._is_late is None:
+            return self._are_answers_late()
+        if not self._is_late():
+            return False
+        # One that is overdue is waiting for a store, and must not take the place of another shard's request.
+        now, newest_first = clock.now(), reversed(self._late_at.values())
+        return next(islice(newest_first, self._always_admitted - 1, None)) > now
+
+    def _are_answers_late(self) -> bool:
         now = clock.now()
         # Requests that time out leave the queue, though the store is no better.
         late = sum(at < now for at in self._late_at.values()) if min(self._late_at.values()) < now else 0
-        return max(late, self._late_in_a_row) > _ALWAYS_ADMITTED
+        return max(late, self._late_in_a_row) >= self._always_admitted
 
-    @contextmanager
-    def live(self, size: int = 0) -> Iterator[None]:
-        """A live request of so many bytes is in flight."""
-        token = object()
-        self._late_at[token] = clock.now() + _JAMMED_S + size / SLOWEST_BYTES_PER_S
-        try:
-            yield
-        finally:
-            late = self._late_at.pop(token) < clock.now()
-            self._late_in_a_row = self._late_in_a_row + 1 if late else 0
+    def live(self, size: int = 0) -> "_Live":
+        """A live request of so many bytes is in flight, from now until the block ends or `end` is called."""
+        request = _Live(self._ended)
+        self._late_at[request] = clock.now() + _JAMMED_S + size / SLOWEST_BYTES_PER_S
+        return request
+
+    def _ended(self, request: object) -> None:
+        self._late_in_a_row = self._late_in_a_row + 1 if self._late_at.pop(request) < clock.now() else 0
 
     async def in_turn(
         self, priority: Priority, request: Callable[[], Awaitable[T]], weight: int, size: Callable[[T], int]
@@ -86,8 +117,8 @@ class Limiter:
             began = clock.now()
             try:
                 answer = await request()
-            except StoreError:
-                self._narrow(began, clock.now() - began)
+            except StoreError as error:
+                self._narrow(began, max(clock.now() - began, _FIRST_TIMES * _SLOW_S * isinstance(error, Busy)))
                 raise
             took_s = clock.now() - began
             self._quickest_s = min(self._quickest_s, took_s)

@@ -10,6 +10,7 @@ from siteswitch.runtime.faults import FAULTS
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
+_LEAST_PATIENCE_S, _MOST_PATIENCE_S, _MOST_REST_S = 10.0, 600.0, 5.0
 
 
 async def repeat(name: str, work: Callable[[], Awaitable[object]], pause_s: float) -> None:
@@ -36,3 +37,24 @@ async def persist(work: Callable[[], Awaitable[T]], timeout_s: float) -> T:
             if clock.now() >= deadline:
                 raise
             await asyncio.sleep(0.05)
+
+
+class Headway:
+    """Retries the steps of work that would have to start afresh. It waits out a fault for about as long as that would
+    take, and rests ever longer between tries, since the store may be overloaded."""
+
+    def __init__(self) -> None:
+        self._began = clock.now()
+
+    async def step(self, work: Callable[..., Awaitable[T]], *arguments: object) -> T:
+        deadline, rest_s = None, 0.05
+        while True:
+            try:
+                return await work(*arguments)
+            except FAULTS:
+                now = clock.now()
+                deadline = deadline or now + min(_LEAST_PATIENCE_S + now - self._began, _MOST_PATIENCE_S)
+                if now >= deadline:
+                    raise
+            await asyncio.sleep(rest_s)
+            rest_s = min(2 * rest_s, (clock.now() - self._began) / 20 + 0.05, _MOST_REST_S)

@@ -107,6 +107,13 @@ async def each(items: Iterable[T], work: Callable[[T], Awaitable[R]], at_once: i
     return [answers[index] for index in range(len(pending))]
 
 
+async def chained(first: Iterable[T], then: AsyncIterator[T]) -> AsyncIterator[T]:
+    for item in first:
+        yield item
+    async for item in then:
+        yield item
+
+
 async def each_streamed(items: AsyncIterator[T], work: Callable[[T], Awaitable[object]], at_once: int) -> None:
     """Like `each`, for items that are fetched only as fast as they are worked on."""
     turn = asyncio.Lock()

@@ -1,8 +1,10 @@
 """Opening an epoch by asking for promises, which seals every earlier one. `protocol/election.py` has the rules."""
 
+from itertools import chain
+
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import quorum
-from siteswitch.protocol.election import Ballot, Mandate, Refusal, Undecided
+from siteswitch.protocol.election import Ballot, Mandate, Refusal, Undecided, with_rival_voids
 from siteswitch.protocol.journal import Entry, whole_through
 from siteswitch.protocol.messages.keepers import Append, Appended, Peek, Promise
 from siteswitch.protocol.tips import newest
@@ -12,6 +14,7 @@ from siteswitch.runtime.tasks import together
 from siteswitch.scribe.bridging import answering, bridge, highest_epoch, newest_safe, without_journal
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
+from siteswitch.stores.sharded import cache_name
 
 _TIMEOUT_S = 1.5
 
@@ -28,6 +31,10 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
         raise Unreachable(str(error)) from error
     base = await bridge(site, shards, before, tip.last) if ballot.doubt else tip.last
     state = ballot.opening_state(before, scribe, epoch, tip.last, base)
+    if mandate.failover and before.voids and before.sites[site.name].standing != "member":
+        stored = await together(rows.voids() for rows in await answering(site))
+        caches = map(cache_name, range(len(site.peer.caches)))
+        state = with_rival_voids(state, chain.from_iterable(stored), site.peer_name, caches)
     silent_ms = int(1000 * min(tip.silent_s for tip in ballot.tips.values()))
     term = Term(site, Entry(base, 0, tip.intents, tip.elapsed_ms + silent_ms), state)
     opening = term.opening(afresh=base != tip.last)

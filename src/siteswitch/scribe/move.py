@@ -7,6 +7,10 @@ from siteswitch.protocol.messages.moves import Progress
 from siteswitch.runtime.tasks import Signal
 
 
+class GaveUp(Exception):
+    """The switch will not open its epoch. The message says why."""
+
+
 class Move:
     def __init__(self, operation: str) -> None:
         self.progress = Progress(operation, [cases.CHECK])

@@ -31,6 +31,8 @@ from siteswitch.scribe.settling import settle
 from siteswitch.scribe.shards import Watermarks, announce
 from siteswitch.scribe.term import Deposed, Term
 from siteswitch.scribe.transactions import carry_on
+from siteswitch.scribe.unreported import LOOK_S, Unreported
+from siteswitch.scribe.yielding import Preparation
 from siteswitch.site import Site
 from siteswitch.site.ownership import deployment_id
 
@@ -48,6 +50,7 @@ class Office:
         self.yielded = False
         self._watermarks = Watermarks(site, term)
         self.promotions = Promotions(site, term, self._open_fence)
+        self.preparation = Preparation(site, term)
         self._storing: dict[Version, float] = {}
         """When the writer of each large body last said that it was still at work."""
         # Readers may still hold leases from the voters before, which a quorum of the new ones need not include.
@@ -81,6 +84,7 @@ class Office:
         self._ready = True
         self._changed.notify()
         await taking_up
+        term.tasks.spawn(repeat("looking for unreported commits", Unreported(site, term).look, LOOK_S))
         await repeat("settling abandoned intents", self._settle_abandoned, 0.25)
 
     async def _name_deployment(self) -> None:
@@ -138,13 +142,28 @@ class Office:
             term.decide(trials)
         if isinstance(call, Carry) and call.sealed:
             term.carry(first, 0, call.sealed, last=True)
-        try:
-            await term.make_safe(first + len(intents) - 1, _SAFE_WAIT_S)
-        except Deposed:
+        last = first + len(intents) - 1
+
+        def withdrawn() -> bool:
+            return first > term.withdrawn_above and not intents[0].names
+
+        await term.changed.until(lambda: term.safe >= last or term.ended or withdrawn(), _SAFE_WAIT_S)
+        if withdrawn():
+            return await self._send_on(intents)
+        if term.safe < last:
             # Nobody will be told these versions, so they can never commit.
-            term.decide((first + offset, Fate.REFUSED) for offset in range(len(intents)))
+            term.decide((version, Fate.REFUSED) for version in range(first, last + 1))
             return Admitted("unknown")
         return Admitted("yes", first)
+
+    async def _send_on(self, withdrawn: list[Intent]) -> Admitted:
+        """A failover would apply a delete until its refusal is safe."""
+        try:
+            if any(intent.deleted for intent in withdrawn):
+                await self.term.make_all_safe(_SAFE_WAIT_S)
+        except Deposed:
+            return Admitted("unknown")
+        return Admitted("elsewhere")
 
     async def amend(self, call: Amend) -> Version | None:
         term, state = self.term, self.term.state

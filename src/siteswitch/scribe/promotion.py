@@ -17,7 +17,7 @@ from siteswitch.protocol.messages.scribes import Decide
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.worker import Workers, new_attempt
 from siteswitch.replication import watch
-from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.scribe.settling import settle
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
@@ -81,7 +81,7 @@ class Promotions:
                 await self._promote(cell, attempt)
                 break
             except FAULTS as error:
-                self.obstacles[cell] = str(error) or repr(error)
+                self.obstacles[cell] = in_plain_words(error)
             finally:
                 del self._attempts[attempt]
             await asyncio.sleep(_AGAIN_S)

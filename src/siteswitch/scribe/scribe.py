@@ -14,7 +14,7 @@ from siteswitch.protocol import quorum
 from siteswitch.protocol.election import Mandate, Refusal
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Trouble, Troubles
-from siteswitch.protocol.messages.moves import Handoff, Inherit, Inquire, Seize, Yield
+from siteswitch.protocol.messages.moves import Handoff, Inherit, Inquire, Prepare, Seize, Yield
 from siteswitch.protocol.messages.readiness import DescribeTables
 from siteswitch.protocol.messages.scribes import Admitted, Amend, Carry, Intend, Settle
 from siteswitch.protocol.messages.sequels import BeginSequel, EndSequel
@@ -23,9 +23,10 @@ from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist, repeat
 from siteswitch.runtime.tasks import Signal
-from siteswitch.scribe import handoff
+from siteswitch.scribe import handoff, yielding
 from siteswitch.scribe.election import elect
-from siteswitch.scribe.move import Move
+from siteswitch.scribe.fences import keep_connected
+from siteswitch.scribe.move import GaveUp, Move
 from siteswitch.scribe.office import Office
 from siteswitch.scribe.shards import admit_if_unwatched
 from siteswitch.scribe.term import Term
@@ -66,6 +67,7 @@ class Scribe:
         try:
             self._journal.watch()
             self._site.tasks.spawn(repeat("standing in for the auditors", partial(admit_if_unwatched, self._site), 0.5))
+            self._site.tasks.spawn(keep_connected(self._site))
             await repeat("watching the epoch", self._supervise, 0.05)
         finally:
             self._leave()
@@ -88,6 +90,9 @@ class Scribe:
                 return [Trouble("rows", f"shard {n + 1}: {why or 'it is being promoted'}") for n, why in left.items()]
             case DescribeTables():
                 return await tables.layout() if (tables := self._site.stores.tables()) else None
+            case Prepare(epoch):
+                office = None if self._opening.locked() else self._office
+                return await office.preparation.handle(call) if office and office.may_yield(epoch) else None
             case Yield():
                 return await self._yield(call)
             case Inherit() | Seize() if call.begun and call.operation not in self._moves:
@@ -115,8 +120,11 @@ class Scribe:
         def holding() -> bool:
             return bool(self._heir and self._heir.fenced_at) or bool(self._office and self._office.preparing)
 
-        if not await self._changed.until(lambda: not holding(), 1.0):
-            return Admitted("soon")
+        # A call is also woken between the end of a drain and the start of the term. Sent back, it would lose 20 ms.
+        deadline = clock.now() + 1.0
+        while not await self._changed.until(lambda: not holding(), deadline - clock.now()):
+            if clock.now() >= deadline - 0.001:
+                return Admitted("soon")
         if self._yielding:
             return Admitted("elsewhere")
         return await self._office.admit(call) if self._office else Admitted("not_me")
@@ -204,12 +212,12 @@ class Scribe:
     async def _hand_over(self, office: Office, call: Yield) -> Handoff:
         await self._sequels.wind_down(call.budget_s / 3)
         self._yielding = office.yielded = True
-        return await handoff.hand_over(self._site, office.term)
+        return await yielding.hand_over(self._site, office.term)
 
     async def _stand_by(self, term: Term, call: Yield, move: Move) -> None:
         paused_at = clock.now()
         try:
-            await handoff.stand_by(self._site, term, call)
+            await yielding.stand_by(self._site, term, call)
             self._leave()
             self._yielding = self._journal.state.writer != self._site.name
             await self._take_over(Mandate())
@@ -236,7 +244,7 @@ class Scribe:
             old, self._heir = self._journal.state, move
             try:
                 term, failed_caches = await handoff.inherit(self._site, self._name, call.order, move)
-            except (handoff.GaveUp, *FAULTS) as error:
+            except (GaveUp, *FAULTS) as error:
                 move.end("aborted", str(error))
                 # Keep holding writes until the old site takes them again, or they would bounce between the sites.
                 await self._journal.changed.until(

@@ -5,7 +5,7 @@ import asyncio
 from msgspec.structs import replace
 
 from siteswitch.protocol.journal import LANES, Incarnation, Lane
-from siteswitch.protocol.messages.scribes import Announce, Marks
+from siteswitch.protocol.messages.scribes import Announce, Marks, marks_every_s
 from siteswitch.protocol.versions import Version
 from siteswitch.replication import watch
 from siteswitch.scribe.term import Term
@@ -13,7 +13,9 @@ from siteswitch.site import Site
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.sharded import cache_name
 
-_UNWATCHED_MS = 300
+
+def _unwatched_ms(site: Site) -> float:
+    return 3_000 * marks_every_s(len(site.stores.cells))
 
 
 def announce(term: Term, call: Announce) -> Version:
@@ -24,6 +26,9 @@ def announce(term: Term, call: Announce) -> Version:
         news = replace(news, life=call.life, announced=version)
     if call.gone_back and not already_known:
         news = replace(news, owed=version)
+        for name, other in term.state.sites.items():
+            if name != call.site and other.standing == "fenced":  # It had collected on marks that no longer hold.
+                term.amend_site(name, overcollected=True)
     incarnations, last_rollback = before.incarnations | {call.shard: news}, max(before.last_rollback, news.owed)
     return term.amend_site(call.site, urgent=True, incarnations=incarnations, last_rollback=last_rollback)
 
@@ -32,7 +37,7 @@ async def admit_if_unwatched(site: Site) -> None:
     """At a standby whose auditors are down, a database that has restarted would serve no reads."""
     state, now_ms = site.journal.state, site.journal.tip.elapsed_ms
     here = state.sites[site.name]
-    if state.writer != site.name and here.standing == "member" and now_ms - here.reported_ms > 3 * _UNWATCHED_MS:
+    if state.writer != site.name and here.standing == "member" and now_ms - here.reported_ms > 3 * _unwatched_ms(site):
         await asyncio.gather(*(watch.admit(site, cell) for cell in site.stores.cells), return_exceptions=True)
 
 
@@ -50,6 +55,8 @@ class Watermarks:
 
     def hear(self, call: Marks) -> Version:
         term, reports = self._term, self._reports[call.site]
+        if call.site != term.state.writer and term.state.sites[call.site].standing == "fenced":
+            return term.last.version  # Its auditors have yet to stop, and may count in a history of their own.
         shards = dict.fromkeys(reports, call.marks) if call.shards is None else call.shards
         reports |= {shard: (marks, term.last.elapsed_ms) for shard, marks in shards.items()}
         before = term.state.sites[call.site]
@@ -61,7 +68,11 @@ class Watermarks:
             "floor": max(call.floor, before.floor),
             "incarnations": {s: new for s, new in before.incarnations.items() if passed < max(new.announced, new.owed)},
         }
-        if replace(before, **changes) == before:
+        if (after := replace(before, **changes)) == before:
+            return term.last.version
+        if not term.state.is_recovering and not term.state.voids:
+            # The next heartbeat carries it. Forty auditors would otherwise put the whole state in every entry.
+            term.state = replace(term.state, sites=term.state.sites | {call.site: after})
             return term.last.version
         version = term.amend_site(call.site, urgent=False, **changes)
         self._forget_voids()
@@ -83,7 +94,9 @@ class Watermarks:
         """Watch the writer's databases that no auditor does, or one that restarted would take no writes."""
         reports = self._reports[self._site.name]
         for cell in self._site.stores.cells:
-            unwatched = self._term.last.elapsed_ms - max(reports[cell.index][1], self._began_ms) > _UNWATCHED_MS
+            unwatched = self._term.last.elapsed_ms - max(reports[cell.index][1], self._began_ms) > _unwatched_ms(
+                self._site
+            )
             if unwatched and (cell.index not in self._standing_in or self._standing_in[cell.index].done()):
                 self._standing_in[cell.index] = self._term.tasks.spawn(self._watch(cell))
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from collections import deque
 from collections.abc import Callable, Iterable
 from typing import Any
@@ -14,7 +15,7 @@ from siteswitch.protocol import quorum
 from siteswitch.protocol.journal import Entry, Fate, Intent, Loss, Piece, Records, State
 from siteswitch.protocol.messages.keepers import Append
 from siteswitch.protocol.transactions import Order
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime import clock, metrics
 from siteswitch.runtime.batcher import runs_of
 from siteswitch.runtime.retry import repeat
@@ -42,7 +43,7 @@ class Term:
     def __init__(self, site: Site, base: Entry, state: State) -> None:
         """`base` is the entry that the epoch builds on, and `state.opened` the version of its first."""
         self._site, self._journal = site, site.journal
-        self.state = state
+        self.state = replace(state, hold={})
         self.tasks = Tasks()
         self.changed = Signal()
         self.open: dict[Version, tuple[Intent, float]] = {}
@@ -53,6 +54,8 @@ class Term:
         self.unanswered: set[Version] = set()
         """The open intents that their writers have given up without acknowledging them."""
         self.safe: Version = 0
+        self.withdrawn_above: Version = NEWER_THAN_ANY
+        """A switch has refused the lone writes above this, whose writers were still waiting for their versions."""
         self.held: dict[str, Version] = {}
         self.ended = False
         self.on_end: Callable[[], None] = lambda: None
@@ -68,7 +71,8 @@ class Term:
         self._amended = self._urgent = True
         self._closed = False
         self._flushing: asyncio.TimerHandle | None = None
-        self._flushed_at = 0.0
+        self._flushed_at = clock.now() - _BATCH_S + 0.001
+        """At first, so that the writes that have waited for this term catch the entry after its opening."""
         self._unsafe: deque[tuple[Entry, float]] = deque()
         self._refusing: set[str] = set()
         self._resending: set[str] = set()
@@ -115,15 +119,22 @@ class Term:
     # Records.
 
     def intend(self, intents: Iterable[Intent]) -> Version:
-        first, now = self._next, clock.now()
+        first, now, at = self._next, clock.now(), int(time.time())
         for intent in intents:
-            numbered = replace(intent, version=self._next)
+            numbered = replace(intent, version=self._next, at=at)
             self._records.intents.append(numbered)
             self.open[self._next] = numbered, now
             self._next += intent.parts if intent.names else 1
         metrics.INTENTS.inc(self._next - first)
         self._flush_soon()
         return first
+
+    def withdraw(self) -> None:
+        """Refuse the intents that are not safe yet. Nobody has been told their versions, so no store has seen them."""
+        self.withdrawn_above = self.safe
+        untold = [version for version, (intent, _) in self.open.items() if version > self.safe and not intent.names]
+        self.decide((version, Fate.REFUSED) for version in untold)
+        self.changed.notify()
 
     def carry(self, transaction: Version, index: int, sealed: bytes, *, last: bool) -> None:
         self.open[transaction] = self.open[transaction][0], clock.now()

@@ -11,10 +11,12 @@ from dataclasses import dataclass, field
 
 from siteswitch.config import BodyStore
 from siteswitch.protocol.keys import Head
+from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import together
 from siteswitch.scrub.compare import RANGES, Sampler
 from siteswitch.scrub.listing import take_inventory
-from siteswitch.scrub.walk import Job, Walk, cursor_of, key_of, pages, retried
+from siteswitch.scrub.pace import Pace
+from siteswitch.scrub.walk import Job, Walk, cursor_of, key_of, pages
 from siteswitch.stores.base import Bodies, Busy, StoreError
 from siteswitch.stores.wholeness import flaws
 
@@ -110,7 +112,7 @@ async def unlisted(job: Job, store: BodyStore) -> AsyncIterator[list[Head]]:
 
 async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDamage) -> Walk:
     """It can resume only between the rounds of a listing, or once it is reading everything."""
-    sampler = Sampler(job.listed_after)
+    sampler, headway = Sampler(job.listed_after), Headway()
 
     async def check(listed: list[Head], absent: list[Head]) -> bool:
         """Whether the listing can still be believed."""
@@ -122,10 +124,12 @@ async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDa
 
     while not cursor.startswith(_READING):
         inventory, keys, believed = await take_inventory(job, store, int(cursor or 0)), 0, True
-        async for page in pages(job.cell.rows, None, job.page_size, kinds_in(job, store)):
+        pace = Pace(job.busy, len(job.site.stores.cells))
+        async for page in pages(job.cell.rows, None, job.page_size, kinds_in(job, store), headway):
             listed, absent = inventory.sort(judged(job, store, page))
-            believed &= await retried(check, sampler.pick(listed), absent)
+            believed &= await headway.step(check, sampler.pick(listed), absent)
             keys += len(listed) + len(absent)
+            await pace.rest(len(page))
         if not believed:
             log.warning("the %s of shard %d list bodies that they lack, so all are read", store, job.cell.index + 1)
         cursor = str(inventory.high) if believed else _READING

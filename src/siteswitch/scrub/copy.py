@@ -1,7 +1,7 @@
 """A full copy, for a store whose mark is older than the journal: it is new, was wiped, or was away too long.
 
 The mark stays low until the copy is done, so the site cannot become the writer meanwhile. The copy only adds: whatever
-the source lacks is left alone. What a body store lists is not sent again, so a copy that was cut short goes on.
+the source lacks is left alone. What a store has already is not sent again, so a copy that was cut short goes on.
 """
 
 import logging
@@ -119,7 +119,9 @@ async def _copy_rows(site: Site, cell: Cell, tally: Tally) -> Version:
             heads = [head for head in page if head.version <= mark or not is_row(head.key)]
             await rows.copy_in([Revision(h.key, h.last_delete, deleted=True) for h in heads if h.last_delete])
             await rows.copy_in(await _decided(source, set(page).difference(heads), mark))
-            yield [Wanted.row(head) for head in heads if not head.deleted]
+            live = [head for head in heads if not head.deleted]
+            held = await rows.holds([(head.key, head.version) for head in live])  # The copy may have been cut short.
+            yield [Wanted.row(head) for head in live if head.version not in held]
 
     await fetch(Job(site, cell, DAMAGE, mark), wanted(), partial(_note, tally))
     return mark

@@ -5,15 +5,17 @@ lists one part, once, and hands every cell the hashes of its own names. So the w
 """
 
 import asyncio
-from collections import defaultdict
 from collections.abc import AsyncIterator
+from dataclasses import dataclass
 
 from siteswitch.config import BodyStore
 from siteswitch.protocol.messages.scrubbing import Listing
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import together
 from siteswitch.scrub.compare import Inventory, Tally, hash_of
-from siteswitch.scrub.walk import Job, retried
+from siteswitch.scrub.pace import AT_ONCE, MOST_WHEN_SHARED, URGENT, Pace
+from siteswitch.scrub.walk import Job
 from siteswitch.site import Site
 from siteswitch.site.auditors import ask_auditor
 from siteswitch.stores.base import ObjectId
@@ -26,7 +28,6 @@ _MOST_HASHES = 14_000_000
 _LISTING_S = 24 * 3600.0
 """The network itself notices an auditor that has died."""
 _HELD_S = 120.0
-_PIECES = 4
 
 
 def sharing(site: Site, cell: Cell, store: BodyStore) -> list[int]:
@@ -41,37 +42,47 @@ def _listers(site: Site, cell: Cell, store: BodyStore) -> list[int]:
 
 
 async def own_part(
-    site: Site, cell: Cell, store: BodyStore, after: str, piece: int = 0, pieces: int = 1
+    site: Site, cell: Cell, store: BodyStore, after: str, piece: int = 0, pieces: int = 1, *, skim: bool = False
 ) -> AsyncIterator[Page]:
     """The part of the store's listing that falls to this cell, or a piece of that. It has other cells' names too."""
     bodies, listers = cell.bodies[store], _listers(site, cell, store)
+    scan_part = (skim and getattr(bodies, "skim_part", None)) or getattr(bodies, "scan_part", None)
 
     async def next_page() -> Page | None:
-        if hasattr(bodies, "scan_part"):
+        if scan_part:
             part = listers.index(cell.index) * pieces + piece
-            return await anext(bodies.scan_part(part, len(listers) * pieces, after), None)
+            return await anext(scan_part(part, len(listers) * pieces, after), None)
         return await anext(bodies.scan(after), None)
 
-    while cell.index in listers and (page := await retried(next_page)):
+    headway = Headway()
+    while cell.index in listers and (page := await headway.step(next_page)):
         yield page
         after = page[0]
 
 
-async def _tally(site: Site, cell: Cell, store: BodyStore, low: int) -> Tally:
-    """Several requests are under way at once, so that the store works while this process does."""
+async def _tally(site: Site, cell: Cell, store: BodyStore, low: int, busy: float) -> Tally:
+    """Several requests are under way at once, so that the store works while this process does. Cells that share a
+    store have those between them, or their requests would only queue there, ahead of the application's."""
     tally, cell_of, bodies = Tally(low, _MOST_HASHES), site.stores.shard_index, cell.bodies[store]
+    pieces = max(AT_ONCE // len(_listers(site, cell, store)), 1)
+    # A cell that lists a shared store for all the others may take their turns too.
+    turns = len(sharing(site, cell, store)) // len(_listers(site, cell, store))
+    if len(_listers(site, cell, store)) > 1 and busy != URGENT:
+        busy = min(busy, MOST_WHEN_SHARED)
+    pace = Pace(busy, len(site.stores.cells) // turns, pieces)
 
-    def take(page: list[ObjectId | str]) -> None:
+    async def take(page: list[ObjectId | str]) -> None:
         for item in page:
             if not isinstance(item, str):
                 tally.add(cell_of(item[0]), hash_of(*item))
+        await pace.rest(len(page))
 
     async def take_piece(piece: int, pieces: int) -> None:
-        async for _, page in own_part(site, cell, store, "", piece, pieces):
-            take(page)
+        async for _, page in own_part(site, cell, store, "", piece, pieces, skim=True):
+            await take(page)
 
     if hasattr(bodies, "scan_part"):
-        await together(take_piece(piece, _PIECES) for piece in range(_PIECES))
+        await together(take_piece(piece, pieces) for piece in range(pieces))
     elif hasattr(bodies, "list_quickly"):
         await bodies.list_quickly(take)
     else:
@@ -83,10 +94,12 @@ async def take_inventory(job: Job, store: BodyStore, low: int) -> Inventory:
     """For as many ranges of hashes from `low` on as fit in memory."""
     site, cell = job.site, job.cell
     if len(sharing(site, cell, store)) == 1:
-        parts = [(await _tally(site, cell, store, low)).of(cell.index)]
+        parts = [(await _tally(site, cell, store, low, job.busy)).of(cell.index)]
     else:
-        calls = [Listing(store, lister, cell.index, low, job.listed_after) for lister in _listers(site, cell, store)]
-        parts = await together(ask_auditor(site, site.name, call.lister, call, _LISTING_S) for call in calls)
+        listers = _listers(site, cell, store)
+        calls = [Listing(store, lister, cell.index, low, job.listed_after, job.busy) for lister in listers]
+        # One lister's failure must not cost the cell what the others have sent.
+        parts = await together(Headway().step(ask_auditor, site, site.name, c.lister, c, _LISTING_S) for c in calls)
     inventory = Inventory(low, min(high for high, _ in parts))
     for _, ranges in parts:
         while ranges:
@@ -95,21 +108,46 @@ async def take_inventory(job: Job, store: BodyStore, low: int) -> Inventory:
     return inventory
 
 
+@dataclass
+class _Shared:
+    call: Listing
+    began: Version
+    tallying: asyncio.Task[Tally]
+
+
 class Listings:
     """Answers `Listing`. Cells that ask at about the same time share one."""
 
     def __init__(self, site: Site) -> None:
         self._site = site
-        self._turns = defaultdict[tuple[BodyStore, int], asyncio.Lock](asyncio.Lock)
-        self._held: dict[tuple[BodyStore, int], tuple[Version, Tally, asyncio.TimerHandle]] = {}
+        self._shared: dict[tuple[BodyStore, int], _Shared] = {}
 
     async def answer(self, call: Listing) -> tuple[int, list[bytearray]]:
+        """A listing that is under way is waited for, unless it is slower than this call asks."""
+        part = call.store, call.lister
+        while True:
+            shared = self._shared.get(part)
+            if shared and not shared.tallying.done() and shared.call.busy < call.busy:
+                shared.tallying.cancel()
+                shared = None
+            shared = shared or self._begin(call)
+            await asyncio.wait([shared.tallying])
+            ended_well = not shared.tallying.cancelled() and not shared.tallying.exception()
+            if ended_well and shared.began >= call.after and shared.call.low == call.low:
+                return shared.tallying.result().of(call.cell)
+            if self._shared.get(part) is shared:
+                del self._shared[part]
+            if not shared.tallying.cancelled():
+                shared.tallying.result()
+
+    def _begin(self, call: Listing) -> _Shared:
         site, part = self._site, (call.store, call.lister)
-        async with self._turns[part]:
-            if part in self._held and (self._held[part][0] < call.after or self._held[part][1].low != call.low):
-                self._held.pop(part)[2].cancel()
-            if part not in self._held:
-                began = max(site.journal.tip.last, call.after)
-                tally = await _tally(site, site.stores.cells[call.lister], call.store, call.low)
-                self._held[part] = began, tally, asyncio.get_running_loop().call_later(_HELD_S, self._held.pop, part)
-            return self._held[part][1].of(call.cell)
+        tallying = site.tasks.spawn(_tally(site, site.stores.cells[call.lister], call.store, call.low, call.busy))
+        shared = self._shared[part] = _Shared(call, max(site.journal.tip.last, call.after), tallying)
+
+        def let_go() -> None:
+            if self._shared.get(part) is shared:
+                del self._shared[part]
+
+        tallying.add_done_callback(lambda _: asyncio.get_running_loop().call_later(_HELD_S, let_go))
+        return shared

@@ -16,6 +16,7 @@ from siteswitch.replication.transfer import OnFailure, Wanted, transfer
 from siteswitch.runtime import metrics
 from siteswitch.scrub.bodies import Damage, examine, read
 from siteswitch.scrub.walk import Job
+from siteswitch.site.notices import doubt_keys
 from siteswitch.stores.damage import record_damage
 
 log = logging.getLogger(__name__)
@@ -65,13 +66,14 @@ async def mend(job: Job, damage: Damage) -> Mended:
     async def one_page() -> AsyncIterator[list[Wanted]]:
         yield [Wanted.body(head, replace=True) for head in heads]
 
-    if job.acting and can_fetch(job):
+    if asked := job.acting and can_fetch(job):
         await fetch(
             job,
             one_page(),
             on_copy=lambda items: copied.update(item.version for item in items),
             on_failure=lambda items, _: failed.update(item.version for item in items),
         )
+    only_here = {head.version for head in heads} - copied - failed if asked else set()
     # Only if the new copy can be read was the fault in the old one.
     again = await read(job, [head for head in damage.unreadable if head.version in copied])
     copied.difference_update(head.version for head in again.gone + again.unreadable)
@@ -80,17 +82,21 @@ async def mend(job: Job, damage: Damage) -> Mended:
     for head in left.unreadable:
         log.warning("the body of %r cannot be read", head.key)
     reported = await _report(job, [head for head in heads if head.version in copied], "restored")
-    reported += await _report(job, left.gone, "open")
+    opened = await _report(job, left.gone, "open")
+    rotted = [head for head in left.unreadable if head.version in only_here]
+    opened += await _report(job, rotted, "open", f"its only copy, at {job.site.name}, cannot be read")
+    reported += opened
     if job.acting:
         # The entry of a body too large to cache says that it is whole, and the rows that list it believe that.
-        await job.site.stores.evict([(head.key, head.version + 1) for head in left.gone], failed=set())
+        dropped = await job.site.stores.evict([(head.key, head.version + 1) for head in left.gone], failed=set())
+        await doubt_keys(job.site, [*dropped, *(head.key for head in opened)])
     return Mended(left.gone + left.unreadable, [head for head in left.gone if head.version in failed], reported)
 
 
-async def _report(job: Job, heads: list[Head], state: FindingState) -> list[Head]:
+async def _report(job: Job, heads: list[Head], state: FindingState, note: str = "") -> list[Head]:
     """Returns those that are news."""
     site, heads = job.site, await job.unreported([head for head in heads if head.version <= job.horizon])
-    note = f"copied again to {site.name}" if state == "restored" else f"missing at {site.name}"
+    note = note or (f"copied again to {site.name}" if state == "restored" else f"missing at {site.name}")
     lines = [
         Finding(job.operation, h.key, h.version, "dangling", (h.body.store,), state, note) for h in heads if h.body
     ]

@@ -114,7 +114,8 @@ class Mender:
                 await job.cell.rows.set_bookmark(f"alarm {store}", "due")
             if len(failed := judged(job, store, mended.failed)) >= _MANY and job.with_peer:
                 through = await job.trusted(store)
-                if sum(head.version <= through for head in failed) >= _MANY:
+                # What a failover has reported is its repair's to fetch, and that may be what made this try late.
+                if sum(head.version <= through for head in await job.unreported(failed)) >= _MANY:
                     await watch.report_loss(self._site, job.cell, store)
         # One that was not damaged has come back by itself, or has been replaced.
         left = {head.key for head in mended.left}

@@ -8,6 +8,7 @@ from siteswitch.protocol.versions import NEWER_THAN_ANY
 from siteswitch.runtime.tasks import each, together
 from siteswitch.scrub.compare import agreed, differ, owed
 from siteswitch.scrub.walk import Job, Walk, cursor_of, key_of
+from siteswitch.site.notices import doubt_keys
 from siteswitch.stores.base import Rows
 
 
@@ -71,6 +72,7 @@ async def _mend(job: Job, shards: dict[str, Rows], key: Key, spoiled: set[str]) 
         if job.acting:
             await shards[name].mend([key], needed)
             await site.stores_of(name).evict([(key, NEWER_THAN_ANY)], failed=set())
+            await doubt_keys(site, [key], name)
         version = needed[0].version if needed else head.version if head else 0
         note = f"{name}'s row was {'changed behind the guard' if name in spoiled else 'behind'}"
         if needed and needed[0].deleted and head and not head.deleted:

@@ -1,8 +1,9 @@
 """When an auditor scrubs, and its answers to those who ask it to.
 
-At rest it reads the bodies one after another, very slowly, and compares the listings now and then. It compares them at
-once after a move, and after any sign of damage. Where it has got to is in the shard's bookmarks, so any auditor can
-carry on. A failover's comparison and an audit are driven by a controller instead, which keeps their cursors.
+At rest it reads the bodies one after another, very slowly, and compares the listings now and then. It begins to compare
+them at once after a move, and after any sign of damage. `pace.py` says how fast. Where it has got to is in the shard's
+bookmarks, so any auditor can carry on. A failover's comparison and an audit are driven by a controller instead, which
+keeps their cursors.
 """
 
 import asyncio
@@ -28,6 +29,7 @@ from siteswitch.scrub.links import check_links
 from siteswitch.scrub.listing import Listings
 from siteswitch.scrub.mend import mend
 from siteswitch.scrub.mender import Mender
+from siteswitch.scrub.pace import AFTER_FAILOVER, ALARMED, GENTLE, SMALL_SITE, URGENT
 from siteswitch.scrub.rows import compare_rows
 from siteswitch.scrub.strays import clear_strays, may_clear
 from siteswitch.scrub.walk import (
@@ -51,8 +53,10 @@ _RESTING_BYTES_PER_S = 32 << 10
 _RESTING_LARGEST_BYTES = 4 << 20
 """A larger body would hold up the slow walk for minutes. Listings cover it, and an audit reads it."""
 _BOOKMARK_S = 30.0
+_OVERTAKEN_S = 5.0
 _KEYS_PER_S = 5_000
-"""For the walks that nobody waits for: through the strays, and through all bodies once a sample has failed."""
+"""For the walks that nobody waits for: through all bodies once a sample has failed, and through the strays, which go
+twenty times slower at a large site."""
 
 
 class _Compared(Struct):
@@ -63,6 +67,7 @@ class _Compared(Struct):
     """When, in the journal's time."""
     keys: int = 0
     listed_after: Version = 0
+    alarmed: bool = False
 
 
 class Scrubber:
@@ -82,6 +87,7 @@ class Scrubber:
         terms = call.listed_after, call.keys_per_s or math.inf, call.audit, call.acting
         priority = Priority.SCRUB if call.audit else Priority.RECOVERY
         job = Job(site, cell.at(priority), call.operation, call.horizon, *terms)
+        job.busy = URGENT if call.audit else AFTER_FAILOVER
         await job.confirm(cell)
         if not call.store:
             return await job.step(_walk(job, call))
@@ -124,19 +130,39 @@ class Scrubber:
             name: WalkName
             if (cursor := cursor_in(bookmarks, name := "names", store)) is not None:
                 job.keys_per_s = _KEYS_PER_S if cursor else math.inf
-                coverage = await job.step(compare_names(job, store, cursor, self.mender.note))
+                job.busy = ALARMED if compared.alarmed else GENTLE
+                walk = compare_names(job, store, cursor, self.mender.note)
+                if not (coverage := await self._unless_overtaken(job, store, walk)):
+                    return
                 if not cursor:
                     compared.keys = coverage.keys
                     await cell.rows.set_bookmark(f"compared {store}", json.encode(compared).decode())
-                    self._rests_until[cell.index, store] = clock.now() + 2 * (clock.now() - began)
+                    self._rests_until[cell.index, store] = clock.now() + 2 * (clock.now() - began) * compared.alarmed
             elif (cursor := cursor_in(bookmarks, name := "strays", store)) is not None and may_clear(job):
-                job.keys_per_s = _KEYS_PER_S
+                job.keys_per_s = _KEYS_PER_S / (1 if compared.keys * len(self._site.stores.cells) < SMALL_SITE else 20)
                 coverage = await job.step(clear_strays(job, store, cursor))
             else:
                 return
             await note_cursor(cell.rows, name, store, coverage.cursor)
 
     # What they share.
+
+    async def _unless_overtaken(self, job: Job, store: BodyStore, walk: Walk) -> Coverage | None:
+        """A gentle comparison takes hours, so it gives way to a failover's, and to a sign of damage."""
+        rows, move = job.cell.rows, self._site.journal.state.operation
+        stepping = self._site.tasks.spawn(job.step(walk))
+        try:
+            while not (await asyncio.wait([stepping], timeout=_OVERTAKEN_S))[0]:
+                alarmed = False
+                with contextlib.suppress(*FAULTS):
+                    alarmed = job.busy == GENTLE and bool((await rows.bookmarks()).get(f"alarm {store}"))
+                if alarmed:
+                    await note_cursor(rows, "names", store, None)
+                if alarmed or self._site.journal.state.operation != move or not may_scrub(job.site, job.cell.index):
+                    return None
+            return stepping.result()
+        finally:
+            stepping.cancel()
 
     async def _job(self, cell: Cell, store: BodyStore) -> Job | None:
         """None if the cell may not be scrubbed now, or is being copied in full."""
@@ -163,7 +189,7 @@ class Scrubber:
             await rows.set_bookmark(f"alarm {store}", "")
             self.mender.begin_count(job.cell, store)
             move, listed_after = (state.operation, state.opened) if moved else (last.move, tip.last)
-            last = _Compared(move, tip.elapsed_ms, last.keys, listed_after)
+            last = _Compared(move, tip.elapsed_ms, last.keys, listed_after, bool(bookmarks.get(f"alarm {store}")))
         elif stored:
             return last, bookmarks
         await rows.set_bookmark(f"compared {store}", json.encode(last).decode())

@@ -7,11 +7,9 @@ the cursor, and go on in another process. So every page is safe to do twice.
 import asyncio
 import math
 from collections import Counter
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Collection, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Collection, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass, field
-from functools import partial
-from typing import TypeVar
 
 from msgspec import json
 
@@ -24,19 +22,18 @@ from siteswitch.protocol.versions import Version
 from siteswitch.replication import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import Fault
-from siteswitch.runtime.retry import persist
+from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import together
+from siteswitch.scrub.pace import URGENT
 from siteswitch.site import Site
 from siteswitch.stores.base import Rows
 from siteswitch.stores.cell import Cell
 
-T = TypeVar("T")
 Walk = AsyncGenerator[tuple[str | None, int]]
 """After each page, the cursor that resumes behind it, and how many keys it had. The last cursor may be None."""
 
 _PAGE = 2_500
 _STEP_S = 1.0
-_RETRY_S = 10.0
 _AT = "at "
 
 
@@ -58,6 +55,8 @@ class Job:
     audit: bool = False
     """An operator asked, so it lists what other reports have too, and removes all that no row needs."""
     acting: bool = True
+    busy: float = URGENT
+    """The pace of a comparison of names."""
     found: Counter[str] = field(default_factory=Counter)
     unread: int = 0
 
@@ -129,11 +128,6 @@ def operation_in_force(site: Site) -> str:
     return state.operation if state.sites[site.peer_name].standing == "fenced" else DAMAGE
 
 
-def retried(work: Callable[..., Awaitable[T]], *arguments: object) -> Awaitable[T]:
-    """For the pages of a walk that has no cursor to resume from."""
-    return persist(partial(work, *arguments), _RETRY_S)
-
-
 def cursor_in(bookmarks: dict[str, str], walk: WalkName, store: BodyStore) -> str | None:
     """None if no such walk is under way."""
     return stored.removeprefix(_AT) if (stored := bookmarks.get(f"{walk} {store}")) else None
@@ -157,11 +151,13 @@ def key_of(cursor: str) -> Key | None:
 
 
 async def pages(
-    rows: Rows, after: Key | None, size: int, kinds: Collection[str] | None = None
+    rows: Rows, after: Key | None, size: int, kinds: Collection[str] | None = None, headway: Headway | None = None
 ) -> AsyncIterator[list[Head]]:
     """The heads in order, of these kinds or of all."""
     for kind in [None] if kinds is None else sorted(kinds):
         start = after if kind is None else max(after or (kind, ""), (kind, ""))
-        while page := [head for head in await retried(rows.scan, start, size) if kind in (None, head.key[0])]:
+        while page := [
+            head for head in await (headway or Headway()).step(rows.scan, start, size) if kind in (None, head.key[0])
+        ]:
             yield page
             start = page[-1].key

@@ -7,6 +7,7 @@ from functools import cached_property
 
 from siteswitch.config import Config
 from siteswitch.journal.client import Journal
+from siteswitch.journal.feed import Feed
 from siteswitch.network.calls import Network
 from siteswitch.protocol.election import Candidate, Mandate
 from siteswitch.protocol.tips import Tips
@@ -38,6 +39,10 @@ class Site:
     def breakers(self) -> defaultdict[str, Breaker]:
         """By node."""
         return defaultdict(Breaker)
+
+    @cached_property
+    def feed(self) -> Feed:
+        return Feed(self.journal, self.name, len(self.stores.cells), self.config.slices)
 
     @property
     def peer_name(self) -> str:

@@ -9,11 +9,16 @@ from siteswitch.site import Site
 _ANSWER_S = 10.0
 
 
+async def has_adopted(site: Site) -> bool:
+    """Only a site that has adopted tables need pay for a look across the link."""
+    tables = site.stores.tables()
+    return bool(tables and (site.config.adopt.tables or await tables.in_use()))
+
+
 async def table_divergences(site: Site, leaving: str = "") -> list[str]:
-    """Sentences, each with its fix. It raises if either site cannot say. Without adoption, it asks only this one."""
+    """Sentences, each with its fix, for a site that `has_adopted`. It raises if either site cannot say."""
     tables, patterns = site.stores.tables(), site.config.adopt.tables
-    if not tables or not (patterns or await tables.in_use()):
-        return []
+    assert tables
     layouts = await together([tables.layout(), _layout_of_peer(site)])
     return divergences(dict(sorted(zip((site.name, site.peer_name), layouts, strict=True))), patterns, leaving)
 

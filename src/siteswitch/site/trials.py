@@ -12,7 +12,7 @@ from siteswitch.protocol.journal import SiteState, State, Store
 from siteswitch.protocol.keys import Key
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
-from siteswitch.stores.base import Rows, StoreError
+from siteswitch.stores.base import NodeSilent, Rows, StoreError
 from siteswitch.stores.sharded import Stores
 
 LIMIT_S = 5.0
@@ -79,7 +79,11 @@ async def try_write(stores: Stores, part: Part, name: str, site: str, state: Cal
         await (rows := stores.rows[part.indexes[0]]).try_write()
         await _expect_fence(rows, part.indexes[0], site, state)
     elif part.store != "cache":
-        await stores.cells[part.indexes[0]].bodies[part.store].try_write(name)
+        bodies = stores.cells[part.indexes[0]].bodies[part.store]
+        try:
+            await bodies.try_write(name)
+        except NodeSilent:  # As a real write does, it goes to another node, under a name that the first cannot touch.
+            await bodies.try_write(f"{name}+")
 
 
 async def _expect_fence(rows: Rows, shard: int, site: str, state: Callable[[], State | None]) -> None:

@@ -21,6 +21,8 @@ from siteswitch.runtime.faults import StoreError as StoreError
 
 ObjectId = tuple[Key, Version]
 Claim = Literal["named", "leaving"]
+NOTICE_ID_BYTES, NOTICES_KEPT = 8, 1000
+NEAREST_BYTES = 256 << 10
 
 
 class NodeSilent(StoreError):
@@ -119,6 +121,9 @@ class Rows(Protocol):
     async def history(self, key: Key) -> list[Revision]:
         """The key's revisions, newest first."""
 
+    async def overwrites(self, objects: Sequence[ObjectId]) -> set[Version]:
+        """Those of these versions whose key existed just before: its next lower revision here is no tombstone."""
+
     async def holds(self, objects: Sequence[ObjectId]) -> set[Version]:
         """Which of these revisions are here, are losses, or lie below a tombstone of their key.
 
@@ -174,6 +179,9 @@ class Rows(Protocol):
         `install` admits a new shard. In any later life it has `Floors` of 0 until it is admitted, and so it has while
         its marks are below what it owes. Otherwise `Floors.rows` is at least its incarnation.
         """
+
+    async def admit_readers(self, life: str) -> None:
+        """If the shard is still in that life, and fenced, give it its `Floors` back, but leave `Record.admitted`."""
 
     async def record(self) -> Record:
         """The marks and the stores' states. `replication/watch.py` interprets them."""
@@ -245,9 +253,15 @@ class Bodies(Protocol):
         """Create what is missing."""
 
     async def put(self, object_: ObjectId, payload: Payload, *, replace: bool = False) -> None:
-        """With `replace`, it also wins over a corrupt copy or an earlier removal."""
+        """With `replace`, it also wins over a corrupt copy or an earlier removal.
 
-    async def get(self, object_: ObjectId) -> Payload | None: ...
+        A store that can write many small bodies more cheaply may also have `put_all(bodies)`, which takes pairs of an
+        object and a payload.
+        """
+
+    async def get(self, object_: ObjectId) -> Payload | None:
+        """A store may also have `get_nearest(objects)`, for bodies of at most `NEAREST_BYTES`. It gives a list of what
+        is cheapest to get, such as one replica's copies. Any may be wrong, or None though the body is there."""
 
     async def size(self, object_: ObjectId) -> int | None:
         """Without reading the bytes."""
@@ -264,7 +278,8 @@ class Bodies(Protocol):
 
         A store that can divide its objects evenly may also have `scan_part(part, parts, after)`, which is the same for
         one of so many parts. Cells that share the store then share the work of listing it. Or it may have
-        `list_quickly(take)`, which gives `take` the pages of the harness's own objects, and cannot be resumed.
+        `list_quickly(take)`, which awaits `take` with each page of the harness's own objects, and cannot be resumed.
+        `skim_part` is a cheaper `scan_part` that may leave objects out, as when it asks one replica.
         """
 
     async def beacon(self, name: str = "") -> Version:
@@ -290,10 +305,19 @@ class Cache(Protocol):
     """
 
     async def get(self, keys: Sequence[Key]) -> tuple[Version, list[bytes | None]]:
-        """The node's mark, or 0 if it has none, and the entries, as of one instant."""
+        """The node's mark, or 0 if it has none, and the entries, as of one instant.
 
-    async def versions(self, keys: Sequence[Key]) -> tuple[Version, list[Version | None]]:
-        """As `get`, but with only the version of each entry. Nearly every read makes this call and no other."""
+        A cache may also have `get_and_tickets(keys)`, which gives the answers of both calls for the price of one.
+        """
+
+    async def versions(self, keys: Sequence[Key], heard: bytes) -> tuple[Version, list[Version | None], list[bytes]]:
+        """As `get`, but with only the version of each entry. Nearly every read makes this call and no other.
+
+        It also gives the notices, newest first, that came after the one with the id `heard`, or else all of them.
+        """
+
+    async def post(self, notice: bytes) -> None:
+        """Keep it among the last `NOTICES_KEPT`, until a `reset`. Its first `NOTICE_ID_BYTES` are its id."""
 
     async def keys(self, cursor: str) -> tuple[str, list[Key]]:
         """One page of the keys that have entries, and the next cursor. It starts and ends as an empty string."""
@@ -354,6 +378,9 @@ class Casebook(Protocol):
 
     async def counts(self, operation: str | None = None) -> dict[tuple[str, FindingState], int]:
         """Lines by (finding, state). Quick at any size."""
+
+    async def unsettled(self) -> set[str]:
+        """The operations that have lines which are open or conflicts. Quick at any size."""
 
     async def changes(self, cursor: str, limit: int) -> tuple[str, list[Operation], list[Finding]]:
         """What changed since the call that returned `cursor`, and the next cursor. It misses nothing: a cursor that

@@ -25,12 +25,30 @@ _STRAGGLER_S = 0.3
 _PAGE, _SLOW_PAGE_S = 10_000, 3.0
 _WHOLE = Operation("casebook/whole", Audit(), "", 0, outcome="done")
 """Release 0.3.0 kept all findings in the first shard. This record says that a cell has been given its own."""
-_PARTIAL = "!"
+_PARTIAL, _SKIP = "!", "-"
 
 
-def is_partial(cursor: str) -> bool:
-    """Whether the call of `changes` that gave this cursor had to pass over a shard."""
-    return cursor.endswith(_PARTIAL)
+def passed_over(cursor: str) -> set[int]:
+    """The shards that the call of `changes` which gave this cursor had to pass over."""
+    return set(map(int, cursor.partition(_PARTIAL)[2].split()))
+
+
+def skipping(cursor: str, shards: Collection[int], count: int) -> str:
+    """A cursor that has `changes` pass over these shards."""
+    return (
+        " ".join(_SKIP if n in shards else one for n, one in enumerate(_by_shard(cursor, count))) if shards else cursor
+    )
+
+
+def held_back(cursor: str, earlier: str, shards: Collection[int]) -> str:
+    """The cursor, but with these shards where the earlier one had them."""
+    now = cursor.partition(_PARTIAL)[0].split(" ")
+    return " ".join(old if n in shards else now[n] for n, old in enumerate(_by_shard(earlier, len(now))))
+
+
+def _by_shard(cursor: str, count: int) -> list[str]:
+    cursors = cursor.partition(_PARTIAL)[0].split(" ")
+    return cursors if len(cursors) == count else [""] * count
 
 
 def as_one(by_shard: Sequence[Casebook]) -> Casebook:
@@ -171,11 +189,20 @@ class Casebooks:
 
         return dict(sum(await together(map(read, self.cells)), Counter()))
 
+    async def unsettled(self) -> set[str]:
+        async def read(cell: int) -> set[str]:
+            return await (await self._book(cell)).unsettled()
+
+        return set[str]().union(*await together(map(read, self.cells)))
+
     async def changes(self, cursor: str, limit: int) -> tuple[str, list[Operation], list[Finding]]:
         """A shard that does not answer keeps its place in the cursor."""
-        count, cursors = len(self._books), cursor.removesuffix(_PARTIAL).split(" ")
-        cursors = cursors if len(cursors) == count else [""] * count
-        pages = await self._from_any(count, lambda cell, book: book.changes(cursors[cell], limit), _SLOW_PAGE_S)
+        count, cursors = len(self._books), _by_shard(cursor, len(self._books))
+
+        async def page_of(cell: int, book: Casebook) -> tuple[str, list[Operation], list[Finding]]:
+            return (_SKIP, [], []) if cursors[cell] == _SKIP else await book.changes(cursors[cell], limit)
+
+        pages = await self._from_any(count, page_of, _SLOW_PAGE_S)
         taken, size = [], 0
         for cell, page in pages.items():
             if size < limit:
@@ -183,7 +210,8 @@ class Casebooks:
                 size += len(page[1]) + len(page[2])
                 taken.append(page)
         operations = _newest(operation for page in taken for operation in page[1])
-        return " ".join(cursors) + _PARTIAL * (len(pages) < count), operations, [f for page in taken for f in page[2]]
+        silent = " ".join(str(cell) for cell in range(count) if cell not in pages)
+        return " ".join(cursors) + (silent and _PARTIAL + silent), operations, [f for page in taken for f in page[2]]
 
 
 async def _call_whole(book: Casebook) -> None:

@@ -19,8 +19,10 @@ from typing import Any
 import acsylla  # type: ignore[import-untyped]
 from acsylla.errors import (  # type: ignore[import-untyped]
     CassErrorLibNoHostsAvailable,
+    CassErrorServerInvalidQuery,
     CassErrorServerOverloaded,
     CassErrorServerReadTimeout,
+    CassErrorServerUnavailable,
     CassErrorServerWriteTimeout,
     CassException,
 )
@@ -31,10 +33,11 @@ from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher, batches
-from siteswitch.runtime.tasks import Tasks, each
+from siteswitch.runtime.tasks import Tasks, each, together
 from siteswitch.stores import cassandra_checks
 from siteswitch.stores.base import Busy, ObjectId, StoreError
 from siteswitch.stores.cassandra_checks import GRACE_S, has_neighbours
+from siteswitch.stores.cassandra_ring import Ring
 from siteswitch.stores.cassandra_timestamps import PLAIN, removal_above
 from siteswitch.stores.endpoints import DEADLINE_SECONDS, Connection, Endpoints
 from siteswitch.stores.object_names import name_of, object_of
@@ -45,14 +48,24 @@ _PARTS_AT_ONCE = 8
 _NAMES_PER_READ = 50
 _READS_AT_ONCE = 16
 _GETS_PER_READ = 16
+_BULK_READS_AT_ONCE = 4
+"""Every web process of a site may be filling itself at the same time."""
+_NAME_WEIGHT_BYTES = 20_000
+"""A read of many bodies gets as long as a write of so much for each, before another host is asked too."""
+_PUTS_PER_BATCH = 24
+_BATCHED_BYTES, _FULL_BATCH_BYTES = 12 << 10, 32 << 10
+"""The largest body that joins a batch, and what fills one. By default a node refuses a batch of over 50 KiB."""
+_ROW_OVERHEAD_BYTES = 100
+_INSERT = "INSERT INTO {keyspace}.bodies_v1 (name, part, parts, bytes) VALUES (?, ?, ?, ?) USING TIMESTAMP ?"
 _REMOVALS_AT_ONCE = 2
 _TIMESTAMP_READS_AT_ONCE = 6
-_PAGE = 1000
+_LEAST_PAGE, _PAGE = 16, 1000
 _LOWEST_TOKEN = -(1 << 63)
 _REOPEN_AFTER_SECONDS = 5.0
 _LINGER_SECONDS = 5.0
 """Longer than the driver waits for a connection."""
 _BUSY = (CassErrorServerOverloaded, CassErrorServerReadTimeout, CassErrorServerWriteTimeout)
+_REFUSED_WHOLE = (CassErrorServerInvalidQuery, CassErrorServerUnavailable)
 
 TABLES = {
     "bodies_v1": "name text, part int, parts int, bytes blob, PRIMARY KEY (name, part)",
@@ -67,6 +80,10 @@ _LONE_GRACE_S = 300
 def table_id(keyspace: str, table: str) -> uuid.UUID:
     """Two nodes that create one table at once would otherwise each pick an id, and then disagree for good."""
     return uuid.uuid5(uuid.NAMESPACE_OID, f"siteswitch.{keyspace}.{table}")
+
+
+def _weight(body: tuple[str, bytes]) -> int:
+    return len(body[0]) + len(body[1]) + _ROW_OVERHEAD_BYTES
 
 
 _closed: deque[tuple[float, Any]] = deque()
@@ -129,6 +146,7 @@ class _Host:
             load_balance_round_robin=True,
             token_aware_routing=False,
             use_schema=False,
+            coalesce_delay_us=0,  # Otherwise its thread wakes six more times after each request.
             username=self._config.user,
             password=self._config.password.reveal(),
             ssl_enabled=ca_file is not None,
@@ -161,6 +179,12 @@ class _Host:
             raise StoreError(str(error)) from error
         self._down_since = None
         return [row.as_tuple() for row in result]
+
+    async def tokens(self) -> list[int]:
+        try:
+            return [int(token) for (own,) in await self.execute("SELECT tokens FROM system.local", []) for token in own]
+        except (CassException, OSError, StoreError):
+            return []
 
     def _drop_if_dead(self) -> None:
         """The driver gives a host up for good once it has refused a login, as one that is starting may. Nor does it
@@ -196,10 +220,18 @@ class CassandraBodies:
         self._nodes = Endpoints(self._name, self._hosts, (CassException, OSError, StoreError))
         removal = f"run `TRUNCATE {config.keyspace}.owners_v1`"
         self.ownership = Ownership(self._name, removal)
+        self._scanned_at_once = _PAGE
         # A request costs far more than the page that it brings, so the gets of one turn of the event loop share one.
         self._gets = Batcher(Tasks(), self._first_parts, at_once=1_000, size=_GETS_PER_READ)
-        from_one = partial(self._first_parts, consistency=acsylla.Consistency.LOCAL_ONE)
-        self._nearest_gets = Batcher(Tasks(), from_one, at_once=1_000, size=_GETS_PER_READ)
+        self._ring = Ring(self._hosts, _Host.tokens)
+        self._nearest_gets = {
+            host: Batcher(Tasks(), partial(self._from_one, host), at_once=1_000, size=_GETS_PER_READ)
+            for host in (None, *self._hosts)
+        }
+        self._bulk_reading = asyncio.Semaphore(_BULK_READS_AT_ONCE)
+        self._puts = Batcher(
+            Tasks(), self._write_small, at_once=1_000, size=_PUTS_PER_BATCH, weigh=_weight, max_bytes=_FULL_BATCH_BYTES
+        )
         # For all callers together. With a limit each, many shards' lanes swamp the nodes, time out and start over.
         self._checking = asyncio.Semaphore(_READS_AT_ONCE)
         self._timing = asyncio.Semaphore(_TIMESTAMP_READS_AT_ONCE)
@@ -231,7 +263,8 @@ class CassandraBodies:
     async def put(self, object_: ObjectId, payload: Payload, *, replace: bool = False) -> None:
         name, data = name_of(object_), payload.read()
         if not replace:
-            await self._write(name, data, PLAIN)
+            # It joins no batch, since a node syncs a batch's bodies one after another, and a writer is waiting.
+            await (self._write(name, data, PLAIN) if len(data) > _BATCHED_BYTES else self._write_small([(name, data)]))
             return
         # A tombstone's timestamp cannot be read, so climb until the write shows.
         timestamp = (await self._timestamps([name])).get(name, PLAIN) + 1
@@ -242,14 +275,31 @@ class CassandraBodies:
             timestamp = removal_above(timestamp) + 1
         raise StoreError(f"{self._name}: {name} cannot be replaced, because something wrote it at the last timestamp")
 
+    async def put_all(self, bodies: Sequence[tuple[ObjectId, Payload]]) -> None:
+        named = [(name_of(object_), payload.read()) for object_, payload in bodies]
+        small = [body for body in named if _weight(body) <= _BATCHED_BYTES]
+        written = await asyncio.gather(*map(self._puts.submit, small))
+        batched = {name for (name, _), done in zip(small, written, strict=True) if done}
+        await together(self._write(name, data, PLAIN) for name, data in named if name not in batched)
+
     async def get(self, object_: ObjectId) -> Payload | None:
         first = await self._gets.submit(name := name_of(object_))
         return None if first is None else Payload(await self._whole(name, *first))
 
-    async def get_nearest(self, object_: ObjectId) -> Payload | None:
-        """From one replica, which may lack the body or have a wrong one. A large body's other parts need a quorum."""
-        first = await self._nearest_gets.submit(name := name_of(object_))
-        return None if first is None else Payload(await self._whole(name, *first))
+    async def get_nearest(self, objects: Sequence[ObjectId]) -> list[Payload | None]:
+        names = [name_of(object_) for object_ in objects]
+        if len(names) == 1:
+            firsts = [await self._nearest_gets[self._ring.host_of(names[0])].submit(names[0])]
+        else:
+            found: dict[str, tuple[int, bytes] | None] = {}
+
+            async def read(part: tuple[_Host | None, Sequence[str]]) -> None:
+                async with self._bulk_reading:
+                    found.update(zip(part[1], await self._from_one(*part), strict=True))
+
+            await each(await self._ring.split(names, _NAMES_PER_READ), read, _BULK_READS_AT_ONCE)
+            firsts = [found[name] for name in names]
+        return [Payload(first[1]) if first else None for first in firsts]
 
     async def size(self, object_: ObjectId) -> int | None:
         name = name_of(object_)
@@ -279,14 +329,29 @@ class CassandraBodies:
     def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
         return self.scan_part(0, 1, after)
 
-    async def scan_part(self, part: int, parts: int, after: str) -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
+    def skim_part(self, part: int, parts: int, after: str) -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
+        """A quorum's scan reads every body's first part at two replicas, and sends it to the coordinator."""
+        return self.scan_part(part, parts, after, acsylla.Consistency.LOCAL_ONE)
+
+    async def scan_part(
+        self, part: int, parts: int, after: str, consistency: Any = None
+    ) -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
         """A part is a range of tokens. No name has the lowest token."""
         above, through = (_LOWEST_TOKEN + ((1 << 64) - 1) * edge // parts for edge in (part, part + 1))
         query = (
             "SELECT DISTINCT token(name), name FROM {keyspace}.bodies_v1"
-            f" WHERE token(name) > ? AND token(name) <= ? LIMIT {_PAGE}"
+            " WHERE token(name) > ? AND token(name) <= ? LIMIT ?"
         )
-        while rows := await self._execute(query, int(after or above), through, sent_bytes=_PAGE * 1000):
+        while True:
+            values = int(after or above), through, self._scanned_at_once
+            try:
+                rows = await self._execute(query, *values, sent_bytes=_PAGE * 1000, consistency=consistency)
+            except StoreError:  # A node reads each body that it lists, so a page of large ones can time out.
+                self._scanned_at_once = max(self._scanned_at_once // 4, _LEAST_PAGE)
+                raise
+            self._scanned_at_once = min(self._scanned_at_once + _LEAST_PAGE, _PAGE)
+            if not rows:
+                return
             after = str(rows[-1][0])
             yield after, [object_of(name) or name for _, name in rows]
 
@@ -316,14 +381,15 @@ class CassandraBodies:
         )
 
     async def close(self) -> None:
+        await self._ring.close()
         await asyncio.gather(*(host.close() for host in self._hosts))
 
     async def _execute(
-        self, query: str, *values: Any, sent_bytes: int = 0, consistency: Any = None
+        self, query: str, *values: Any, sent_bytes: int = 0, consistency: Any = None, first: _Host | None = None
     ) -> list[tuple[Any, ...]]:
         try:
             await self.ownership.vet(self.owner)
-            return await self._nodes.call(lambda host: host.execute(query, values, consistency), sent_bytes)
+            return await self._nodes.call(lambda host: host.execute(query, values, consistency), sent_bytes, first)
         except StoreError as error:
             if isinstance(error.__cause__, _BUSY):
                 raise Busy(str(error)) from error
@@ -339,13 +405,25 @@ class CassandraBodies:
         rows = await self._execute(query, self._config.datacenter + name)
         return rows[0] if rows else (0, 0)
 
+    async def _write_small(self, bodies: list[tuple[str, bytes]]) -> list[bool]:
+        """Whether each was written. A node refuses the whole batch if one body's replicas are down, or if its limit
+        on batches has been lowered."""
+        query = _INSERT if len(bodies) == 1 else f"BEGIN UNLOGGED BATCH {f'{_INSERT}; ' * len(bodies)}APPLY BATCH"
+        try:
+            values = (value for name, data in bodies for value in (name, 0, 1, data, PLAIN))
+            await self._execute(query, *values, first=self._ring.host_of(bodies[0][0]))
+        except StoreError as error:
+            if len(bodies) == 1 or not isinstance(error.__cause__, _REFUSED_WHOLE):
+                raise
+            return [False] * len(bodies)
+        return [True] * len(bodies)
+
     async def _write(self, name: str, data: bytes, timestamp: int) -> None:
         parts = max(1, -(-len(data) // _PART_BYTES))
 
         async def write_part(part: int) -> None:
             piece = data[part * _PART_BYTES : (part + 1) * _PART_BYTES]
-            query = "INSERT INTO {keyspace}.bodies_v1 (name, part, parts, bytes) VALUES (?, ?, ?, ?) USING TIMESTAMP ?"
-            await self._execute(query, name, part, parts, piece, timestamp, sent_bytes=len(piece))
+            await self._execute(_INSERT, name, part, parts, piece, timestamp, sent_bytes=len(piece))
 
         if parts > 1:
             await each(range(1, parts), write_part, _PARTS_AT_ONCE)
@@ -356,10 +434,14 @@ class CassandraBodies:
         firsts = zip(names, await self._first_parts(names), strict=True)
         return [None if first is None else keep(await self._whole(name, *first)) for name, first in firsts]
 
-    async def _first_parts(self, names: list[str], consistency: Any = None) -> list[tuple[int, bytes] | None]:
+    async def _from_one(self, host: _Host | None, names: Sequence[str]) -> list[tuple[int, bytes] | None]:
+        one, weight = acsylla.Consistency.LOCAL_ONE, _NAME_WEIGHT_BYTES * (len(names) - 1)
+        return await self._first_parts(list(names), consistency=one, first=host, sent_bytes=weight)
+
+    async def _first_parts(self, names: list[str], **options: Any) -> list[tuple[int, bytes] | None]:
         """Each with the number of parts that its body has."""
         query = "SELECT name, parts, bytes FROM {keyspace}.bodies_v1 WHERE name IN ? AND part = 0"
-        rows = await self._execute(query, names, consistency=consistency)
+        rows = await self._execute(query, names, **options)
         found = {name: (parts or 1, first or b"") for name, parts, first in rows}
         return [found.get(name) for name in names]
 

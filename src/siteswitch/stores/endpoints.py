@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
 from siteswitch.runtime.breaker import Breaker
+from siteswitch.runtime.faults import in_plain_words
 from siteswitch.stores.base import NodeSilent, StoreError
 
 Client = TypeVar("Client")
@@ -43,11 +44,13 @@ class Endpoints(Generic[Client]):
         self._errors = errors
         self._unbroken: set[asyncio.Task[Any]] = set()
 
-    async def call(self, request: Callable[[Client], Awaitable[Answer]], sent_bytes: int = 0) -> Answer:
+    async def call(
+        self, request: Callable[[Client], Awaitable[Answer]], sent_bytes: int = 0, first: Client | None = None
+    ) -> Answer:
         """The first answer from any node. A large request gets time to be sent before it counts as slow."""
         sending_seconds = sent_bytes / SLOW_BYTES_PER_SECOND
         if len(self._nodes) > 1:
-            return await self._race(request, sending_seconds)
+            return await self._race(request, sending_seconds, first)
         try:  # With no other node to turn to, a task for the request would only cost time.
             async with asyncio.timeout(DEADLINE_SECONDS + sending_seconds):
                 return await request(self._nodes[0].client)
@@ -56,11 +59,15 @@ class Endpoints(Generic[Client]):
         except self._errors as error:
             raise failed(self._store, error) from error
 
-    async def _race(self, request: Callable[[Client], Awaitable[Answer]], sending_seconds: float) -> Answer:
+    async def _race(
+        self, request: Callable[[Client], Awaitable[Answer]], sending_seconds: float, first: Client | None
+    ) -> Answer:
         loop = asyncio.get_running_loop()
         now = loop.time()
         deadline = now + DEADLINE_SECONDS + sending_seconds
-        untried = sorted(self._nodes, key=lambda node: (not node.breaker.is_resting, random.random()))
+        untried = sorted(
+            self._nodes, key=lambda node: (not node.breaker.is_resting, node.client is first, random.random())
+        )
         tries: dict[asyncio.Future[Answer], _Node[Client]] = {}
         failure: BaseException = TimeoutError("no answer")
         node, started, next_is_due = untried[-1], now, True
@@ -175,7 +182,7 @@ class Connection(Generic[Client]):
         opening = self._opening
         if opening is None or (opening.done() and (opening.cancelled() or opening.exception())):
             if not self._breaker.allows() and opening and not opening.cancelled():
-                raise ConnectionError(repr(opening.exception()))
+                raise ConnectionError(in_plain_words(opening.exception() or TimeoutError()))
             opening = self._opening = asyncio.create_task(self._open())
             opening.add_done_callback(self._opened)
         return opening.result() if opening.done() else await asyncio.shield(opening)
@@ -197,8 +204,8 @@ class Connection(Generic[Client]):
 
 
 def failed(store: str, error: BaseException) -> StoreError:
-    first_line = str(error).partition("\n")[0][:1500]
-    return StoreError(f"{store}: {type(error).__name__}: {first_line}")
+    first_line = in_plain_words(error).partition("\n")[0][:1500]
+    return StoreError(f"{store}: {first_line}")
 
 
 def _abandon(task: asyncio.Future[Any]) -> None:

@@ -1,14 +1,14 @@
 """A body store as background work sees it: each call waits for its turn at the store's limiter."""
 
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import Any
 
 from siteswitch.config import BodyStore
 from siteswitch.payload import Payload
-from siteswitch.runtime.batcher import batches
+from siteswitch.runtime.batcher import batches, runs_of
 from siteswitch.runtime.limiter import Limiter, Priority
-from siteswitch.runtime.tasks import each
+from siteswitch.runtime.tasks import each, together
 from siteswitch.stores.base import Bodies, ObjectId
 
 NARROWEST = {"rows": 1, "content": 50, "blobs": 16}
@@ -42,9 +42,22 @@ class Limited:
         return await self._in_turn(partial(self._bodies.get, object_), 1, lambda found: found.size if found else 0)
 
     async def put(self, object_: ObjectId, payload: Payload, *, replace: bool = False) -> None:
-        weight = min(1 + payload.size // _PUT_BYTES[self._name], NARROWEST[self._name] // 2)
         put = partial(self._bodies.put, object_, payload, replace=replace)
-        await self._in_turn(put, weight, lambda _: payload.size)
+        await self._in_turn(put, self._weight(payload), lambda _: payload.size)
+
+    @property
+    def put_all(self) -> Callable[[Sequence[tuple[ObjectId, Payload]]], Awaitable[None]] | None:
+        return self._put_all if getattr(self._bodies, "put_all", None) else None
+
+    async def _put_all(self, bodies: Sequence[tuple[ObjectId, Payload]]) -> None:
+        async def put(part: list[tuple[ObjectId, Payload]]) -> None:
+            weight, size = sum(self._weight(payload) for _, payload in part), sum(payload.size for _, payload in part)
+            await self._in_turn(partial(self._bodies.put_all, part), weight, lambda _: size)  # type: ignore[attr-defined]
+
+        await together(map(put, runs_of(bodies, lambda body: self._weight(body[1]), NARROWEST[self._name] // 2 - 1)))
+
+    def _weight(self, payload: Payload) -> int:
+        return min(1 + payload.size // _PUT_BYTES[self._name], NARROWEST[self._name] // 2)
 
     async def remove(self, objects: Sequence[ObjectId]) -> None:
         async def remove(part: Sequence[ObjectId]) -> None:

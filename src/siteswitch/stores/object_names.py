@@ -6,6 +6,7 @@ in base 64 instead, because Garage takes keys of about 480 bytes at most.
 """
 
 import base64
+import binascii
 import re
 
 from siteswitch.protocol import versions
@@ -16,11 +17,13 @@ _SEGMENT = 200
 _ENCODED = "=/"
 _PLAIN = re.compile(r"[A-Za-z0-9_-]*")
 _UNSAFE = re.compile(rb"[^A-Za-z0-9_-]")
-_UNESCAPED_NAME = re.compile(
-    rf"{PREFIX}([\w-]+)/([\w-]{{1,{_SEGMENT}}})\.(0|[1-9]\d{{0,5}})-(0|[1-9]\d{{0,11}})", re.ASCII
+_ESCAPE = r"=(?:[0189A-F][0-9A-F]|2[0-9ABCEF]|3[A-F]|[46]0|5[B-E]|7[B-F])"
+"""Of a byte that needs one."""
+_SHORT_NAME = re.compile(
+    rf"{PREFIX}([\w-]+)/(?=[^.]{{1,{_SEGMENT}}}\.)((?:[\w-]++|{_ESCAPE})++)\.(0|[1-9]\d{{0,5}})-(0|[1-9]\d{{0,11}})",
+    re.ASCII,
 )
 """Most names, and their versions for a long time to come. A listing is mostly the work of reading them."""
-_ESCAPED = re.compile(rb"=([0-9A-F]{2})")
 
 
 def _escape(text: str) -> str:
@@ -30,9 +33,7 @@ def _escape(text: str) -> str:
 
 
 def _unescape(text: str) -> str:
-    if "=" not in text:
-        return text
-    return _ESCAPED.sub(lambda match: bytes([int(match[1], 16)]), text.encode()).decode()
+    return binascii.a2b_qp(text).decode() if "=" in text else text
 
 
 def name_of(object_: ObjectId) -> str:
@@ -46,10 +47,10 @@ def name_of(object_: ObjectId) -> str:
 
 def object_of(stored: str) -> ObjectId | None:
     """None for any name that `name_of` did not make."""
-    if plain := _UNESCAPED_NAME.fullmatch(stored):
-        kind, name, epoch, sequence = plain.groups()
-        return (kind, name), versions.pack(int(epoch), int(sequence))
     try:
+        if short := _SHORT_NAME.fullmatch(stored):
+            kind, name, epoch, sequence = short.groups()
+            return (kind, _unescape(name)), versions.pack(int(epoch), int(sequence))
         path, version = stored.removeprefix(PREFIX).split(".")
         kind, written = path.split("/", 1)
         if written.startswith(_ENCODED):

@@ -18,13 +18,14 @@ from siteswitch.config import BlobsConfig, authority
 from siteswitch.payload import CHUNK_BYTES, Payload
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
-from siteswitch.runtime.retry import persist
+from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import each
 from siteswitch.stores import s3_checks, s3_listing
 from siteswitch.stores.base import Busy, ObjectId, StoreError, Unreadable
 from siteswitch.stores.endpoints import Endpoints, failed
 from siteswitch.stores.object_names import name_of, object_of
 from siteswitch.stores.ownership import Ownership
+from siteswitch.stores.s3_small import SmallObjects
 
 Answer = TypeVar("Answer")
 
@@ -36,7 +37,6 @@ _PART_BYTES = 8 << 20
 _PARTS_AT_ONCE = 4
 _READS_AT_ONCE = 256
 _LARGE_READS_AT_ONCE = 8
-_LISTING_RETRY_S = 10.0
 _LOOKS_AT_ONCE = 8
 _REMOVALS_AT_ONCE = 2  # They share one write lock with the uploads, which somebody is waiting for.
 _READS = 3
@@ -98,6 +98,7 @@ class S3Bodies:
         self._name = f"bucket {config.bucket}"
         self.ownership = Ownership(self._name, f"remove its object {_OWNER}")
         self._large_digests = asyncio.Semaphore(_LARGE_READS_AT_ONCE)
+        self._small = SmallObjects(config)
 
     @cached_property
     def _nodes(self) -> Endpoints[S3Store]:
@@ -158,6 +159,14 @@ class S3Bodies:
     async def get(self, object_: ObjectId) -> Payload | None:
         return await _again_if_broken(partial(self._get, name_of(object_)))
 
+    async def get_nearest(self, objects: Sequence[ObjectId]) -> list[Payload | None]:
+        await self.ownership.vet(self.owner)
+        names = [name_of(object_) for object_ in objects]
+        found = (
+            [await self._small.get(names[0])] if len(names) == 1 else await each(names, self._small.get, _LOOKS_AT_ONCE)
+        )
+        return [None if data is None else Payload(data) for data in found]
+
     async def size(self, object_: ObjectId) -> int | None:
         async def head(store: S3Store) -> int | None:
             try:
@@ -199,10 +208,12 @@ class S3Bodies:
             if page := [object_of(name) or name for name in names if not name.startswith(_BEACON)]:
                 yield after, page
 
-    async def list_quickly(self, take: Callable[[list[ObjectId | str]], None]) -> None:
+    async def list_quickly(self, take: Callable[[list[ObjectId | str]], Awaitable[None]]) -> None:
+        headway = Headway()
+
         def page_after(after: str) -> Awaitable[list[str]]:
             request = partial(s3_listing.our_page, after=after)
-            return persist(partial(self._call, request, s3_listing.PAGE * 400), _LISTING_RETRY_S)
+            return headway.step(self._call, request, s3_listing.PAGE * 400)
 
         await s3_listing.in_ranges(page_after, lambda names: take([object_of(name) or name for name in names]))
 
@@ -224,6 +235,7 @@ class S3Bodies:
         await self._write(_OWNER, Payload(record.encode()))
 
     async def close(self) -> None:
+        self._small.close()
         if nodes := self.__dict__.pop("_nodes", None):
             await nodes.close()
 
@@ -266,6 +278,13 @@ class S3Bodies:
                 raise Unreadable(str(failed(self._name, error))) from error
 
         return await self._call(read)
+
+    async def _read_with_metadata(self, name: str) -> tuple[str, dict[str, str], Payload] | None:
+        """Its ETag, its headers and its bytes."""
+        if (response := await self._nodes.call(lambda store: _open(store, name))) is None:
+            return None
+        tag, headers = response.meta["e_tag"] or "", dict(response.attributes)
+        return tag, headers, await Payload.gather(self._chunks(response.stream(CHUNK_BYTES)))
 
     async def _chunks(self, stream: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
         try:

@@ -6,7 +6,7 @@ The client library cannot read a bucket's settings, so those requests are signed
 import asyncio
 import ssl
 from collections.abc import Iterator
-from functools import partial
+from functools import lru_cache, partial
 from urllib.parse import quote
 from xml.etree import ElementTree
 
@@ -27,10 +27,17 @@ _NO_SUCH_FEATURE = (405, 501)
 _START_IT = "Start the store, create the bucket, and let the key use it. A private authority needs `ca_file`."
 
 
-async def problems(config: BlobsConfig) -> list[Problem]:
+@lru_cache(maxsize=4)
+def _trusting(certificate: str | None) -> ssl.SSLContext:
+    """Loading the system's authorities holds the event loop for 20 ms or more."""
     tls = ssl.create_default_context()
-    if config.ca_file:
-        tls.load_verify_locations(cadata=authority(config.ca_file))
+    if certificate:
+        tls.load_verify_locations(cadata=certificate)
+    return tls
+
+
+async def problems(config: BlobsConfig) -> list[Problem]:
+    tls = _trusting(authority(config.ca_file) if config.ca_file else None)
     connector, timeout = aiohttp.TCPConnector(ssl=tls), aiohttp.ClientTimeout(_ANSWER_S)
     async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
         return await _Bucket(config, session).problems()

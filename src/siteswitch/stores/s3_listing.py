@@ -37,7 +37,9 @@ async def next_page(store: S3Store, after: str) -> tuple[str, list[str]]:
     return names[-1] if names and names[-1] == listed[-1] > after else bound, names
 
 
-async def in_ranges(page_after: Callable[[str], Awaitable[list[str]]], take: Callable[[list[str]], None]) -> None:
+async def in_ranges(
+    page_after: Callable[[str], Awaitable[list[str]]], take: Callable[[list[str]], Awaitable[None]]
+) -> None:
     """Gives each of the harness's names once, in no order, from several listings side by side.
 
     Nobody knows beforehand where the names lie. So whenever a listing ends, another hands over the far part of its
@@ -50,7 +52,7 @@ async def in_ranges(page_after: Callable[[str], Awaitable[list[str]]], take: Cal
     async def walk(after: str, through: str) -> None:
         nonlocal unfinished
         while names := await page_after(after):
-            take([name for name in names if name <= through])
+            await take([name for name in names if name <= through])
             if (after := names[-1]) >= through:
                 break
             cut = commonprefix([names[0], after])[:-1] + "~"  # noqa: RUF071

@@ -13,17 +13,15 @@ import random
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
-import redis
-
 from siteswitch.config import CacheConfig
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import batches
-from siteswitch.stores.base import ObjectId, StoreError
+from siteswitch.stores.base import NOTICE_ID_BYTES, NOTICES_KEPT, ObjectId, StoreError
 from siteswitch.stores.endpoints import Connection, failed
 from siteswitch.stores.ownership import Ownership
-from siteswitch.stores.valkey_pipeline import Pipeline
+from siteswitch.stores.valkey_pipeline import Pipeline, Refusal
 
 _TIMEOUT_SECONDS = 0.45
 _FAR_TIMEOUT_SECONDS = 5.0
@@ -40,6 +38,8 @@ _MARK = b"v1:mark"
 _RUN = b"v1:run"
 _PLACE = b"v1:place"
 _OWNER = b"v1:owner"
+_NOTICES = b"v1:notices"
+_LAST_NOTICE = b"v1:notice"
 
 _TICKETS = f"""
 local tickets = {{}}
@@ -92,12 +92,28 @@ for i = 2, #KEYS do values[i - 1] = same and redis.call('GET', KEYS[i]) end
 return values
 """
 
-# KEYS are the run, the mark, the place and the entries. The reply has the two values, and then each entry's version.
+# KEYS are the run, the mark, the place, the last notice's id, the notices and the entries. ARGV are whether to check
+# the run, and the last id that the caller has heard. The reply has the mark, the place, the news and each version.
 _VERSIONS = f"""
-local found = redis.call('MGET', KEYS[2], KEYS[3])
-if ARGV[1] == 'check' and redis.call('GET', KEYS[1]) ~= {_THIS_RUN} then return {{false, false}} end
-for i = 4, #KEYS do found[i - 1] = redis.call('GETRANGE', KEYS[i], '0', '{_WIDTH - 1}') end
+if ARGV[1] == 'check' and redis.call('GET', KEYS[1]) ~= {_THIS_RUN} then return {{false, false, {{}}}} end
+local found, news = redis.call('MGET', KEYS[2], KEYS[3], KEYS[4]), {{}}
+while found[3] and found[3] ~= ARGV[2] do
+    local notice = redis.call('LINDEX', KEYS[5], #news)
+    if not notice or string.sub(notice, 1, {NOTICE_ID_BYTES}) == ARGV[2] then break end
+    news[#news + 1] = notice
+end
+found[3] = news
+for i = 6, #KEYS do found[i - 2] = redis.call('GETRANGE', KEYS[i], '0', '{_WIDTH - 1}') end
 return found
+"""
+
+# A second copy of a notice would hide those between the two from whoever had heard the first.
+_POST = f"""
+if not redis.call('LPOS', KEYS[2], ARGV[1]) then
+    redis.call('LPUSH', KEYS[2], ARGV[1])
+    redis.call('LTRIM', KEYS[2], 0, {NOTICES_KEPT - 1})
+    redis.call('SET', KEYS[1], string.sub(ARGV[1], 1, {NOTICE_ID_BYTES}))
+end
 """
 
 _ADVANCE = f"""
@@ -138,11 +154,16 @@ def _stamp(version: Version) -> bytes:
     return b"%0*d" % (_WIDTH, version)
 
 
+def _read(node: Pipeline, keys: Sequence[Key], may_be_old: bool) -> asyncio.Future[Any]:
+    names = _MARK, _PLACE, *map(_entry, keys)
+    return node.call(b"EVAL", _GET_IN_RUN, 1 + len(names), _RUN, *names) if may_be_old else node.call(b"MGET", *names)
+
+
 async def _keeps_nothing(node: Pipeline) -> bool:
     """Whether it can only come back empty, having no files, no replica and no primary."""
     try:
         words = await node.call("CONFIG", "GET", "save", "appendonly")
-    except redis.ResponseError:
+    except Refusal:
         return False
     settings = dict(zip(words[::2], words[1::2], strict=True))
     alone = {b"role:master", b"connected_slaves:0"} <= set((await node.call("INFO", "replication")).split())
@@ -195,21 +216,40 @@ class ValkeyCache:
         return [Problem(self._name, problem, fix) for problem, fix in found]
 
     async def get(self, keys: Sequence[Key]) -> tuple[Version, list[bytes | None]]:
-        names = [_MARK, _PLACE, *map(_entry, keys)]
-        mark, place, *entries = await self._call(lambda node: self._read(node, names))
+        async def ask(node: Pipeline) -> Any:
+            return await _read(node, keys, await self._may_be_old(node))
+
+        return self._entries(await self._call(ask))
+
+    async def get_and_tickets(self, keys: Sequence[Key]) -> tuple[tuple[Version, list[bytes | None]], list[bytes]]:
+        async def ask(node: Pipeline) -> list[Any]:
+            read = _read(node, keys, await self._may_be_old(node))
+            tickets = node.call(b"EVAL", _TICKETS, len(keys), *map(_ticket, keys), os.urandom(16))
+            read.add_done_callback(lambda _: read.cancelled() or read.exception())  # In case the other fails first.
+            return [await tickets, await read]
+
+        tickets, found = await self._call(ask)
+        return self._entries(found), tickets
+
+    def _entries(self, found: list[Any]) -> tuple[Version, list[bytes | None]]:
+        mark, place, *entries = found
         if place and place != self._place:
-            return 0, [None] * len(keys)
+            return 0, [None] * len(entries)
         return int(mark or 0), [entry and entry[_WIDTH:] for entry in entries]
 
-    async def versions(self, keys: Sequence[Key]) -> tuple[Version, list[Version | None]]:
+    async def versions(self, keys: Sequence[Key], heard: bytes) -> tuple[Version, list[Version | None], list[bytes]]:
         async def ask(node: Pipeline) -> Any:
             check = b"check" if await self._may_be_old(node) else b""
-            return await node.call(b"EVAL", _VERSIONS, 3 + len(keys), _RUN, _MARK, _PLACE, *map(_entry, keys), check)
+            names = _RUN, _MARK, _PLACE, _LAST_NOTICE, _NOTICES, *map(_entry, keys)
+            return await node.call(b"EVAL", _VERSIONS, len(names), *names, check, heard)
 
-        mark, place, *stamps = await self._call(ask)
+        mark, place, notices, *stamps = await self._call(ask)
         if (place and place != self._place) or len(stamps) < len(keys):
-            return 0, [None] * len(keys)
-        return int(mark or 0), [int(stamp) if stamp else None for stamp in stamps]
+            return 0, [None] * len(keys), notices
+        return int(mark or 0), [int(stamp) if stamp else None for stamp in stamps], notices
+
+    async def post(self, notice: bytes) -> None:
+        await self._run(_POST, [_LAST_NOTICE, _NOTICES], [notice])
 
     async def keys(self, cursor: str) -> tuple[str, list[Key]]:
         page = await self._call(lambda node: node.call("SCAN", cursor or "0", "MATCH", f"{_ENTRY}*", "COUNT", _BATCH))
@@ -259,11 +299,6 @@ class ValkeyCache:
             self._asked = node, await _keeps_nothing(node)
         return not self._asked[1]
 
-    async def _read(self, node: Pipeline, names: list[bytes]) -> Any:
-        if not await self._may_be_old(node):
-            return await node.call(b"MGET", *names)
-        return await node.call(b"EVAL", _GET_IN_RUN, 1 + len(names), _RUN, *names)
-
     async def _run(self, script: str, keys: Sequence[bytes], arguments: Sequence[bytes]) -> Any:
         return await self._call(lambda node: node.call(b"EVAL", script, len(keys), *keys, *arguments))
 
@@ -278,7 +313,7 @@ class ValkeyCache:
                     await self._connection.close()
                     node = await self._connection.get()
                 answer = await request(node)
-        except (redis.RedisError, OSError) as error:
+        except (Refusal, OSError) as error:
             self._drop_if_dead()
             raise failed(self._name, error) from error
         self._failing_since = None

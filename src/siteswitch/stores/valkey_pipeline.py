@@ -1,98 +1,88 @@
 """One connection to a cache node, which all of a process's calls share.
 
-The library's own client takes a connection for each call in flight, and drops it when a call is late. An overloaded
-site would then spend its time connecting, and hundreds of processes would exhaust a node's connections.
+The usual client takes a connection for each call in flight, and drops it when a call is late. An overloaded site would
+then spend its time connecting, and hundreds of processes would exhaust a node's connections. This is only its parser.
 """
 
 import asyncio
 import ssl
 from collections import deque
-from collections.abc import Mapping
-from typing import Any, Self
+from typing import Any, Self, cast
 
 import hiredis
-import redis.asyncio as redis
 
 from siteswitch.config import CacheConfig, authority, split_address
 
 _OPEN_SECONDS = 3.0
-_READ_BYTES = 4 << 20
+_CLOSED = "the connection was closed"
 
 
-class _Connection(redis.Connection):
-    def __init__(self, config: CacheConfig, address: str) -> None:
-        (host, port), password = split_address(address), config.password.reveal() or None
-        super().__init__(
-            host=host,
-            port=port,
-            db=config.database,
-            username="default" if password else None,  # With a name, a node that needs no password takes any.
-            password=password,
-            protocol=2,
-            socket_timeout=None,
-            socket_read_size=_READ_BYTES,
-        )
-        # The library's class for TLS would also trust the machine's own authorities.
-        self._tls = ssl.create_default_context(cadata=authority(config.ca_file)) if config.ca_file else None
-
-    def _connection_arguments(self) -> Mapping[str, Any]:
-        """With the default limit, a large reply would take many turns of the event loop."""
-        return {"host": self.host, "port": self.port, "ssl": self._tls, "limit": _READ_BYTES}
-
-    @property
-    def writable(self) -> bool:
-        """Before 8.2, the library writes to a transport that has been lost, and lets uvloop's `RuntimeError` out."""
-        return self._writer is not None and not self._writer.is_closing()
+class Refusal(Exception):
+    """The node answered with an error."""
 
 
-class Pipeline:
+class Pipeline(asyncio.Protocol):
     """Replies come in the order of the calls. It never reconnects, so all of them come from one run of the server."""
 
-    def __init__(self, connection: _Connection) -> None:
-        self._connection = connection
+    def __init__(self) -> None:
+        self._reader = hiredis.Reader(replyError=Refusal)
         self._unanswered: deque[asyncio.Future[Any]] = deque()
-        self._listening = asyncio.create_task(self._listen())
+        self._unsent: list[bytes] = []
+        self._loop = asyncio.get_running_loop()
 
     @classmethod
     async def open(cls, config: CacheConfig, address: str) -> Self:
-        connection = _Connection(config, address)
+        tls = ssl.create_default_context(cadata=authority(config.ca_file)) if config.ca_file else None
         async with asyncio.timeout(_OPEN_SECONDS):
-            await connection.connect()  # type: ignore[no-untyped-call]
-        return cls(connection)
+            transport, node = await asyncio.get_running_loop().create_connection(cls, *split_address(address), ssl=tls)
+            try:
+                if password := config.password.reveal():
+                    await node.call(
+                        "AUTH", "default", password
+                    )  # With a name, a node that needs no password takes any.
+                if config.database:
+                    await node.call("SELECT", config.database)
+            except BaseException:
+                transport.abort()
+                raise
+        return node
 
     @property
     def broken(self) -> bool:
-        return self._listening.done() or not self._connection.writable
+        return self._transport.is_closing()
 
-    async def call(self, *command: bytes | str | int) -> Any:
-        if self.broken:
-            raise ConnectionError("the connection was closed")
-        # The connection's own method takes a Python call for each word.
+    def call(self, *command: bytes | str | int) -> asyncio.Future[Any]:
+        if self._transport.is_closing():
+            raise ConnectionError(_CLOSED)
         packed = hiredis.pack_command(command)  # type: ignore[arg-type]
-        self._unanswered.append(answer := asyncio.get_running_loop().create_future())
-        try:
-            await self._connection.send_packed_command(packed, check_health=False)
-            return await answer
-        finally:
-            answer.cancel()
+        if not self._unsent:
+            self._loop.call_soon(self._send)
+        self._unsent.append(packed)
+        self._unanswered.append(answer := self._loop.create_future())
+        return answer
+
+    def _send(self) -> None:
+        """The calls of one turn of the event loop share a packet, which costs both ends more than a call does."""
+        unsent, self._unsent = self._unsent, []
+        if not self._transport.is_closing():
+            self._transport.write(b"".join(unsent))
 
     async def close(self) -> None:
-        self._listening.cancel()
-        await self._connection.disconnect(nowait=True)
+        self._transport.abort()
 
-    async def _listen(self) -> None:
-        reason = "the connection was closed"
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+
+    def data_received(self, data: bytes) -> None:
+        self._reader.feed(data)
         try:
-            while True:
-                try:
-                    reply = await self._connection.read_response()
-                except redis.ResponseError as refusal:
-                    reply = refusal
+            while (reply := self._reader.gets()) is not False:
                 if not (answer := self._unanswered.popleft()).done():
-                    (answer.set_exception if isinstance(reply, Exception) else answer.set_result)(reply)
-        except (redis.RedisError, OSError, IndexError) as error:  # The last is a reply that nobody asked for.
-            reason = str(error)
-        finally:
-            for answer in self._unanswered:
-                if not answer.done():
-                    answer.set_exception(ConnectionError(reason))
+                    (answer.set_exception if isinstance(reply, Refusal) else answer.set_result)(reply)
+        except (hiredis.ProtocolError, IndexError):  # The last is a reply that nobody asked for.
+            self._transport.abort()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        while self._unanswered:
+            if not (answer := self._unanswered.popleft()).done():
+                answer.set_exception(ConnectionError(str(exc or _CLOSED)))

@@ -45,18 +45,18 @@ class Benchmark:
 
 
 def benchmark(plan: Callable[..., Benchmark]) -> click.Command:
-    """Make a command of a function that takes its own click options, and perhaps `rate` and `load`."""
+    """Make a command of a function that takes its own click options, and perhaps `rate`, `load` and `lab`."""
 
     def command(existing: Path | None, size: str, runs_folder: Path, as_json: bool, **arguments: Any) -> NoReturn:
         if "load" in arguments:
             arguments["rate"] = arguments["rate"] or LOADS[arguments["load"]].writes_per_second
-        planned, busy_before = plan(**arguments), os.getloadavg()[0]
-        with (
-            options.inconclusive_on_error(as_json=as_json),
-            runs.lab_for(planned.workload, existing, size, **planned.lab_options) as lab,
-        ):
-            name = f"bench-{own.name}"
-            judged, figures = _measure(lab, name, planned, runs_folder)
+        if needs_lab and not existing:
+            raise click.UsageError("It needs --dir, the folder of a lab that is running.")
+        with options.inconclusive_on_error(as_json=as_json):
+            given = {"lab": Lab(existing)} if needs_lab and existing else {}
+            planned, busy_before = plan(**given, **arguments), os.getloadavg()[0]
+            with runs.lab_for(planned.workload, existing, size, **planned.lab_options) as lab:
+                judged, figures = _measure(lab, f"bench-{own.name}", planned, runs_folder)
         figures |= {"cores": cores(), "load_average_before": round(busy_before, 1)}
         result = judged.summary() | {"options": arguments} | figures
         runs.save(judged.folder / "result.json", result)
@@ -66,7 +66,7 @@ def benchmark(plan: Callable[..., Benchmark]) -> click.Command:
             console.print("", *(f"{name}: {value}" for name, value in figures.items()), result["page"], sep="\n")
         options.finish(result, as_json=as_json)
 
-    own = click.command(plan)
+    own, needs_lab = click.command(plan), "lab" in inspect.signature(plan).parameters
     with_options = options.on_a_lab(command)
     if "load" in inspect.signature(plan).parameters:
         with_options = options.load(options.rate(None)(with_options))

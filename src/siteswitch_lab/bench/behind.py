@@ -1,4 +1,4 @@
-"""A planned switch toward a site that trails in every store."""
+"""A planned switch toward a site that trails."""
 
 import time
 
@@ -10,10 +10,11 @@ from siteswitch_lab.drills.base import NO_FAILOVER, stall, unstall
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.record import Record
 from siteswitch_lab.judge.trial import Trial
-from siteswitch_lab.judge.workload import named_load
+from siteswitch_lab.judge.workload import Sizes, Workload, named_load
 from siteswitch_lab.link.conditions import STORES
 
 CAUGHT_UP_SECONDS = 3
+NARROW_MBIT, UPLOAD_BYTES, PAGES_PER_SECOND = 16, 100_000, 40
 
 
 @benchmark
@@ -36,6 +37,24 @@ def behind(load: str, rate: float, behind_s: float, pages: int) -> Benchmark:
 
     workload = named_load(load, pages, pages // 10, rate)
     return Benchmark(workload, script, catch_up_figures, untested=NO_FAILOVER)
+
+
+@benchmark
+@click.option("--uploads", type=Finite(0.1, 5), default=1.2, show_default=True, help="As a multiple of the link.")
+def crowded_link(uploads: float) -> Benchmark:
+    """Ask 16 Mbit/s to carry more files than it can, beside 40 pages a second, and switch after 10 s."""
+
+    def script(trial: Trial) -> None:
+        with trial.load():
+            time.sleep(10)
+            trial.require(trial.command("switch", "--to", trial.standby, "--drain-timeout-s", "40"), "done", "aborted")
+            time.sleep(AFTERMATH_SECONDS)
+        trial.fault("link", mbit=1000)
+
+    files = uploads * NARROW_MBIT * 125_000 / UPLOAD_BYTES
+    rate, sizes = files + PAGES_PER_SECOND, Sizes(UPLOAD_BYTES)
+    workload = Workload(range(1000), range(1000), rate, file_share=files / rate, file_sizes=sizes, mbit=NARROW_MBIT)
+    return Benchmark(workload, script, switch_figures, untested=NO_FAILOVER)
 
 
 def catch_up_figures(record: Record) -> Figures:

@@ -22,10 +22,10 @@ import uvloop
 
 from siteswitch.protocol.versions import parse as parse_version
 from siteswitch_lab.judge import bodies
-from siteswitch_lab.scale.reader import BROWSER
+from siteswitch_lab.scale.balancer import BROWSER
 
 _FILE_SHARE = 0.05
-_LISTING = 5
+LISTING = 5
 """One page in so many lists no file."""
 _HEAD = re.compile(rb"(?is)HTTP/1\.1 (\d+)(?=.*?\ncontent-length: (\d+))(?:(?=.*?\netag: \"(\d+-\d+)\"))?")
 _FORK = multiprocessing.get_context("fork")
@@ -48,7 +48,7 @@ class Keys:
 
     async def edit(self, session: aiohttp.ClientSession, page: int) -> bool:
         text = bodies.page_text(f"Page-{page}", bodies.fresh_write())
-        media = [f"File-{page % self.files}"] if page % _LISTING else []
+        media = [f"File-{page % self.files}"] if page % LISTING else []
         async with session.put(f"/pages/Page-{page}", data=json.dumps({"text": text, "media": media})) as response:
             if response.ok:
                 version = parse_version(response.headers["ETag"].strip('"'))

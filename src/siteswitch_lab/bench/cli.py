@@ -4,9 +4,8 @@ import click
 
 from siteswitch_lab.bench.adopt import adopt
 from siteswitch_lab.bench.away import away
-from siteswitch_lab.bench.behind import behind
+from siteswitch_lab.bench.behind import behind, crowded_link
 from siteswitch_lab.bench.blobs import blobs
-from siteswitch_lab.bench.cells import cells
 from siteswitch_lab.bench.commands import commands
 from siteswitch_lab.bench.death import death
 from siteswitch_lab.bench.emergency import emergency
@@ -26,8 +25,8 @@ _ALL = [
     away,
     behind,
     blobs,
-    cells,
     commands,
+    crowded_link,
     death,
     emergency,
     guard,

@@ -16,6 +16,7 @@ from siteswitch_lab.judge.workload import named_load
 from siteswitch_lab.link.conditions import COPIED_STORES
 
 AROUND_SECONDS = 4
+SAMPLED_KEYS = 500
 SPARE_SECONDS = 25  # Keys for the load that runs before the stall and during the failover.
 
 
@@ -47,9 +48,13 @@ def emergency(load: str, rate: float, stall_s: float, stall: tuple[str, ...]) ->
             failover = trial.failover()
             time.sleep(AROUND_SECONDS)
         survey_and_restart(trial, failover, stall)
+        reported = [(line.kind, line.key) for line in trial.report(failover).findings]
         pages, media = trial.workload.pages[keys:], trial.workload.files[files:]
         with trial.load(pages=pages, files=media) if others else nullcontext():
             trial.rejoin()
+            sample = trial.dice.sample(reported, min(len(reported), SAMPLED_KEYS))
+            statuses = Counter(read.status for read in trial.send("GET", sample, trial.standby))
+            trial.expect(set(statuses) <= {200, 404}, "the old site serves the repaired keys at once", statuses)
         stopped = trial.now()
         trial.settle(drained=True)
         return {"drained_after_repair_seconds": round(trial.now() - stopped, 1)}
@@ -69,7 +74,8 @@ def emergency_figures(record: Record) -> Figures:
     failovers = [step for step in record.commands("failover") if step.result.get("outcome") == "done"]
     if not failovers:
         return {}
-    failover, reports = failovers[0], record.commands("report")
+    failover = failovers[0]
+    reports = [step for step in record.commands("report") if failover.result["operation"] in step.args]
     site = failover.result["writer"]
     opened = [c.end for c in load_writes(record) if c.acknowledged and c.site == site and c.end > failover.start]
     surveyed = {(call.kind, call.key): call.status for call in record.calls if call.phase == "survey"}
@@ -78,10 +84,20 @@ def emergency_figures(record: Record) -> Figures:
         "report_seconds": round(failover.end - failover.start, 3),
         "export_seconds": round(reports[0].end - reports[0].start, 3),
         "findings": dict(Counter(line.finding for line in reports[0].findings)),
+        "reported_bytes": _reported_bytes(record, reports[0]),
         "keys_unavailable_before_repair": sum(status == 503 for status in surveyed.values()),
         **_repair_figures(record.steps, record.commands("rejoin")),
         "findings_at_the_end": dict(Counter(line.state for line in reports[-1].findings)),
     }
+
+
+def _reported_bytes(record: Record, report: Step) -> dict[str, int]:
+    """By kind, what the open findings' writes hold. Set it beside `link_bytes_by_command`."""
+    sizes = {(call.kind, call.key): call.size for call in load_writes(record) if call.method == "PUT"}
+    total = Counter[str]()
+    for line in report.findings:
+        total[line.kind] += sizes.get((line.kind, line.key), 0) if line.state == "open" else 0
+    return dict(total)
 
 
 def _repair_figures(steps: list[Step], rejoins: list[Step]) -> Figures:

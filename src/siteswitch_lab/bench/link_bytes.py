@@ -1,12 +1,12 @@
 """The bytes that cross a lab's link, by store and direction, beside those that the clients wrote."""
 
-import threading
 import time
 from bisect import bisect
 from collections import Counter
 from contextlib import suppress
-from typing import Any, Self
+from typing import Any
 
+from siteswitch_lab.bench.sampler import Sampler
 from siteswitch_lab.errors import LabError
 from siteswitch_lab.judge.record import Record
 from siteswitch_lab.lab import Lab
@@ -16,27 +16,17 @@ SAMPLE_SECONDS = 0.25
 MOVES = ("switch", "failover", "rejoin")
 
 
-class LinkBytes:
-    """Samples while its block runs. A lab that is spread over machines has no link of its own, and gives no figures."""
+class LinkBytes(Sampler):
+    """A lab that is spread over machines has no link of its own, and gives no figures."""
 
     def __init__(self, lab: Lab) -> None:
+        super().__init__(SAMPLE_SECONDS)
         self._lab = lab
         self._samples: list[tuple[float, Traffic]] = []
-        self._stop = threading.Event()
-        self._thread = threading.Thread(target=self._sample)
 
-    def __enter__(self) -> Self:
-        self._thread.start()
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self._stop.set()
-        self._thread.join()
-
-    def _sample(self) -> None:
-        while not self._stop.wait(SAMPLE_SECONDS):
-            with suppress(LabError, OSError):
-                self._samples.append((time.monotonic(), self._lab.traffic()))
+    def sample(self) -> None:
+        with suppress(LabError, OSError):
+            self._samples.append((time.monotonic(), self._lab.traffic()))
 
     def figures(self, record: Record, origin: float) -> dict[str, Any]:
         """`link_bytes` run from the first write until the standby has caught up with the last, in `link_seconds`."""

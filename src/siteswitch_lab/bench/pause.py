@@ -2,6 +2,7 @@
 
 import time
 from bisect import bisect
+from contextlib import suppress
 
 import click
 
@@ -20,7 +21,7 @@ from siteswitch_lab.drills.base import NO_FAILOVER
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.pauses import Pauses
 from siteswitch_lab.judge.record import Record
-from siteswitch_lab.judge.trial import Trial
+from siteswitch_lab.judge.trial import StuckError, Trial
 from siteswitch_lab.judge.workload import named_load
 
 AFTERMATH_SECONDS = 2.0  # A gap this soon after the command has returned is still the switch's.
@@ -38,13 +39,7 @@ def pause(load: str, rate: float, switches: int, apart_s: float, pages: int, pat
     def script(trial: Trial) -> Figures:
         with trial.load():
             time.sleep(WARM_UP_SECONDS)
-            for _ in range(switches):
-                trial.lift_lags()
-                trial.require(trial.command("switch", "--to", trial.standby), "done", "aborted")
-                time.sleep(AFTERMATH_SECONDS)
-                trial.draw_lags()
-                # A fixed wait would meet the lags, and every timer of the harness, at the same point each time.
-                time.sleep(apart_s - AFTERMATH_SECONDS + trial.dice.uniform(-1, 1))
+            switch_to_and_fro(trial, switches, apart_s)
         if not patroni:
             return {}
         trial.settle(drained=True)
@@ -52,6 +47,17 @@ def pause(load: str, rate: float, switches: int, apart_s: float, pages: int, pat
         return {"patroni_pause_seconds": pauses, "patroni_pause": spread(pauses)}
 
     return Benchmark(named_load(load, pages, pages // 10, rate), script, switch_figures, untested=NO_FAILOVER)
+
+
+def switch_to_and_fro(trial: Trial, switches: int, apart_s: float) -> None:
+    for _ in range(switches):
+        trial.lift_lags()
+        with suppress(StuckError):  # A refusal fails the run, but what follows is still worth measuring.
+            trial.require(trial.command("switch", "--to", trial.standby), "done", "aborted")
+        time.sleep(AFTERMATH_SECONDS)
+        trial.draw_lags()
+        # A fixed wait would meet the lags, and every timer of the harness, at the same point each time.
+        time.sleep(apart_s - AFTERMATH_SECONDS + trial.dice.uniform(-1, 1))
 
 
 def switch_figures(record: Record) -> Figures:

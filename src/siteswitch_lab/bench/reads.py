@@ -72,7 +72,7 @@ class _Meter:
 @click.option("--rounds", type=click.IntRange(1, 100), default=10, show_default=True, help="Held reads for each page.")
 @click.option("--edits", type=Finite(1, 2000), default=100, show_default=True, help="A second, beside the held reads.")
 def reads(pages: int, rounds: int, edits: float) -> Benchmark:
-    """Read through one web process: first misses, and then held pages, under Zipf 0.8 and 1.0 while they are edited.
+    """Read through one web process: first misses and cold files, then held pages, under Zipf 0.8 and 1.0 while edited.
 
     Four pages in five list a file of their own, which is cold only on a fresh lab. 5% of the held reads are of files.
     """
@@ -86,7 +86,11 @@ def reads(pages: int, rounds: int, edits: float) -> Benchmark:
         meter.read(range(warming))
         figures = {"misses_singly": meter.read(range(warming, warming + few), _SINGLY_PER_S)}
         figures["misses"] = meter.read(range(warming + few, pages))
+        unlisted = [~file for file in range(0, pages, checked_reads.LISTING)]
+        figures["cold_files_singly"] = meter.read(unlisted, _SINGLY_PER_S)
         meter.read([~file for file in range(pages)])
+        meter.rest()
+        figures["held_unedited"] = meter.read(keys.draw(pages * rounds, 0.8))
         for zipf in (0.8, 1.0):
             wanted = keys.draw(pages * rounds, zipf)
             phases = {"held": (wanted, None, edits), "steady": (wanted[:pages], _STEADY_PER_S, _STEADY_EDITS_PER_S)}

@@ -8,6 +8,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from siteswitch_lab import http
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, is_error, latency_by_kind_ms, pages_to_edit
+from siteswitch_lab.bench.usage import cpu_seconds
 from siteswitch_lab.drills.base import NO_MOVE
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.trial import Trial
@@ -37,6 +38,15 @@ def _stage_figures(counts: Counter[tuple[str, str]]) -> Figures:
     return {stage: figures(stage, total) for (stage, part), total in counts.items() if part == "count"}
 
 
+def _cpu_by_role(trial: Trial) -> Counter[str]:
+    """In microseconds, of every node at every place. The link and the clients do not count."""
+    used = Counter[str]()
+    for node in trial.lab.nodes():
+        if pid := trial.lab.pid(node.name):
+            used[node.role] += round(1e6 * cpu_seconds(pid))
+    return used
+
+
 @benchmark
 @click.option("--seconds", type=Finite(1, 600), default=20.0, show_default=True, help="Of each part, once warm.")
 @click.option("--hot-rate", type=Finite(1, 5000), default=200.0, show_default=True, help="Writes a second to one page.")
@@ -47,12 +57,15 @@ def steady(load: str, rate: float, seconds: float, hot_rate: float, pages: int) 
     def part(trial: Trial, **changes: object) -> Figures:
         with trial.load(stray_share=0, **changes):
             time.sleep(WARM_UP_SECONDS)
-            start, before = trial.now(), _stage_counts(trial)
+            start, before, used = trial.now(), _stage_counts(trial), _cpu_by_role(trial)
             time.sleep(seconds)
+            end, used = trial.now(), _cpu_by_role(trial) - used
             stages = _stage_figures(_stage_counts(trial) - before)
         writes = [call for call in trial.calls() if call.method != "GET" and call.start >= start]
         counts = {"writes": len(writes), "errors": sum(map(is_error, writes))}
-        return {"latency_ms": latency_by_kind_ms(writes), "stages_ms": stages, **counts}
+        sent = sum(call.start < end for call in writes)
+        cpu = {role: round(us / 1000 / sent, 2) for role, us in (("all", used.total()), *used.items())}
+        return {"latency_ms": latency_by_kind_ms(writes), "stages_ms": stages, "cpu_ms_per_write": cpu, **counts}
 
     def script(trial: Trial) -> Figures:
         usual = part(trial)

@@ -1,13 +1,13 @@
 """The processor time and memory of a lab's nodes, sampled from outside them."""
 
-import threading
 import time
 from collections import defaultdict
 from contextlib import suppress
-from typing import NamedTuple, Self
+from typing import NamedTuple
 
 import psutil
 
+from siteswitch_lab.bench.sampler import Sampler
 from siteswitch_lab.judge.pauses import Span
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.link import control
@@ -32,35 +32,25 @@ def cpu_seconds(pid: int) -> float:
     return total
 
 
-class Usage:
-    """Samples while its block runs. Times are those of `time.monotonic`."""
+class Usage(Sampler):
+    """Times are those of `time.monotonic`."""
 
     def __init__(self, lab: Lab) -> None:
+        super().__init__(SAMPLE_SECONDS)
         self._lab = lab
         self._roles: dict[str, str] = {node.name: node.role for node in lab.nodes()} | {control.NAME: "link"}
         self._samples: defaultdict[str, list[_Sample]] = defaultdict(list)
-        self._stop = threading.Event()
-        self._thread = threading.Thread(target=self._sample)
+        self._last: dict[int, tuple[float, float]] = {}
 
-    def __enter__(self) -> Self:
-        self._thread.start()
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self._stop.set()
-        self._thread.join()
-
-    def _sample(self) -> None:
-        last: dict[int, tuple[float, float]] = {}
-        while not self._stop.wait(SAMPLE_SECONDS):
-            for name in self._roles:
-                with suppress(psutil.NoSuchProcess):
-                    if pid := self._lab.pid(name):
-                        now, used = time.monotonic(), cpu_seconds(pid)
-                        then, used_then = last.get(pid, (now - SAMPLE_SECONDS, used))
-                        cores = (used - used_then) / (now - then)
-                        self._samples[name].append(_Sample(now, cores, psutil.Process(pid).memory_info().rss))
-                        last[pid] = now, used
+    def sample(self) -> None:
+        for name in self._roles:
+            with suppress(psutil.NoSuchProcess):
+                if pid := self._lab.pid(name):
+                    now, used = time.monotonic(), cpu_seconds(pid)
+                    then, used_then = self._last.get(pid, (now - SAMPLE_SECONDS, used))
+                    cores = (used - used_then) / (now - then)
+                    self._samples[name].append(_Sample(now, cores, psutil.Process(pid).memory_info().rss))
+                    self._last[pid] = now, used
 
     def cores(self, span: Span) -> dict[str, dict[str, float]]:
         """For each role: the mean over the span of all its nodes together, and the busiest second of any one."""

@@ -18,9 +18,10 @@ NO_MOVE = (ONE_WRITER, PLANNED, *NO_FAILOVER)
 @dataclass(frozen=True)
 class Drill:
     name: str
-    script: Callable[[Trial], None]
+    script: Callable[[Trial], Any]
     untested: Collection[Promise] = ()
     lab: Mapping[str, Any] = field(default_factory=dict)  # Options of `Lab.up` that it depends on.
+    workload: Workload | None = None  # Its own, in place of the one that `--load` and `--rate` give.
 
     @property
     def story(self) -> str:

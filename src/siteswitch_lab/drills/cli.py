@@ -27,18 +27,24 @@ def _show(judged: runs.Judged, *, as_json: bool) -> None:
 
 
 def _run(
-    drills: dict[int, Drill], rate: float, load: str, existing: Path | None, size: str, runs_folder: Path, as_json: bool
+    drills: dict[int, Drill],
+    existing: Path | None,
+    size: str,
+    runs_folder: Path,
+    as_json: bool,
+    rate: float = DEFAULT_RATE,
+    load: str = "standard",
 ) -> NoReturn:
     """Drills share a lab for as long as they pass. After one that does not, the next starts on a new lab."""
     results: list[dict[str, Any]] = []
-    waiting = list(drills.items())
+    waiting = [(one, one.workload or workload(rate, seed, load)) for seed, one in drills.items()]
     with options.inconclusive_on_error(as_json=as_json):
         while waiting and not (existing and results):
-            with runs.lab_for(workload(rate), existing, **{"size": size, **waiting[0][1].lab}) as lab:
+            with runs.lab_for(waiting[0][1], existing, **{"size": size, **waiting[0][0].lab}) as lab:
                 while waiting:
-                    seed, one = waiting.pop(0)
+                    one, its_load = waiting.pop(0)
                     judged = runs.run(
-                        lab, one.name, one.script, workload(rate, seed, load), runs_folder, untested=one.untested
+                        lab, one.name, one.script, its_load, runs_folder, untested=one.untested, resolve=True
                     )
                     _show(judged, as_json=as_json)
                     results.append(judged.summary())
@@ -54,12 +60,12 @@ def _run(
 
 
 def _add(named: Drill) -> None:
-    @drill.command(named.name, help=named.script.__doc__, short_help=named.story)
-    @options.rate(DEFAULT_RATE)
-    @options.load
     @options.on_a_lab
     def command(**common: Any) -> None:
         _run({0: named}, **common)
+
+    with_options = command if named.workload else options.rate(DEFAULT_RATE)(options.load(command))
+    drill.command(named.name, help=named.script.__doc__, short_help=named.story)(with_options)
 
 
 for _named in DRILLS:

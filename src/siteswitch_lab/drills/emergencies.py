@@ -31,13 +31,16 @@ def long_partition(trial: Trial) -> None:
     with trial.load(stray_share=0.4):
         time.sleep(2)
         trial.fault("lag", "rows", 4)
-        time.sleep(6)
+        time.sleep(4)
+        stall(trial, "rows")  # A lag lets rows through in bursts, and a cut just after one would strand almost none.
+        time.sleep(2)
         cut_off(trial, old)
         healing = trial.now() + PARTITION_SECONDS
         time.sleep(5)
         failover = trial.failover()
         trial.survey(failover)
         time.sleep(max(0, healing - trial.now()))
+        unstall(trial, "rows")
         trial.fault("lag", "rows", 0)
         trial.fault("heal")
         early = trial.command("switch", "--to", old)

@@ -49,6 +49,24 @@ def _hang_database(trial: Trial, step: str) -> None:
     switch_under_load(trial)
 
 
+def aborted_switches(trial: Trial) -> None:
+    """Switches wait for a stalled store and are aborted: in good time, and just as the store catches up."""
+    with trial.load(), ThreadPoolExecutor(1) as background:
+        for store, catches_up in (("rows", False), ("blobs", False), ("rows", True), ("blobs", True)):
+            stall(trial, store)
+            time.sleep(3)
+            running = background.submit(trial.command, "switch", "--to", trial.standby)
+            trial.premise(bool(trial.wait_for_operation(running.done, "drain")), "a switch that waits for the standby")
+            time.sleep(1)
+            if catches_up:
+                unstall(trial, store)
+            trial.command("abort", "--via", trial.dice.choice(list(trial.target.urls)))
+            trial.require(running.result(), "aborted", *["done"] * catches_up)
+            unstall(trial, store)
+            trial.settle()
+    switch_under_load(trial)
+
+
 def busy_housekeeping(trial: Trial) -> None:
     """Switches finish while vacuum and heartbeats keep the stores busy.
 

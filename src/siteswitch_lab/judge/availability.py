@@ -5,7 +5,7 @@ It needs no cache, auditor, relay or controller, and nothing of the other site b
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import msgspec
 
@@ -32,6 +32,32 @@ def quorums_of(plan: Plan) -> Iterator[Quorum]:
 
 
 def disabled(record: Record, site: str) -> list[Span]:
+    """When the site may have been unable to write."""
+
+    def cannot_write(quorums: list[Quorum], down: set[str], cuts: set[frozenset[str]]) -> bool:
+        held = [quorum for quorum in quorums if len({*quorum.nodes} - down) >= quorum.needed]
+        places = sum(quorum.role == "keeper" and frozenset((site, quorum.place)) not in cuts for quorum in held)
+        return places < 2 or any(q not in held for q in quorums if q.place == site and q.role != "keeper")
+
+    return _spans(record, ("kill", "pause", "wipe", "fill"), cannot_write)
+
+
+def crippled(record: Record, site: str) -> list[Span]:
+    """When it certainly was: every node of one of its stores, or every scribe or web process, was stopped."""
+
+    def lacks_a_role(quorums: list[Quorum], down: set[str], _: object) -> bool:
+        return any({*q.nodes} <= down for q in quorums if q.place == site and q.role not in ("keeper", "etcd"))
+
+    spans = _spans(record, ("kill", "pause", "wipe"), lacks_a_role)
+    faults = [step for step in record.steps if step.role == "fault"]
+    ends, starts = {step.start: step.end for step in faults}, {step.end: step.start for step in faults}
+    return [(ends[since], starts.get(until, until)) for since, until in spans]
+
+
+def _spans(
+    record: Record, faults: tuple[str, ...], broken: Callable[[list[Quorum], set[str], set[frozenset[str]]], bool]
+) -> list[Span]:
+    """From the start of each fault that breaks it to the end of the step that mends it."""
     plans = (step.result.get("quorums") for step in record.steps if step.role == "plan")
     # A record that names no nodes is judged by whole places.
     whole_places = [Quorum(place, role, [place], 1) for place in PLACES for role in ("keeper", "web")]
@@ -39,7 +65,7 @@ def disabled(record: Record, site: str) -> list[Span]:
     spans, down, cuts, since = [], set[str](), set[frozenset[str]](), math.inf
     for step in (step for step in record.steps if step.role == "fault"):
         named = {node for quorum in quorums for node in quorum.nodes if {node, quorum.place} & {*step.args}}
-        if step.name in ("kill", "pause", "wipe", "fill"):
+        if step.name in faults:
             down |= named
         elif step.name in ("start", "resume", "restore", "free"):
             down -= named
@@ -47,15 +73,9 @@ def disabled(record: Record, site: str) -> list[Span]:
             cuts.add(frozenset(step.args[:2]))
         elif step.name == "heal":
             cuts.clear()
-        if not _can_write(site, quorums, down, cuts):
+        if broken(quorums, down, cuts):
             since = min(since, step.start)
         elif since < math.inf:
             spans.append((since, step.end))
             since = math.inf
     return [*spans, (since, math.inf)] if since < math.inf else spans
-
-
-def _can_write(site: str, quorums: list[Quorum], down: set[str], cuts: set[frozenset[str]]) -> bool:
-    held = [quorum for quorum in quorums if len({*quorum.nodes} - down) >= quorum.needed]
-    places = sum(quorum.role == "keeper" and frozenset((site, quorum.place)) not in cuts for quorum in held)
-    return places >= 2 and all(quorum in held for quorum in quorums if quorum.place == site and quorum.role != "keeper")

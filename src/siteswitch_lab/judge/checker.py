@@ -3,7 +3,9 @@
 import gc
 
 from siteswitch_lab.judge.checks import (
+    adopted,
     answers,
+    conflicts,
     deletes,
     effects,
     fence,
@@ -12,6 +14,7 @@ from siteswitch_lab.judge.checks import (
     refusals,
     repair,
     reports,
+    status,
     switches,
 )
 from siteswitch_lab.judge.history import History
@@ -23,7 +26,8 @@ def judge(record: Record) -> list[Verdict]:
     gc.disable()  # The index is millions of small objects, which the collector would walk again and again.
     try:
         history, ledger = History(record), Ledger()
-        for module in (fence, switches, refusals, reports, findings, deletes, answers, freshness, effects, repair):
+        promises = fence, switches, refusals, reports, findings, deletes, answers, freshness, effects, repair
+        for module in (*promises, conflicts, status, adopted):
             module.check(history, ledger)
     finally:
         gc.enable()

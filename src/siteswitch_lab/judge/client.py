@@ -3,6 +3,7 @@
 import itertools
 import random
 import time
+import zlib
 from collections.abc import Mapping
 from dataclasses import dataclass
 from urllib.parse import quote
@@ -24,6 +25,8 @@ class Target:
 
     urls: dict[str, list[str]]
     origin: float
+    cells: int = 0
+    """With these, a key goes to its cell's first member, or to the next if that takes no connection."""
 
     def now(self) -> float:
         return round(time.monotonic() - self.origin, 6)
@@ -110,9 +113,14 @@ class Client:
         elif call.acknowledged:
             call.flaw = "an acknowledgement with no Lorewiki-Epoch"
 
-    def _url(self, call: Call) -> URL:
+    def _url(self, call: Call, *, spare: bool = False) -> URL:
         folder = "pages" if call.kind == "page" else "media"
-        return URL(f"{next(self._next_url[call.site])}/{folder}/{quote(call.key, safe='')}", encoded=True)
+        urls, cells = self._target.urls[call.site], self._target.cells
+        if cells:
+            turn, cell = divmod(zlib.crc32(f"{call.kind}/{call.key}".encode()), cells)
+            members = len(urls) // cells
+        web = urls[cell * members + (turn + spare) % members] if cells else next(self._next_url[call.site])
+        return URL(f"{web}/{folder}/{quote(call.key, safe='')}", encoded=True)
 
     async def _exchange(
         self, call: Call, url: URL, headers: dict[str, str], body: bytes | None
@@ -125,6 +133,8 @@ class Client:
                 content = await response.read()
         except aiohttp.ClientConnectorError:
             call.status = NOT_CONNECTED
+            if self._target.cells and (spare := self._url(call, spare=True)) != url:
+                return await self._exchange(call, spare, headers, body)
             return {}, b""
         except (aiohttp.ClientError, TimeoutError):
             return {}, b""
@@ -135,6 +145,10 @@ class Client:
             call.version = parse_version(response.headers.get("ETag", ""))
             if call.version == NO_VERSION:
                 call.flaw = "a success with no version in its ETag"
+        if serial := response.headers.get("Serial"):
+            call.serial = int(serial)
+        if cached_at := response.headers.get("Cached-At"):
+            call.cached_at = float(cached_at) - self._target.origin
         if (named := response.headers.get("Lorewiki-Site")) != call.site:
             call.flaw = f"{call.site} answered as {named}"
         return response.headers, content

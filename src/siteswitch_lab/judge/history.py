@@ -10,6 +10,7 @@ from functools import cache
 import msgspec
 
 from siteswitch_lab.judge import pauses
+from siteswitch_lab.judge.loaded import as_loaded
 from siteswitch_lab.judge.record import (
     EPOCH_STRIDE,
     NO_VERSION,
@@ -64,9 +65,9 @@ class KeyHistory:
     writes: dict[int, Write] = field(default_factory=dict)
     acknowledged: list[Call] = field(default_factory=list)
     reads: list[Call] = field(default_factory=list)
-    deletes: Staircase | None = (
-        None  # By when each began. One of unknown outcome has the highest version that it can have.
-    )
+    resolved: list[Call] = field(default_factory=list)  # The reads after an operator had settled its conflict.
+    # By when each began. One of unknown outcome has the highest version that it can have.
+    deletes: Staircase | None = None
 
     def may_be_absent(self, at_least: int, moment: float) -> bool:
         """Could a delete at or above that version have taken effect by then?"""
@@ -105,12 +106,14 @@ def _lines(report: Step) -> dict[Key, Finding]:
 class History:
     def __init__(self, record: Record) -> None:
         self.record = record
+        self.pages_are_adopted = any(step.result.get("page_table") for step in record.steps if step.role == "plan")
         self.keys: dict[Key, KeyHistory] = {}
         # For each epoch, when each site was first seen to write in it.
         self.claims: defaultdict[int, dict[str, float]] = defaultdict(dict)
         self.first_acknowledgements: list[Call] = []
         for call in record.calls:
             self._add(call)
+        self._take_the_unread_as_loaded()
         self._outages = pauses.outages(record.steps)
         # Read backwards: the lowest version that was given to a write sent after any moment.
         self._later_versions = Staircase((-c.sent, ANY_VERSION - c.version) for c in self.first_acknowledgements)
@@ -131,6 +134,12 @@ class History:
         self.failovers = self._failovers()
         self.writer_of = cache(self._writer_of)
         self.last_sent_before_epoch = cache(self._last_sent_before_epoch)
+
+    def _take_the_unread_as_loaded(self) -> None:
+        plan = next((step.result for step in self.record.steps if step.role == "plan"), {})
+        if "listable_files" in plan:
+            for key in self.keys.keys() - {(c.kind, c.key) for c in self.record.calls if c.phase == "opening"}:
+                self.keys[key].opening = as_loaded(key, plan["listable_files"])
 
     def _link(self, history: KeyHistory) -> None:
         history.acknowledged.sort(key=lambda call: call.version)
@@ -173,6 +182,8 @@ class History:
                 if not call.attempt:  # A resend is answered with the first success, whoever gave that.
                     self.first_acknowledgements.append(call)
                     self._claim(epoch_of(call.version), call.site, call.end)
+        elif call.phase == "resolved":
+            history.resolved.append(call)
         elif call.phase != "opening":
             history.reads.append(call)
         elif call.status in (200, 404):
@@ -215,10 +226,17 @@ class History:
     def _tenure_began(self, site: str, epoch: int) -> int:
         return 1 + max((e for e, claim in self.claims.items() if e < epoch and site not in claim), default=0)
 
+    def is_journaled(self, key: Key, version: int) -> bool:
+        """Whether it is an acknowledged transaction of adopted tables, which travels whole in the journal."""
+        adopted = self.pages_are_adopted and key[0] == "page" and key in self.keys
+        return adopted and any(call.version == version for call in self.keys[key].acknowledged)
+
     def loss_admitted_from(self, key: Key, version: int) -> float:
         """When the first failover began whose report lists this version as gone; infinity if none does."""
         for failover in self.failovers:
-            if failover.admits_loss(key, version):
+            if failover.admits_loss(key, version) and not (
+                failover.step.result.get("complete") and self.is_journaled(key, version)
+            ):
                 return failover.step.start
         return math.inf
 

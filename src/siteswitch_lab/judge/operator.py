@@ -16,9 +16,9 @@ HUNG_SECONDS = 420
 
 
 class Operator:
-    def __init__(self, config: Path, now: Callable[[], float]) -> None:
+    def __init__(self, config: Path, now: Callable[[], float], page_table: str = "") -> None:
         self._command = [sys.executable, "-m", "siteswitch", "-c", str(config)]
-        self._now = now
+        self._now, self._page_table = now, page_table
 
     def run(self, name: str, *args: str, kill_first_after: float | None = None) -> Step:
         """With `kill_first_after`, the command is killed after that many seconds, and then given again."""
@@ -31,13 +31,23 @@ class Operator:
             step.result = step.result or msgspec.json.decode(printed.stdout, type=dict[str, Any])
         except msgspec.DecodeError:
             step.result = {"broken": f"printed no JSON object: {printed.stderr[-1000:].decode(errors='replace')}"}
+        if words[:2] == ["conflicts", "list"]:
+            step.result["conflicts"] = list(map(self._renamed, step.result.get("conflicts", ())))
         return step
+
+    def _renamed(self, line: dict[str, Any]) -> dict[str, Any]:
+        """Under the name by which the clients know its key."""
+        kind = line.get("kind", "")
+        if kind == f"table:{self._page_table}":
+            return line | {"kind": "page"}
+        return line | {"kind": "row", "key": f"{kind}/{line['key']}"} if kind.startswith("table:") else line
 
     def report(self, operation: str) -> Step:
         args = ("--operation", operation, "--format", "jsonl")
         step, printed = self._step("report", args, ["report", *args], self._now())
         try:
-            step.findings = msgspec.json.Decoder(Finding).decode_lines(printed.stdout)
+            lines = msgspec.json.Decoder(dict[str, Any]).decode_lines(printed.stdout)
+            step.findings = msgspec.convert(list(map(self._renamed, lines)), list[Finding])
         except msgspec.DecodeError as error:
             step.result = {"broken": f"printed a line that is no finding: {error}"}
         return step

@@ -13,9 +13,9 @@ import msgspec
 FORMAT = 1
 
 Method = Literal["GET", "PUT", "DELETE"]
-Kind = Literal["page", "media"]
+Kind = Literal["page", "media", "row"]  # A row is one of an adopted table that clients do not address.
 Key = tuple[Kind, str]
-Phase = Literal["opening", "load", "survey", "closing"]
+Phase = Literal["opening", "load", "survey", "closing", "resolved"]
 
 # A version is one number that orders as (epoch, sequence) and can be read by eye.
 EPOCH_STRIDE = 10**12
@@ -71,6 +71,8 @@ class Call(msgspec.Struct, array_like=True, gc=False):
     redirects: int = 0
     flaw: str = ""  # What is wrong with the answer in itself.
     size: int = 0  # Of the text or file that was put. 0 is the standard load's.
+    serial: int | None = None  # What a site on adopted tables drew from a sequence for this write.
+    cached_at: float | None = None  # When a Django site made the cache entry that it read.
 
     @property
     def acknowledged(self) -> bool:
@@ -142,3 +144,20 @@ def _read(path: Path, entry_type: type[Entry]) -> Iterator[Entry]:
 def load(folder: Path) -> Record:
     steps = sorted(_read(folder / "steps.jsonl", Step), key=lambda step: step.start)
     return Record([call for path in sorted(folder.glob("calls-*.jsonl")) for call in _read(path, Call)], steps)
+
+
+class Tail:
+    """The calls of a run's load, as they are written."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder, self._read_to = folder, dict[Path, int]()
+
+    def new_writes(self) -> Iterator[Call]:
+        decoder = msgspec.json.Decoder(Call)
+        for path in self._folder.glob("calls-load*.jsonl"):
+            with path.open("rb") as file:
+                file.seek(self._read_to.get(path) or len(file.readline()))
+                start, lines = file.tell(), file.read()
+            if whole := lines.rfind(b"\n") + 1:
+                self._read_to[path] = start + whole
+                yield from (call for call in decoder.decode_lines(lines[:whole]) if call.method != "GET")

@@ -17,7 +17,7 @@ from siteswitch_lab.errors import LabError
 from siteswitch_lab.judge import pauses, plot, record, words
 from siteswitch_lab.judge.checker import judge
 from siteswitch_lab.judge.record import Record, Step
-from siteswitch_lab.judge.trial import StuckError, Trial
+from siteswitch_lab.judge.trial import Adopted, StuckError, Trial
 from siteswitch_lab.judge.verdicts import Outcome, Promise, Verdict, overall
 from siteswitch_lab.judge.workload import Workload
 from siteswitch_lab.lab import Lab
@@ -81,12 +81,17 @@ def run(
     *,
     untested: Collection[Promise] = (),
     tell: Callable[[Step], None] = words.log_step,
+    adopted: Adopted | None = None,
+    resolve: bool = False,
 ) -> Judged:
     folder = new_folder(runs, name)
-    trial, passed = Trial(lab, folder, workload, tell), False
+    trial, passed = Trial(lab, folder, workload, tell, adopted), False
     try:
-        with contextlib.suppress(StuckError), trial.running(name, untested):
-            script(trial)
+        with contextlib.suppress(StuckError):
+            with trial.running(name, untested):
+                script(trial)
+            if resolve:
+                trial.resolve_some_conflicts()
         judged = judge_folder(folder)
         passed = judged.verdict == "pass"
         return judged

@@ -13,6 +13,7 @@ from typing import Any
 from siteswitch_lab.judge import bodies, clients, record
 from siteswitch_lab.judge.availability import quorums_of
 from siteswitch_lab.judge.client import Target
+from siteswitch_lab.judge.loaded import Written
 from siteswitch_lab.judge.operator import Operator
 from siteswitch_lab.judge.record import Call, Key, Method, Phase, Step
 from siteswitch_lab.judge.verdicts import Promise
@@ -32,18 +33,31 @@ class StuckError(Exception):
     """The site did not get to where the next step needs it. The record already says so."""
 
 
+@dataclasses.dataclass(frozen=True)
+class Adopted:
+    """What a site that stands in for Lorewiki keeps in tables and buckets of its own."""
+
+    page_table: str = ""
+    old_files: bool = False  # The seed's files begin in the old bucket.
+
+
 class Trial:
-    def __init__(self, lab: Lab, folder: Path, workload: Workload, tell: Callable[[Step], None]) -> None:
-        self.lab, self.folder, self.workload = lab, folder, workload
+    def __init__(
+        self, lab: Lab, folder: Path, workload: Workload, tell: Callable[[Step], None], adopted: Adopted | None = None
+    ) -> None:
+        self.lab, self.folder, self.workload, self._adopted = lab, folder, workload, adopted or Adopted()
         self.info = lab.info()
-        self.target = Target({name: site["urls"] for name, site in self.info["sites"].items()}, time.monotonic())
+        urls, options = {name: site["urls"] for name, site in self.info["sites"].items()}, lab.folder.plan.options
+        self.target = Target(urls, time.monotonic(), options.shards * (options.cells and workload.on_loaded_keys))
+        self._keys = Written(lab.folder, folder).keys if workload.on_loaded_keys else workload.keys
         self.now = self.target.now
         self.writer = ""
         self.failovers: list[Step] = []
         self._tell = tell
-        self._operator = Operator(Path(self.info["config"]), self.now)
+        self._operator = Operator(Path(self.info["config"]), self.now, self._adopted.page_table)
         self.status = Watch(self.info).status
-        self._reported: set[Key] = set()
+        self._reported: dict[Key, str] = {}  # With the version of its latest line.
+        self._conflicts: list[dict[str, Any]] = []
         self._loads = 0
         self.dice = random.Random(workload.seed)
         self._lock = threading.Lock()
@@ -62,14 +76,18 @@ class Trial:
     def running(self, name: str, untested: Collection[Promise]) -> Iterator[None]:
         """Read every key before the block, watch the lag during it, and read every key at both sites after it."""
         plan: dict[str, Any] = {"untested": [promise.name for promise in untested], "seed": self.workload.seed}
+        plan["page_table"] = self._adopted.page_table
         plan["quorums"] = list(quorums_of(self.lab.folder.plan))
+        if self.workload.on_loaded_keys:
+            options = self.lab.folder.plan.options
+            plan["listable_files"] = options.media * options.pages_list_files
         self.note(Step("plan", name, [], 0, 0, result=plan))
         stop = threading.Event()
         sampler = threading.Thread(target=self._sample, args=(stop,))
         sampler.start()
         try:
             self.settle(drained=True)
-            self._read_all("opening", [self.writer], lambda reads: reads[0].status in (200, 404))
+            self._open()
             with self._link_of_the_workload():
                 yield
             self._close()
@@ -95,17 +113,34 @@ class Trial:
             start, status = self.now(), self.status()
             self.note(Step("sample", "status", [], start, self.now(), result=status))
 
+    def _open(self) -> None:
+        """A read would copy a file of the old bucket, so those are taken as found, below every version."""
+        keys = self._keys()
+        old = {key for key in keys if key[0] == "media" and self._adopted.old_files}
+        found = [Call("GET", *key, self.writer, "opening", status=200, write=record.SEED, version=1) for key in old]
+        record.append(self.folder / "calls-sweeps.jsonl", found, Call)
+        keys = [key for key in keys if key not in old]
+        self._read_all("opening", [self.writer], lambda reads: reads[0].status in (200, 404), keys=keys)
+
     def _close(self) -> None:
         self.settle(drained=True)
         for failover in self.failovers:
             self.report(failover)
         self.note(self._operator.report("damage"))
-        self.command("conflicts", "list")
+        self._conflicts = self.command("conflicts", "list").result["conflicts"]
+        self._read_all("closing", list(self.target.urls), _agree)
 
-        def agree(reads: list[Call]) -> bool:
-            return reads[0].status in (200, 404) and len({(read.status, read.version) for read in reads}) == 1
-
-        self._read_all("closing", list(self.target.urls), agree)
+    def resolve_some_conflicts(self) -> None:
+        """After the run. One order expects a version that the key never had."""
+        listed = {((line["kind"], line["key"]), line["version"]) for line in self._conflicts}
+        keys = sorted(key for key, _ in listed & self._reported.items())
+        orders = [("stranded",), ("current",), ("stranded",), ("stranded", "--expect-version", "999999-1")]
+        keys = self.dice.sample(keys, min(len(keys), len(orders)))
+        for key, order in zip(keys, orders, strict=False):
+            self.command("conflicts", "resolve", *key, "--version", self._reported[key], "--keep", *order)
+        if keys:
+            self.settle(drained=True)
+            self._read_all("resolved", list(self.target.urls), _agree, keys=keys)
 
     # Clients
 
@@ -150,9 +185,10 @@ class Trial:
         sites: list[str],
         final: Callable[[list[Call]], bool],
         result: dict[str, Any] | None = None,
+        keys: list[Key] | None = None,
     ) -> list[Call]:
         """Keys whose answers are not `final` are read again a few times, since "unavailable" may be momentary."""
-        start, keys = self.now(), self.workload.keys()
+        start, keys = self.now(), keys or self._keys()
         last: dict[Key, dict[str, Call]] = {}
         for attempt in range(REREADS):
             time.sleep(attempt * 0.5)
@@ -190,7 +226,7 @@ class Trial:
 
     def report(self, failover: Step) -> Step:
         step = self.note(self._operator.report(str(failover.result["operation"])))
-        self._reported.update((line.kind, line.key) for line in step.findings)
+        self._reported.update(((line.kind, line.key), line.version) for line in step.findings)
         return step
 
     def rejoin(self, *, kill_first_after: float | None = None) -> Step:
@@ -273,6 +309,10 @@ class Trial:
         if not held:
             raise StuckError
         return step
+
+
+def _agree(reads: list[Call]) -> bool:
+    return reads[0].status in (200, 404) and len({(read.status, read.version) for read in reads}) == 1
 
 
 def _listens(address: str) -> bool:

@@ -1,4 +1,4 @@
-"""The controllers' own account of the site, over their HTTP API. It paces a run and is plotted, but is never judged."""
+"""The controllers' own account of the site, over their HTTP API. It paces a run, and is plotted and judged."""
 
 import ssl
 from contextlib import suppress

@@ -10,6 +10,7 @@ from typing import Any, Literal
 
 from siteswitch_lab.judge.bodies import FILE_BYTES, PAGE_BYTES
 from siteswitch_lab.judge.record import Key, Kind
+from siteswitch_lab.judge.zipf import Zipf
 
 _GOLDEN = 0.6180339887498949
 _RECENT_KEYS = 200
@@ -65,6 +66,7 @@ class Workload:
     lag_seconds: tuple[float, float] | None = None  # Rows, content and blobs each lag by a time in this range.
     mbit: float | None = None  # The link's cap and round trip, if they are not to stay the lab's.
     rtt_ms: float | None = None
+    on_loaded_keys: bool = False  # Too many to read first. A key that no run has written is as the lab loaded it.
 
     @property
     def bytes_per_second(self) -> float:
@@ -114,10 +116,7 @@ class Chooser:
         self.random = random.Random(f"{workload.seed}/{worker}")
         self._phase = self.random.random()
         self._numbers: dict[Kind, range] = {"page": workload.pages, "media": workload.files}
-        self._weights = {
-            kind: list(itertools.accumulate(rank ** -(workload.zipf or 0) for rank in range(1, len(numbers) + 1)))
-            for kind, numbers in self._numbers.items()
-        }
+        self._ranks = {kind: Zipf(len(numbers), workload.zipf or 0) for kind, numbers in self._numbers.items()}
         self._unwritten = {kind: itertools.cycle(numbers[worker::workers]) for kind, numbers in self._numbers.items()}
         self._recent = {kind: deque[Key](maxlen=_RECENT_KEYS) for kind in self._numbers}
 
@@ -155,4 +154,4 @@ class Chooser:
         return self.random.choice(recent) if recent and self.chance(self._workload.recent_share) else self._drawn(kind)
 
     def _drawn(self, kind: Kind) -> Key:
-        return key_at(kind, self.random.choices(self._numbers[kind], cum_weights=self._weights[kind])[0])
+        return key_at(kind, self._numbers[kind][self._ranks[kind].rank(self.random.random())])

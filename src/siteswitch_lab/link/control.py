@@ -11,9 +11,10 @@ import msgspec
 from siteswitch_lab import processes
 from siteswitch_lab.errors import UsageError
 from siteswitch_lab.folder import Folder, write_private
-from siteswitch_lab.link import conditions
+from siteswitch_lab.link import conditions, detour
 from siteswitch_lab.link.conditions import Conditions
 from siteswitch_lab.locks import locked
+from siteswitch_lab.scale.service import ask_all
 from siteswitch_lab.waiting import wait_for
 
 NAME = "link"
@@ -30,6 +31,8 @@ def start(folder: Folder) -> None:
 
 def stop(folder: Folder) -> None:
     processes.kill(processes.freeze(lambda: filter(None, [processes.pid_of(folder, NAME)])))
+    if folder.plan.here and folder.plan.runs_a_link:
+        detour.remove()
 
 
 @contextmanager
@@ -40,6 +43,23 @@ def changing(folder: Folder) -> Iterator[Conditions]:
         yield wanted
         write_private(conditions.path_of(folder), msgspec.json.encode(checked(wanted)))
         _exchange(folder)
+
+
+@contextmanager
+def holding(folder: Folder, dead: Sequence[str] = ()) -> Iterator[Conditions]:
+    """For lags and stalls, which a lab of many machines may have too. A machine that is down is passed over."""
+    if not folder.plan.options.lags:
+        with changing(folder) as wanted:
+            yield wanted
+        return
+    with locked(folder.run / "link.lock"):
+        wanted = conditions.read(folder)
+        yield wanted
+        if "cache" in (*wanted.lags, *wanted.stalls):
+            raise UsageError("On many machines, only rows, content and blobs can be held.")
+        write_private(conditions.path_of(folder), msgspec.json.encode(checked(wanted)))
+        addresses = {f"{node.host}:{detour.ORDERS_PORT}" for node in folder.plan.linked}
+        ask_all(folder, addresses, msgspec.to_builtins({"conditions": wanted, "dead": dead}))
 
 
 def checked(wanted: Conditions) -> Conditions:
@@ -63,7 +83,10 @@ def forget(folder: Folder, dead: Sequence[str]) -> None:
 
 def _require_link(folder: Folder) -> None:
     if folder.plan.block is None:
-        raise UsageError("This lab is spread over machines, so its link is the real network, which it cannot change.")
+        raise UsageError(
+            "This lab is spread over machines, so its link is the real network, which it cannot change. "
+            "With `lags = true` in the inventory, it can lag and stall the stores."
+        )
     if processes.pid_of(folder, NAME) is None:
         raise UsageError(f"The lab in {folder.path} is down. Start it with `siteswitch lab up`.")
 

@@ -6,24 +6,31 @@ import socket
 import time
 from collections.abc import Callable
 from functools import partial
+from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from siteswitch.network.frames import channel_name
 from siteswitch_lab import http
 from siteswitch_lab.folder import Folder
-from siteswitch_lab.link import conditions
-from siteswitch_lab.link.conditions import STORES
+from siteswitch_lab.link import conditions, detour
+from siteswitch_lab.link.conditions import STORES, Conditions
 from siteswitch_lab.link.gate import Gate
 from siteswitch_lab.link.pipe import Pipe
 from siteswitch_lab.link.relay import Caller, Path, limit_buffer
-from siteswitch_lab.plan import HARNESS_ROLES, SITES, Node
+from siteswitch_lab.plan import HARNESS_ROLES, SITES, Node, peer_of
+from siteswitch_lab.scale.service import listen
 from siteswitch_lab.servers.cassandra import broadcast_host, signature_of
 
 _RECORD_HEADER_BYTES = 5
 _LOGIN_ROUND_TRIPS = 8
 _AFTER_LOGIN_SECONDS = 1
 """For the work that waited behind a login."""
+_REAL_ROUND_TRIP_MS = 80
+"""Between many machines. It only sets how long a gate stays open."""
+
+Route = Callable[[bytes], Path | None]
 
 
 class Network:
@@ -34,21 +41,14 @@ class Network:
         self._gates = {name: Gate(self._wake, partial(self._is_busy, name)) for name in names}
         self._servers: list[asyncio.Server] = []  # uvloop closes a server that nothing refers to.
         self._callers: set[Caller] = set()
-        self._conditions = conditions.read(folder)
+        self._conditions = conditions.read(folder) if self._plan.block else Conditions()
         self._writers: set[str] = set()
+        roles = {node.role for node in self._plan.local}
+        self._carried = STORES if self._plan.block or "auditor" in roles else roles
 
     async def serve(self) -> None:
         self._apply()
-        plan = self._plan
-        for node, place in itertools.product(plan.nodes, plan.places):
-            if node.role == "cache" or (place != node.place and node.role in (*HARNESS_ROLES, *STORES)):
-                route = partial(self._fixed_route, self._path(place, place, node))
-                for service in ("main", "http") if node.role in HARNESS_ROLES else ("main",):
-                    by_channel = partial(self._auditor_route, place, node)
-                    chosen = by_channel if (node.role, service) == ("auditor", "main") else route
-                    await self._listen(plan.proxy_host(place, node), node, service, chosen)
-        for node in plan.select(role="content"):
-            await self._listen(broadcast_host(plan, node), node, "internode", partial(self._cassandra_route, node))
+        await (self._stand_between_places() if self._plan.block else self._stand_before_this_machine())
         self._servers.append(await asyncio.start_unix_server(self._answer, conditions.SOCKET_NAME))
         while True:
             await asyncio.sleep(0.2)
@@ -57,13 +57,39 @@ class Network:
                 self._writers = writers
                 self._apply()
 
-    async def _listen(self, host: str, node: Node, service: str, route: Callable[[bytes], Path | None]) -> None:
+    async def _stand_between_places(self) -> None:
+        plan = self._plan
+        for node, place in itertools.product(plan.nodes, plan.places):
+            if node.role == "cache" or (place != node.place and node.role in (*HARNESS_ROLES, *STORES)):
+                for service in ("main", "http") if node.role in HARNESS_ROLES else ("main",):
+                    address = plan.proxy_host(place, node), node.port(service)
+                    await self._listen(address, node, service, self._route(place, node, service))
+        for node in plan.select(role="content"):
+            address = broadcast_host(plan, node), node.port("internode")
+            await self._listen(address, node, "internode", partial(self._cassandra_route, node))
+
+    async def _stand_before_this_machine(self) -> None:
+        nodes, ports = [node for node in self._plan.linked if node.host == self._plan.here], []
+        host, far = nodes[0].host, peer_of(nodes[0].place)
+        for node in nodes:
+            for service in ("main", "internode") if node.role == "content" else ("main",):
+                ports.append(port := node.port(service))
+                await self._listen((host, detour.port_for(port)), node, service, self._route(far, node, service))
+        self._servers.append(await listen(self._folder, host, detour.ORDERS_PORT, self._obey))
+        detour.install({node.host for node in self._plan.select(far)}, host, ports)
+
+    def _route(self, place: str, node: Node, service: str) -> Route:
+        if (node.role, service) == ("auditor", "main"):
+            return partial(self._auditor_route, place, node)
+        return partial(self._fixed_route, self._path(place, place, node))
+
+    async def _listen(self, address: tuple[str, int], node: Node, service: str, route: Route) -> None:
         def accept() -> Caller:
             caller = Caller(node.name, (node.host, node.port(service)), route)
             self._callers.add(caller)
             return caller
 
-        listener = socket.create_server((host, node.port(service)))
+        listener = socket.create_server(address)
         limit_buffer(listener)
         self._servers.append(await asyncio.get_running_loop().create_server(accept, sock=listener, backlog=4096))
 
@@ -94,13 +120,8 @@ class Network:
         return None
 
     async def _answer(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        dead = msgspec.json.decode(await reader.readline(), type=set[str])
-        for caller in self._callers:
-            if caller.path and caller.path.caller in dead:
-                caller.die()
-            if caller.callee and caller.target in dead:
-                caller.callee.die()
-        if (wanted := conditions.read(self._folder)) != self._conditions:
+        self._forget(msgspec.json.decode(await reader.readline(), type=set[str]))
+        if self._plan.block and (wanted := conditions.read(self._folder)) != self._conditions:
             self._conditions = wanted
             self._writers = await self._find_writers()
         self._apply()
@@ -108,10 +129,25 @@ class Network:
         writer.write(msgspec.json.encode(traffic))
         writer.close()
 
+    def _obey(self, order: dict[str, Any]) -> None:
+        """From the machine on which a command was given."""
+        self._forget(set(order["dead"]))
+        self._conditions = replace(msgspec.convert(order["conditions"], Conditions), rtt_ms=_REAL_ROUND_TRIP_MS)
+        self._apply()
+
+    def _forget(self, dead: set[str]) -> None:
+        for caller in self._callers:
+            if caller.path and caller.path.caller in dead:
+                caller.die()
+            if caller.callee and caller.target in dead:
+                caller.callee.die()
+
     def _apply(self) -> None:
         wanted = self._conditions
         for store in STORES:
             lag, stalled = wanted.lags.get(store, 0), store in wanted.stalls
+            if store not in self._carried:
+                continue
             if store != "cache":
                 self._gates[store].set(lag, stalled, wanted.rtt_ms / 1000)
                 continue
@@ -119,7 +155,7 @@ class Network:
                 standby = site not in self._writers
                 self._gates[f"cache at {site}"].set(lag if standby else 0, stalled and standby, 0)
         for (a, b), pipe in self._pipes.items():
-            if a != b:
+            if a != b and self._plan.block:
                 pipe.set(wanted.rtt_ms / 2000, wanted.jitter_ms / 2000, wanted.mbit * 125_000, (a, b) in wanted.cuts)
         self._wake()
 

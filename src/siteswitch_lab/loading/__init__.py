@@ -20,7 +20,9 @@ from siteswitch_lab.loading.sites import both_sites
 from siteswitch_lab.nodes import Nodes
 from siteswitch_lab.plan import SITES, Node, Plan
 from siteswitch_lab.processes import python_environment
+from siteswitch_lab.servers import server_for
 from siteswitch_lab.servers.garage import Garage, cluster_of, loads_offline
+from siteswitch_lab.servers.patroni import Patroni
 from siteswitch_lab.waiting import PATIENCE_SECONDS, in_parallel, wait_for
 
 
@@ -36,7 +38,7 @@ def load(folder: Folder, *, leads: bool) -> None:
     offline = [node for node in plan.local if loads_offline(plan, node)]
     jobs = [("files", node.name) for node in offline] + [("uploads", str(number)) for number in uploads.ours(plan)]
     if plan.options.pages or plan.options.media:
-        jobs += [("rows", node.name) for node in _first_of_each_shard(plan) if node in plan.local]
+        jobs += [("rows", node.name) for node in plan.local if node.role == "rows" and _loads_rows(folder, node)]
     worker = [sys.executable, "-m", __name__, str(folder.path)]
     in_parallel(lambda job: run([*worker, *job], environment=python_environment()), jobs)
     if offline:
@@ -47,6 +49,10 @@ def load(folder: Folder, *, leads: bool) -> None:
     if leads:
         wait("every share", lambda: asyncio.run(_shares_are_done(folder)))
         wait("the stores to take the watermarks", lambda: asyncio.run(_finish(folder)))
+
+
+def has_a_share(plan: Plan) -> bool:
+    return any(node.role in ("rows", "blobs") for node in plan.local)
 
 
 def is_loaded(folder: Folder) -> bool:
@@ -72,10 +78,13 @@ async def _install(folder: Folder) -> bool:
 
 
 async def _installed(folder: Folder) -> bool:
-    """All but Cassandra, whose nodes may still be building their files."""
+    """Only where this machine loads: a large lab's databases could not take a connection from each machine."""
+    plan = folder.plan
     async with both_sites(folder) as sites:
-        for site in sites:
-            await asyncio.gather(site.bodies["blobs"].beacon(), *(shard.marks() for shard in site.rows))
+        for node in (node for node in plan.local if node.role == "rows"):
+            await sites[SITES.index(node.place)].rows[plan.shard_of(node)].marks()
+        for site in sites if uploads.ours(plan) else ():
+            await site.bodies["blobs"].beacon()
     return True
 
 
@@ -87,8 +96,16 @@ async def _finish(folder: Folder) -> bool:
     return True
 
 
-def _first_of_each_shard(plan: Plan) -> list[Node]:
-    return [plan.shard(site, shard)[0] for site in SITES for shard in range(plan.options.shards)]
+def _loads_rows(folder: Folder, node: Node) -> bool:
+    """A replica's machine makes the rows, since the primary's has enough to do in storing them, unless it is late."""
+    plan = folder.plan
+    members = plan.shard(node.place, plan.shard_of(node))
+    primary = Patroni(folder, node).leader() if plan.has_patroni(node.place) else members[0].name
+    maker = server_for(folder, next((member for member in members if member.name != primary), node))
+    if node.name == primary and maker.node not in plan.local:
+        wait_for(folder, maker.node.name, lambda: maker.is_late() or maker.listens())
+        return maker.is_late()
+    return node == maker.node
 
 
 async def _mark_loaded(folder: Folder, nodes: list[Node]) -> bool:

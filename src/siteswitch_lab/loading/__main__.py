@@ -1,5 +1,6 @@
 """One job of a load, in a process of its own: FOLDER, and then `uploads WORKER`, `rows NODE` or `files NODE`."""
 
+import gc
 import sys
 
 import uvloop
@@ -13,6 +14,7 @@ def main(folder: Folder, job: str, which: str) -> None:
     plan = folder.plan
     if job == "uploads":
         return uvloop.run(uploads.work(folder, int(which)))
+    gc.disable()  # These make no cycles, so looking for them only takes time.
     [node] = plan.targets(which)
     if job == "rows":
         return uvloop.run(rows.load(folder, node.place, plan.shard_of(node)))

@@ -3,7 +3,6 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from lorewiki.render import render
 from siteswitch.config import BodyStore
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Body, Link, Revision
@@ -27,10 +26,9 @@ def pages(plan: Plan) -> Kind:
     store, files = page_store(plan), plan.options.media * plan.options.pages_list_files
 
     def make(i: int) -> Item:
-        text = seed.page_text(i).encode()
-        payload = Payload(render(text))
+        text, payload = seed.page_text(i).encode(), Payload(seed.page_html(i))
         body = Body(store, payload.size, payload.digest)
-        links = (Link(*seed.file_name(i % files)),) if files and i % 5 else ()
+        links = tuple(Link(*seed.file_name(file)) for file in seed.listed_files(i, files))
         return Revision(*seed.page_name(i), data=text, body=body, links=links), payload
 
     return Kind("page/Page-", plan.options.pages, store, make)

@@ -1,5 +1,8 @@
 """Loads one shard's rows by binary COPY, and builds the indexes afterwards. It is one transaction."""
 
+import asyncio
+import itertools
+
 import asyncpg
 
 from siteswitch import config
@@ -40,13 +43,16 @@ async def load(folder: Folder, site: str, shard: int) -> None:
             await connection.execute(";".join(drop for drop, _ in indexes))
             await connection.execute("CREATE TEMPORARY TABLE staged ON COMMIT DROP AS TABLE revisions WITH NO DATA")
             await connection.execute("ALTER TABLE staged ALTER data SET STORAGE PLAIN")
-            for kind in (items.files(plan), items.pages(plan)):
-                numbers = shares.owned(kind.prefix, kind.count, shard, plan.options.shards)
-                for start in range(0, len(numbers), _STAGED_ROWS):
-                    staged = numbers[start : start + _STAGED_ROWS].tolist()
-                    records = (columns.from_revision(kind.make(number)[0], "copy") for number in staged)
-                    await connection.copy_records_to_table("staged", records=records)
-                    await connection.execute(_TAKE_STAGED)
+            records = (
+                columns.from_revision(kind.make(number)[0], "copy")
+                for kind in (items.files(plan), items.pages(plan))
+                for number in map(int, shares.owned(kind.prefix, kind.count, shard, plan.options.shards))
+            )
+            batch = list(itertools.islice(records, _STAGED_ROWS))
+            while batch:
+                await connection.copy_records_to_table("staged", records=batch)
+                making = asyncio.to_thread(lambda: list(itertools.islice(records, _STAGED_ROWS)))
+                _, batch = await asyncio.gather(connection.execute(_TAKE_STAGED), making)
             await connection.execute(";".join(create for _, create in indexes))
     finally:
         connection.terminate()

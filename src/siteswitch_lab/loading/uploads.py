@@ -36,13 +36,13 @@ def _kinds(plan: Plan) -> list[items.Kind]:
 
 def _workers(plan: Plan) -> int:
     most = max((kind.count for kind in _kinds(plan)), default=0)
-    return min(len(plan.select(role="web")) if plan.here else min(_MOST_WORKERS, cores()), -(-most // _BATCH))
+    return min(len(plan.select(role="blobs")) if plan.here else min(_MOST_WORKERS, cores()), -(-most // _BATCH))
 
 
 def ours(plan: Plan) -> list[int]:
-    """The workers that this machine runs. On many machines there is one for each web node."""
-    webs = plan.select(role="web")
-    return [number for number in range(_workers(plan)) if not plan.here or webs[number].host == plan.here]
+    """The workers that this machine runs. On many machines there is one for each blob node."""
+    nodes = plan.select(role="blobs")
+    return [number for number in range(_workers(plan)) if not plan.here or nodes[number].host == plan.here]
 
 
 def _share(count: int, workers: int, number: int) -> list[range]:

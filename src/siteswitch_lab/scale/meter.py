@@ -1,7 +1,11 @@
-"""Tells how much processor time and memory the nodes on its machine have used."""
+"""Tells how much processor time and memory the nodes on its machine have used, and what they have warned of."""
 
+import os
+import re
+import statistics
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any
 
@@ -9,40 +13,72 @@ import psutil
 
 from siteswitch_lab import processes
 from siteswitch_lab.folder import Folder
+from siteswitch_lab.link import control
 from siteswitch_lab.plan import Node
-from siteswitch_lab.scale.service import Answer, ask_all, serve
+from siteswitch_lab.scale.service import ask_all, serve
+from siteswitch_lab.servers import server_for
 
 Reading = dict[str, tuple[float, float, float, int]]
-"""By node: when, its processor seconds, those of its whole machine, and its proportional set size."""
+"""By node: when, its processor seconds, those of its whole machine, and the memory that it shares with nothing."""
 
 
-def _meter(folder: Folder, _: Node) -> Answer:
-    def read(_: object) -> Reading:
+_WARNING = re.compile(r"^.*\b(?:WARN|WARNING|ERROR|FATAL|PANIC|Traceback)\b.*$", re.MULTILINE)
+_NUMBERS = re.compile(r"\d+")
+_LOG_BYTES = 1 << 20
+_KINDS_OF_WARNING = 8
+
+
+class _Meter:
+    def __init__(self, folder: Folder, _: Node) -> None:
+        self._folder = folder
+        self._read_to = defaultdict(int, {log.stem: log.stat().st_size for log in folder.logs.iterdir()})
+        self._servers = [server_for(folder, node) for node in folder.plan.local if node.role != "meter"]
+
+    def __call__(self, order: dict[str, Any]) -> Any:
+        return {"usage": self._usage(), "warnings": [*self._warnings()] if order["warnings"] else []}
+
+    def _usage(self) -> Reading:
         times, reading = psutil.cpu_times(), {}
         machine = sum(times) - times.idle - times.iowait
-        for node in folder.plan.local:
-            if node.role != "meter" and (pid := processes.pid_of(folder, node.name)):
+        for server in self._servers:
+            if roots := server.roots():
                 seconds, memory = 0.0, 0
-                for member in processes.family([pid]):
+                for member in processes.family(roots):
                     with suppress(psutil.Error):
-                        seconds += sum(psutil.Process(member).cpu_times()[:4])
-                        memory += psutil.Process(member).memory_full_info().pss
-                reading[node.name] = time.monotonic(), seconds, machine, memory
+                        process = psutil.Process(member)
+                        seconds += sum(process.cpu_times()[:4])
+                        # The proportional size would take a web process's lock for as long as a read may last.
+                        memory += (sizes := process.memory_info()).rss - sizes.shared
+                reading[server.node.name] = time.monotonic(), seconds, machine, memory
         return reading
 
-    return read
+    def _warnings(self) -> Iterator[dict[str, Any]]:
+        """Since the last call, with those that differ only in numbers counted as one."""
+        names = [control.NAME, *(server.node.name for server in self._servers)]
+        for name in (name for name in names if self._folder.log(name).exists()):
+            with self._folder.log(name).open("rb") as log:
+                log.seek(max(self._read_to[name], log.seek(0, os.SEEK_END) - _LOG_BYTES))
+                lines = _WARNING.findall(log.read().decode(errors="replace"))
+                self._read_to[name] = log.tell()
+            kinds = defaultdict(list)
+            for line in lines:
+                kinds[_NUMBERS.sub("", line)[:100]].append(line)
+            for alike in sorted(kinds.values(), key=len, reverse=True)[:_KINDS_OF_WARNING]:
+                yield {"node": name, "times": len(alike), "first": alike[0][:400]}
 
 
-def read_all(folder: Folder) -> Reading:
-    parts = ask_all(folder, folder.plan.select(role="meter"), {})
-    return {name: values for part in parts for name, values in part.items()}
+def read_all(folder: Folder, *, warnings: bool = False) -> tuple[Reading, list[dict[str, Any]]]:
+    addresses = [node.address for node in folder.plan.select(role="meter")]
+    parts = ask_all(folder, addresses, {"warnings": warnings}).values()
+    reading = {name: values for part in parts for name, values in part["usage"].items()}
+    return reading, [warning for part in parts for warning in part["warnings"]]
 
 
 def usage(folder: Folder, before: Reading, after: Reading) -> dict[str, dict[str, Any]]:
     """For each site's role. `machine` counts the kernel's work and the node's neighbours too."""
     rates = defaultdict(list)
     for node in folder.plan.nodes:
-        if node.name in before and node.name in after:
+        if node.name in before and node.name in after and after[node.name][1] >= before[node.name][1]:
             seconds, own, machine = (after[node.name][n] - before[node.name][n] for n in range(3))
             rates[f"{node.place} {node.role}"].append((own / seconds, machine / seconds, after[node.name][3]))
     return {
@@ -50,6 +86,7 @@ def usage(folder: Folder, before: Reading, after: Reading) -> dict[str, dict[str
             "nodes": len(nodes),
             "cores": round(sum(own for own, _, _ in nodes), 2),
             "busiest": round(max(own for own, _, _ in nodes), 2),
+            "machine": round(statistics.fmean(machine for _, machine, _ in nodes), 2),
             "busiest_machine": round(max(machine for _, machine, _ in nodes), 2),
             "most_mib": max(memory for _, _, memory in nodes) >> 20,
         }
@@ -58,4 +95,4 @@ def usage(folder: Folder, before: Reading, after: Reading) -> dict[str, dict[str
 
 
 if __name__ == "__main__":
-    serve(_meter)
+    serve(_Meter)

@@ -1,43 +1,69 @@
-"""How the machine that runs the benchmark reaches the readers and meters: one JSON call, under the viewer's token."""
+"""How one machine reaches the readers, meters and links on the others: one JSON call, under the operator's token."""
 
 import asyncio
 import secrets
 import sys
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Collection
+from contextlib import suppress
 from typing import Any
 
+import aiohttp
+import msgspec
 import uvloop
 from aiohttp import web
 
-from siteswitch_lab import http
 from siteswitch_lab.folder import Folder
 from siteswitch_lab.plan import Node
 
 Answer = Callable[[dict[str, Any]], Any]
+
+_MOST_BYTES = 256 << 20
+
+
+async def listen(folder: Folder, host: str, port: int, answer: Answer) -> asyncio.Server:
+    expected = _authorization(folder).encode()
+
+    async def handle(request: web.BaseRequest) -> web.Response:
+        if not secrets.compare_digest(request.headers.get("Authorization", "").encode(), expected):
+            return web.Response(status=401)
+        question = msgspec.json.decode(await request.clone(client_max_size=_MOST_BYTES).read())
+        return web.Response(body=msgspec.json.encode(answer(question)))
+
+    return await asyncio.get_running_loop().create_server(web.Server(handle), host, port)
 
 
 def serve(make: Callable[[Folder, Node], Answer]) -> None:
     """Run the node that the command line names, as FOLDER NODE."""
     folder = Folder(sys.argv[1])
     [node] = folder.plan.targets(sys.argv[2])
-    expected = f"Bearer {folder.secret('viewer')}".encode()
 
     async def main() -> None:
-        answer = make(folder, node)
-
-        async def handle(request: web.BaseRequest) -> web.Response:
-            if not secrets.compare_digest(request.headers.get("Authorization", "").encode(), expected):
-                return web.Response(status=401)
-            return web.json_response(answer(await request.json()))
-
-        await asyncio.get_running_loop().create_server(web.Server(handle), node.host, node.port())
-        await asyncio.Future()
+        server = await listen(folder, node.host, node.port(), make(folder, node))
+        await server.serve_forever()
 
     uvloop.run(main())
 
 
-def ask_all(folder: Folder, nodes: list[Node], question: dict[str, Any]) -> list[Any]:
-    token = folder.secret("viewer")
-    with ThreadPoolExecutor(64) as pool:
-        return list(pool.map(lambda node: http.call(f"http://{node.address}/", question, token=token), nodes))
+def ask_all(folder: Folder, addresses: Collection[str], question: dict[str, Any], seconds: float = 5) -> dict[str, Any]:
+    """The answers of those that gave one in time. In a large lab, some machine is always down."""
+    answers, body = {}, msgspec.json.encode(question)
+
+    async def ask(session: aiohttp.ClientSession, address: str) -> None:
+        with suppress(aiohttp.ClientConnectionError, aiohttp.ClientPayloadError, TimeoutError):
+            async with session.post(f"http://{address}/", data=body, raise_for_status=True) as response:
+                answers[address] = msgspec.json.decode(await response.read())
+
+    async def main() -> None:
+        async with aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0),
+            timeout=aiohttp.ClientTimeout(total=seconds),
+            headers={"Authorization": _authorization(folder)},
+        ) as session:
+            await asyncio.gather(*(ask(session, address) for address in addresses))
+
+    uvloop.run(main())
+    return answers
+
+
+def _authorization(folder: Folder) -> str:
+    return f"Bearer {folder.secret('operator')}"

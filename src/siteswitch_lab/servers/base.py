@@ -3,6 +3,7 @@
 import os
 import signal
 import socket
+import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
@@ -16,6 +17,7 @@ from siteswitch_lab.plan import Node
 from siteswitch_lab.waiting import wait_for
 
 T = TypeVar("T")
+_LATE_SECONDS = 60
 
 
 class Server(ABC):
@@ -40,6 +42,15 @@ class Server(ABC):
 
     def listens(self) -> bool:
         with socket.create_connection((self.node.host, self.node.port()), timeout=2):
+            return True
+
+    def is_late(self) -> bool:
+        """It is another machine's, and still does not listen long after this one began. It may never come."""
+        if self.node in self.plan.local or time.time() < self.folder.plan_file.stat().st_mtime + _LATE_SECONDS:
+            return False
+        try:
+            return not self.listens()
+        except OSError:
             return True
 
     def roots(self) -> list[int]:

@@ -176,12 +176,17 @@ class Cassandra(ClusterMember):
             "commitlog_compression": {"class_name": "LZ4Compressor"},
             # Each write holds a thread until its sync, so the number of threads caps the rate on a slow disk.
             "concurrent_writes": 128,
+            # Small bodies are written in batches, each of which would otherwise be logged as a warning.
+            "batch_size_warn_threshold": "50KiB",
+            "unlogged_batch_across_partitions_warn_threshold": 100,
             "native_transport_max_threads": 256,
             # By default a node whose disk was full stays up and never serves again. One that exits can be restarted.
             "commit_failure_policy": "die",
             "disk_failure_policy": "die",
             "commitlog_total_space": "512MiB",
             "max_hints_size_per_host": "256MiB",
+            # The auditors copy what the other site missed. With hints as well, a small machine never catches up.
+            "hinted_handoff_disabled_datacenters": [peer_of(node.place)] if self.plan.here else [],
             # On the heap, each collection would copy the newest pages while every write waits.
             "memtable_allocation_type": "offheap_objects",
             "memtable_offheap_space": "192MiB",

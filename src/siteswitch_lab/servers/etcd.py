@@ -46,6 +46,20 @@ class Etcd(Server):
             flags[f"{side}client-cert-auth"] = "true"
         return [program("etcd"), *(f"--{name}={value}" for name, value in flags.items())]
 
+    def settle(self) -> None:
+        """Until every member has run, etcd claims to be of version 3.0, which Patroni cannot use."""
+        members = self.plan.select(self.node.place, "etcd")
+
+        def complete() -> bool:
+            listed = ask(self.folder, [self.node], "cluster/member/list", {})["members"]
+            expected = {member["peerURLs"][0]: member["ID"] for member in listed if "clientURLs" not in member}
+            for node in members:
+                if _peer_url(node) in expected and Etcd(self.folder, node).is_late():
+                    ask(self.folder, [self.node], "cluster/member/remove", {"ID": expected[_peer_url(node)]})
+            return not expected
+
+        self.wait("to hear from every member", complete)
+
     def restore(self, snapshot: Path) -> None:
         """etcd crashes on finding that it has forgotten what it acknowledged, so it joins living peers afresh."""
         try:

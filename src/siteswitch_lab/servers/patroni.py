@@ -35,7 +35,9 @@ class Patroni(Database):
             self._link_first_copy()
         self.prepare_disk()
         path = self.write_settings("yaml", json.dumps(self._settings(), indent=2))
-        return unprivileged(sys.executable, "-m", "patroni", str(path))
+        # Without -P, this very file would hide the package of its name from the script beside it.
+        watch = shlex.join([sys.executable, "-P", str(Path(__file__).with_name("patroni_watch.py")), str(path)])
+        return unprivileged("sh", "-c", f'{watch} & exec "$@"', "sh", sys.executable, "-m", "patroni", str(path))
 
     @property
     def data_dir(self) -> Path:
@@ -67,7 +69,8 @@ class Patroni(Database):
     def settle(self) -> None:
         def protected() -> bool:
             roles = {member["role"] for member in self.cluster()}
-            return "leader" in roles and ("sync_standby" in roles or len(self.members) == 1)
+            others = (Patroni(self.folder, node) for node in self.members if node != self.node)
+            return "leader" in roles and ("sync_standby" in roles or all(other.is_late() for other in others))
 
         self.wait("to have a primary and a synchronous replica", protected)
 

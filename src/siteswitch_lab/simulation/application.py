@@ -9,6 +9,7 @@ from typing import Any, Literal
 
 from siteswitch.guard import OutcomeUnknown, Refused, carrying
 from siteswitch.protocol.cases import LOST, newest_by_key
+from siteswitch.protocol.holes import is_hole
 from siteswitch.protocol.keys import Key, Revision
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch.runtime.faults import FAULTS
@@ -103,23 +104,60 @@ async def _any_transaction(world: World, web: str, dice: random.Random) -> None:
 
 async def watch_tables(world: World) -> None:
     """At every moment, a site that serves shows whole transactions, and a writer all those of earlier epochs."""
+    sound: dict[str, object] = {}
+    """What each site's tables were when they last passed."""
     while True:
         await asyncio.sleep(_LOOK_SECONDS)
-        state, sites = world.state(), world.storage.sites
-        if not state or state.voids or world.storage.voids() or any(site.rows[0].restores for site in sites.values()):
+        if not (state := world.state()):
             continue
-        for name, site in sites.items():
-            rows = site.rows[0]
-            faults = [why for *_, why in _broken(world, rows)] if state.sites[name].standing == "member" else []
-            if rows.tables.writable and state.writer == name and state.epoch == rows.tables.epoch:
-                faults += [why for r, why in _lacking(world, rows) if epoch_of(r.version) < state.epoch]
-            if faults:
-                return world.events.offend("whole_transactions", f"at {name}, {faults[0]}")
+        voids = {*state.voids, *world.storage.voids()}
+        for name, site in world.storage.sites.items():
+            rows, known = site.rows[0], state.sites[name]
+            if known.standing != "member" or not rows.serves_tables(Floors(max(known.floor, 1), known.owed(0))):
+                continue
+            writes = rows.tables.writable and state.writer == name and state.epoch == rows.tables.epoch
+            answered = sum(one.outcome == "acknowledged" for one in world.transactions) if writes else 0
+            seen = [rows.head((KIND, row)) for row in _NAMES], len(rows.tables.losses), state.epoch, writes, answered
+            if sound.get(name) == seen:
+                continue
+            faults = list(_broken(world, rows))
+            if writes:
+                faults += [(r.key, r.version, w) for r, w in _lacking(world, rows) if epoch_of(r.version) < state.epoch]
+            sound[name] = None if faults else seen
+            for key, version, why in faults:
+                excused = _is_unknowable(rows, voids, version) or _is_given_up(world, key, version)
+                if not (excused or (name != state.writer and _awaits_a_delete(world, rows, key, version))):
+                    return world.events.offend("whole_transactions", f"at {name}, {why}")
 
 
-def _has(rows: MemoryRows, key: Key, version: Version) -> bool:
-    head = rows.head(key)
-    return not version or bool(head and head.version >= version and version not in rows.tables.losses)
+def _is_unknowable(rows: MemoryRows, voids: set[tuple[Version, Version]], version: Version) -> bool:
+    """A failover that too few places answered could not know of it, or of its outcome."""
+    before_one = version in rows.tables.losses and any(version < below for _, below in voids)
+    return before_one or any(above < version < below for above, below in voids)
+
+
+def _awaits_a_delete(world: World, rows: MemoryRows, key: Key, version: Version) -> bool:
+    """A full copy brings no row that has been deleted since. Readers know of that delete, and wait for it."""
+    return bool(rows.restores) and any(at == key and later > version for at, later in world.storage.tombstones)
+
+
+def _is_given_up(world: World, key: Key, version: Version) -> bool:
+    lines = (line for site in world.storage.sites.values() for line in site.findings())
+    return any(line.key == key and line.version >= version and line.state == "given_up" for line in lines)
+
+
+def _has(world: World, rows: MemoryRows, key: Key, version: Version) -> bool:
+    if not version or not (head := rows.head(key)):
+        return not version
+    if version not in rows.tables.losses:
+        return head.version >= version
+    if not is_hole(rows.tables.losses[version].intent):
+        return False
+    # A repair has written it again, or a transaction that had seen it has replaced it, or either has happened to that.
+    committed = world.storage.committed
+    later = [v for v, write in committed.items() if write.origin == version]
+    later += [r.version for t in world.transactions for r in t.revisions if r.key == key and t.built_on[key] == version]
+    return any(v in committed and _has(world, rows, key, v) for v in later)
 
 
 def _broken(world: World, rows: MemoryRows) -> Iterator[tuple[Key, Version, str]]:
@@ -129,14 +167,14 @@ def _broken(world: World, rows: MemoryRows) -> Iterator[tuple[Key, Version, str]
         if any(revision.version in shown for revision in transaction.revisions):
             first = show(transaction.revisions[0].version)
             for key, version in (*transaction.built_on.items(), *((r.key, r.version) for r in transaction.revisions)):
-                if not _has(rows, key, version):
+                if not _has(world, rows, key, version):
                     yield key, version, f"transaction {first} is kept without {key[1]} {show(version)}"
 
 
 def _lacking(world: World, rows: MemoryRows) -> Iterator[tuple[Revision, str]]:
     for transaction in world.transactions:
         for revision in transaction.revisions if transaction.outcome == "acknowledged" else ():
-            if not _has(rows, revision.key, revision.version):
+            if not _has(world, rows, revision.key, revision.version):
                 yield revision, f"{revision.key[1]} {show(revision.version)} was acknowledged, and is not there"
 
 

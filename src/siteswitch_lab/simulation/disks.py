@@ -4,14 +4,26 @@ import sqlite3
 from collections.abc import Callable
 
 from siteswitch.journal.log import Facts, Log
+from siteswitch.protocol.journal import Entry
 
 
 class Disk(Log):
     def __init__(self, before_sync: Callable[[], bool]) -> None:
         """`before_sync` says whether the machine still has power."""
+        self._newest: tuple[object, Entry | None] = None, None
         super().__init__(":memory:")
         self._before_sync = before_sync
         self.bytes_left = 1 << 40
+
+    def newest_with_state(self) -> Entry | None:
+        """The judge asks many times for each change."""
+        if self._newest[0] != (stamp := (self._db.total_changes, self._db.in_transaction)):
+            self._newest = stamp, self.last(with_state=True)
+        return self._newest[1]
+
+    def rollback(self) -> None:
+        super().rollback()
+        self._newest = None, None
 
     def room(self) -> int:
         return self.bytes_left

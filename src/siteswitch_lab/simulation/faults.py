@@ -34,7 +34,8 @@ class Faults:
         self._menu: list[Fault] = []
         self.loses_data = False
         """Whether stores lose what they had made durable."""
-        self.restored_at: list[float] = []
+        self.before_undoing: list[Callable[[str, str], None]] = []
+        """Each is told a move and its new site, just before that site is restored. Any report is finished by then."""
         self.lost_last_copy = False
         """Whether the only whole rows were among that. Nothing can make up for them, but no answer may be wrong."""
 
@@ -260,7 +261,9 @@ class Faults:
         await self.restore(server, backup)
 
     async def restore(self, server: Server, backup: Tables) -> None:
-        self.restored_at.append(self._world.loop.now)
+        if (state := self._world.state()) and not state.failover and state.writer == server.process.place:
+            for tell in self.before_undoing:
+                tell(state.operation, state.writer)
         self.lost_last_copy |= self._is_last_copy()
         with self._in_force("rows restored from a backup", server.process.name), self._down([server]):
             server.store.restore(backup)

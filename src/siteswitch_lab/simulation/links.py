@@ -75,6 +75,8 @@ class Listener:
         self.handler: Handler | None = None
         self.open_calls: dict[asyncio.Future[Any], Process] = {}
         self.serving: set[asyncio.Future[Any]] = set()
+        self.wills: dict[Listener, Call[None]] = {}
+        """Those that it has left, by who holds them."""
 
 
 class SimulatedNetwork:
@@ -107,10 +109,23 @@ class SimulatedNetwork:
             self._events.say(f"{node} {message} -> {reply}")
         return cast(R, reply)
 
+    async def leave_will(self, node: str, message: Call[None]) -> None:
+        own, executor = self.listeners[self._loop.current.name], self.listeners[node]
+        own.wills[executor] = message
+        try:
+            while executor.process.alive:
+                await asyncio.sleep(_DEAD_LINK_SECONDS)
+        finally:
+            if own.process.alive:
+                del own.wills[executor]
+
     def hang_up(self, listener: Listener) -> None:
         """The node's machine is still up, so its callers hear at once that it died."""
         for answer, caller in listener.open_calls.items():
             self._links.send(listener.process, caller, resolve, answer, Unreachable("the connection was lost"))
+        for executor, will in listener.wills.items():
+            call = type(will), _encode(will), listener.process, self._loop.create_future()
+            self._links.send(listener.process, executor.process, self._arrive, executor, *call)
 
     def _probe(self, listener: Listener, caller: Process, answer: asyncio.Future[Any]) -> None:
         """The real network gives up on a connection that has gone silent, however long the call may take."""

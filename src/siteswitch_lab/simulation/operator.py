@@ -66,6 +66,8 @@ class Operator:
     def __post_init__(self) -> None:
         self._dice = self.world.dice("operator")
         self._watching: list[asyncio.Task[None]] = []
+        self._left_by: dict[str, Inventory] = {}
+        self.faults.before_undoing.append(self._note_what_was_left)
         self._ids = itertools.count(1)
 
     @property
@@ -114,10 +116,15 @@ class Operator:
             rivals = [other for other in self.commands if other is not command and other.end > command.start]
             command.disturbed = bool(rivals) or self.faults.blocking_until > command.start - 5
             if outcome == "done" and (state := world.state()) and state.operation == id_:
-                command.inventory = self._take_inventory(state.writer)
+                command.inventory = self._left_by.get(id_) or self._take_inventory(state.writer)
                 if isinstance(order, cases.Failover):
                     self._watching.append(asyncio.create_task(self._await_verification(command, state.writer)))
         return command.operation
+
+    def _note_what_was_left(self, move: str, site: str) -> None:
+        """After a restore, what the site holds is no longer what the move left."""
+        if move not in self._left_by:
+            self._left_by[move] = self._take_inventory(site)
 
     async def _await_verification(self, command: Command, site: str) -> None:
         while self.writer == site:

@@ -10,6 +10,7 @@ from siteswitch.protocol import cases
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.keys import Key, Write
+from siteswitch.protocol.lost_writes import NO_SIGN
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch_lab.simulation import application
 from siteswitch_lab.simulation.clients import Attempt, Change, Read, Record
@@ -226,7 +227,7 @@ class Promises:
             said = f"{line.operation} lists {line.key[1]} {show(line.version)} as"
             if line.finding == "lost" and line.stores == ("rows",) and line.version not in self._committed:
                 yield "true_report", f"{said} lost, though it never committed"
-            if line.note == "it was never committed" and line.version in acknowledged:
+            if line.note == NO_SIGN and line.operation != cases.DAMAGE and line.version in acknowledged:
                 yield "true_report", f"{said} never committed, though it was acknowledged"
 
     def _no_false_alarm(self) -> Offences:
@@ -240,6 +241,8 @@ class Promises:
             in_its_epoch = (v for v in in_its_epoch if not self._is_void(v))
             if line.operation == cases.DAMAGE:
                 in_its_epoch = self._acknowledged_before_a_restore(line, set(in_its_epoch))
+            if line.operation == cases.DAMAGE and line.version not in self._committed.keys() | self._lost:
+                continue  # It was listed, and its key was written again before its loss could be recorded.
             if line.version not in self._lost:
                 yield "true_report", f"{said}, though it arrived"
             elif line.operation == cases.DAMAGE and line.version in reported:
@@ -252,7 +255,7 @@ class Promises:
     def _acknowledged_before_a_restore(self, line: Finding, versions: set[Version]) -> Iterator[Version]:
         """A restore does not end the epoch, and a write made after it does not undo the loss."""
         written = max((a.start for a in self._first_answers if a.version <= line.version), default=0)
-        restored = min((moment for moment in self._faults.restored_at if moment > written), default=0)
+        restored = min((moment for moment in self._world.storage.restored_at if moment > written), default=math.inf)
         return (a.version for a in self._by_key[line.key] if a.version in versions and a.end < restored)
 
     def _no_false_distrust(self) -> Offences:

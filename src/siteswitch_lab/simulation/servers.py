@@ -45,8 +45,10 @@ class Remote:
 
     tables = None
     """No simulated store adopts an application's tables."""
-    get_nearest = None
+    get_nearest = skim_part = None
     """Nor has any more than one replica."""
+    get_and_tickets = None
+    """Faults can come between the two calls."""
 
     def __init__(
         self, server: Server, loop: VirtualLoop, links: Links, events: Events, weather: Weather, dice: random.Random
@@ -58,6 +60,13 @@ class Remote:
         label, store = f"{self._server.role}.{name}", self._server.store
         self.__dict__[name] = method = lambda *args, **options: self._call(label, getattr(store, name), args, options)
         return method
+
+    @property
+    def put_all(self) -> Any:
+        async def put_all(bodies: Any) -> None:
+            await asyncio.gather(*(self.put(*body) for body in bodies))
+
+        return put_all if self._server.role == "content" else None
 
     def scan(self, *args: Any) -> Any:
         if self._server.role == "rows":

@@ -9,6 +9,7 @@ from typing import Any
 from siteswitch.config import BodyStore
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.holes import is_hole
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Head, Key, Result, Revision, Verdict, Write, key_hash
 from siteswitch.protocol.transactions import is_row
@@ -24,7 +25,7 @@ from siteswitch_lab.simulation.servers import Remote, Server, Weather, at_once
 from siteswitch_lab.simulation.stores.bodies import MemoryBlobs, MemoryContent
 from siteswitch_lab.simulation.stores.cache import MemoryCache
 from siteswitch_lab.simulation.stores.casebook import MemoryCasebook
-from siteswitch_lab.simulation.stores.rows import MemoryRows
+from siteswitch_lab.simulation.stores.rows import MemoryRows, Tables
 
 _STREAM_SECONDS = 0.03
 
@@ -48,9 +49,22 @@ class _WatchedRows(MemoryRows):
             self._storage.note_verdict(self._site, write, verdict)
         return verdicts
 
+    def restore(self, tables: Tables) -> None:
+        super().restore(tables)
+        self._storage.note_restore()
+
     def _lose(self, loss: Loss) -> None:
         self.undone += is_row(loss.intent.key) and loss.intent.version in self.tables.revisions
         super()._lose(loss)
+
+    def has_holes(self) -> bool:
+        unreleased = (
+            loss.intent for version, loss in self.tables.losses.items() if version not in self.tables.released
+        )
+        return any(is_hole(i) and not ((head := self.head(i.key)) and head.version > i.version) for i in unreleased)
+
+    def serves_tables(self, floors: Floors) -> bool:
+        return not self._is_below(floors) and not self.has_holes()
 
     async def commit_whole(
         self, revisions: list[Revision], seen: dict[Key, Version], undone: int, floors: Floors
@@ -59,6 +73,7 @@ class _WatchedRows(MemoryRows):
         if (
             self.undone != undone
             or self._is_below(floors)
+            or self.has_holes()
             or any(self._is_fenced(revision.version) for revision in revisions)
         ):
             return False
@@ -114,6 +129,7 @@ class Storage:
         self.weather = Weather()
         self.committed: dict[Version, Write] = {}
         self.committed_at: dict[Version, str] = {}
+        self.restored_at: list[float] = []
         self.tombstones: set[tuple[Key, Version]] = set()
         self.applied_requests: set[bytes | None] = set()
         self.sites = {site: SiteStorage(site, layout.shards, layout.caches, self) for site in SITES}
@@ -134,6 +150,9 @@ class Storage:
         [content], [blobs], casebook = remotes["content"], remotes["blobs"], as_one(remotes["casebook"])
         bodies: dict[BodyStore, Any] = {"content": content, "blobs": blobs}
         return SiteStores(remotes["rows"], bodies, remotes["cache"], casebook, self._caches_by_shard)
+
+    def note_restore(self) -> None:
+        self.restored_at.append(self._loop.now)
 
     def note_delete(self, key: Key, version: Version, request: bytes | None) -> None:
         self.tombstones.add((key, version))

@@ -32,6 +32,7 @@ class Gone(Exception):
 class World:
     def __init__(self, loop: VirtualLoop, events: Events, seed: int, layout: Layout | None) -> None:
         self.loop, self.events, self._seed = loop, events, seed
+        random.seed(seed)  # The product draws from it too, and a run must repeat exactly.
         self._dice = self.dice("clocks")
         self.layout = layout = layout or Layout.draw(self.dice("layout"))
         self.config = layout.config()
@@ -72,7 +73,7 @@ class World:
 
     def state(self) -> State | None:
         """The newest on any keeper's disk."""
-        entries = [entry for disk in self.disks.values() if (entry := disk.last(with_state=True))]
+        entries = [entry for disk in self.disks.values() if (entry := disk.newest_with_state())]
         return max(entries, key=lambda entry: entry.version).state if entries else None
 
     def moves(self) -> set[str]:

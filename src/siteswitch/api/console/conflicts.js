@@ -1,12 +1,14 @@
 // Stranded writes whose key has changed since: both sides, and the choice between them.
 
 import { get, order, save } from "./api.js";
-import { diff } from "./diff.js";
-import { REFRESH_MS, count, every, field, h, keyName, loader, notice, plural, put, refresher } from "./dom.js";
+import { changedWords, diff } from "./diff.js";
+import { REFRESH_MS, count, every, field, h, keyName, loader, moment, notice, plural, put, refresher } from "./dom.js";
 import { verdict } from "./operation.js";
+import { orderButton } from "./orders.js";
 
 const CONTEXT_LINES = 3;
 const MAX_ROWS = 2000;
+const MAX_MARKED_CHARACTERS = 200_000;
 
 const describe = (side) => h("div.quiet", side ? `${plural(side.size, "byte")}, SHA-256 ${side.sha256.slice(0, 16)}…` : "Deleted");
 
@@ -14,12 +16,17 @@ function comparison({ current, stranded }) {
   if (stranded.text == null || (current && current.text == null)) return [];
   const rows = diff(current?.text ?? "", stranded.text);
   const nearChange = (index) => rows.slice(Math.max(0, index - CONTEXT_LINES), index + CONTEXT_LINES + 1).some((row) => !row.same);
-  const line = (text, tag) => h(text === undefined ? "div.absent" : tag, text);
+  let unmarked = MAX_MARKED_CHARACTERS;
+  function pair({ left, right, same }) {
+    if (same) return [h("div", left), h("div", right)];
+    const both = left !== undefined && right !== undefined && (unmarked -= left.length + right.length) >= 0;
+    const sides = both ? changedWords(left, right).map((pieces) => pieces.map(([text, changed]) => (changed ? h("mark", text) : text))) : [left, right];
+    return sides.map((content, index) => h(content === undefined ? "div.absent" : ["del", "ins"][index], content));
+  }
   const shown = [];
   for (let index = 0; index < rows.length; index++) {
-    const { left, right, same } = rows[index];
     if (shown.length >= MAX_ROWS) return [shown, h("div.fold", `${count(rows.length - index)} more lines are not shown`)];
-    if (nearChange(index)) shown.push([line(left, same ? "div" : "del"), line(right, same ? "div" : "ins")]);
+    if (nearChange(index)) shown.push(pair(rows[index]));
     else if (index === 0 || nearChange(index - 1)) shown.push(h("div.fold", "unchanged lines"));
   }
   return shown;
@@ -43,9 +50,10 @@ export function conflicts() {
     // Until this one has loaded, the buttons of the one before must not be there to press.
     put(detail, notice("", "Loading…"));
     const conflict = await get("/api/conflict", which, 120_000);
-    const [why, outcome] = [h("input", { maxlength: 1000 }), h("div", { role: "status" })];
+    const [why, outcome] = [h("input", { maxlength: 1000 }), h("div", { role: "status", tabindex: -1 })];
     const choices = h("fieldset.actions");
     const keep = loader(outcome, async (side) => {
+      outcome.focus({ preventScroll: true });
       choices.disabled = true;
       const given = { ...which, keep: side, expect_version: conflict.current_version, why: why.value };
       const operation = await order("resolve", given).finally(() => (choices.disabled = false));
@@ -66,7 +74,7 @@ export function conflicts() {
       field("Why (for the history)", why), choices, outcome);
   });
 
-  function choice({ kind, key, version }) {
+  function choice({ kind, key, version, time }) {
     const id = JSON.stringify([kind, key, version]);
     const onclick = async ({ currentTarget }) => {
       chosen = id;
@@ -74,7 +82,7 @@ export function conflicts() {
       await show({ kind, key, version });
       detail.scrollIntoView({ block: "nearest" });
     };
-    return h("button", { onclick, "aria-pressed": String(id === chosen) }, keyName(key), h("span.quiet", `${kind}, ${version}`));
+    return h("button", { onclick, "data-id": id, "aria-pressed": String(id === chosen) }, keyName(key), h("span.quiet", `${kind}, ${time ? moment(time) : version}`));
   }
 
   function turnTo(cursor) {
@@ -91,6 +99,7 @@ export function conflicts() {
       page.conflicts.map(choice),
       after && h("button.plain", { onclick: () => turnTo(null) }, "Back to the first"),
       page.next && h("button.plain", { onclick: () => turnTo(page.next) }, "Next 50"),
+      (after || page.conflicts.length > 1) && ["current", "stranded"].map((side) => orderButton("resolveAll", side)),
     ]];
   });
   const update = () => !busy && isDue() && load();

@@ -1,6 +1,7 @@
-// Compares two texts line by line, for showing side by side.
+// Compares two texts line by line, and two lines word by word, for showing side by side.
 
 const MAX_CELLS = 4_000_000;
+const WORDS = new Intl.Segmenter(undefined, { granularity: "word" });
 
 /** The pairs of line numbers in a longest common subsequence. Past MAX_CELLS there are none, so all shows as changed. */
 function common(a, b) {
@@ -22,9 +23,8 @@ function common(a, b) {
   return pairs;
 }
 
-/** Rows of {left, right, same}. A side with no line in a row has undefined there. */
-export function diff(leftText, rightText) {
-  const [left, right] = [leftText.split("\n"), rightText.split("\n")];
+/** Rows of {left, right, same}. A side with nothing in a row has undefined there. */
+function align(left, right) {
   const shorter = Math.min(left.length, right.length);
   let [head, tail] = [0, 0];
   while (head < shorter && left[head] === right[head]) head++;
@@ -41,4 +41,18 @@ export function diff(leftText, rightText) {
     [i, j] = [i + 1, j + 1];
   }
   return rows.concat(left.slice(left.length - tail).map(same));
+}
+
+export const diff = (left, right) => align(left.split("\n"), right.split("\n"));
+
+/** Each of two lines as [text, changed] pieces. Words are the browser's own, so this works for scripts without spaces too. */
+export function changedWords(left, right) {
+  const [a, b] = [left, right].map((line) => Array.from(WORDS.segment(line), ({ segment }) => segment));
+  const rows = align(a, b);
+  const pieces = (side) => rows.filter((row) => row[side] !== undefined).reduce((joined, row) => {
+    if (joined.at(-1)?.[1] === !row.same) joined.at(-1)[0] += row[side];
+    else joined.push([row[side], !row.same]);
+    return joined;
+  }, []);
+  return [pieces("left"), pieces("right")];
 }

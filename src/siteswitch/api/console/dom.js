@@ -19,8 +19,20 @@ export function h(selector, ...children) {
 export const svg = (tag, attributes, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
+const FOCUSABLE = "a, button, summary, [tabindex]";
+const identity = (control) => control.closest("[data-id]")?.dataset.id ?? (control.matches(".scroll") ? "" : control.textContent);
+
+/** Replaces the children. The focus passes to the new form of the control that had it, or else to the one in its place. */
 export function put(element, ...children) {
+  const focused = document.activeElement;
+  const place = element !== focused && element.contains(focused) ? [...element.querySelectorAll(FOCUSABLE)].indexOf(focused) : -1;
+  const id = place >= 0 && identity(focused);
   element.replaceChildren(...children.flat(Infinity).filter((child) => child != null && child !== false && child !== ""));
+  if (place >= 0) {
+    const controls = [...element.querySelectorAll(FOCUSABLE)];
+    const same = controls.find((control) => control.tagName === focused.tagName && identity(control) === id);
+    (same ?? controls[place] ?? controls.at(-1))?.focus({ preventScroll: true });
+  }
   return element;
 }
 
@@ -48,6 +60,8 @@ export function duration(seconds) {
   return seconds < 7200 ? `${(seconds / 60).toFixed(0)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
 
+export const moment = (time) => (time ? `${time.slice(0, 19).replace("T", " ")} UTC` : "unknown");
+
 export const tally = (counts) =>
   Object.entries(counts).filter(([, n]) => n).map(([name, n]) => `${count(n)} ${words(name)}`).join(", ") || "none";
 
@@ -58,7 +72,7 @@ export const keyName = (key) =>
 export const table = (headings, rows) =>
   h("div.scroll", { tabindex: 0 }, h("table",
     h("thead", h("tr", headings.map((heading) => h("th", { scope: "col" }, heading)))),
-    h("tbody", rows.map((cells) => h("tr", cells.map((cell) => h("td", cell)))))));
+    h("tbody", rows.map((cells) => h("tr", cells.map((cell, index) => h("td", { "data-label": headings[index] }, cell)))))));
 
 export function meter(share, tone = "") {
   const bar = h(`span.${tone}`);

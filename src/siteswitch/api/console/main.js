@@ -26,6 +26,17 @@ function signOut() {
   location.reload();
 }
 
+/** The token goes along, but only on a plain click, so that a link that is copied holds no secret. */
+function otherConsoles() {
+  const onclick = (event) => {
+    if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault();
+    location.assign(`${event.currentTarget.href}#${new URLSearchParams({ token: token.get() }).toString().replaceAll("+", "%20")}`);
+  };
+  return Object.entries(session.consoles).filter(([site]) => site !== session.site).map(([site, urls]) =>
+    urls.map((href, index) => h("a", { href, onclick }, `${site}'s console${urls.length > 1 ? ` ${index + 1}` : ""}`)));
+}
+
 function askForToken(problem) {
   const input = h("input", { type: "password", required: true, autocomplete: "current-password" });
   const onsubmit = (event) => {
@@ -53,6 +64,7 @@ async function signIn() {
   if (!session.mayAct) delete screens.conflicts;
   put(document.querySelector("#who"),
     h("span.quiet", `${session.who}${session.mayAct ? "" : ", view only"} · seen from ${session.site}`),
+    otherConsoles(),
     h("button.plain", { onclick: signOut }, "Sign out"));
   show();
   poll();
@@ -78,8 +90,8 @@ async function poll() {
       if (error.status === 401) return signOut();
       // Old figures would pass for current ones, so the screens show none.
       status = null;
-      put(contact, `No answer from this controller since ${heard.toLocaleTimeString()}. ` +
-        "Open the console of a controller at the other site, or run siteswitch status.");
+      redraw(contact, heard, () => [`No answer from this controller since ${heard.toLocaleTimeString()}. `,
+        "Run siteswitch status, or open ", otherConsoles()]);
     }
     contact.hidden = status !== null;
     const down = status && outage(status);

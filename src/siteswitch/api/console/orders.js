@@ -30,6 +30,11 @@ const ORDERS = {
     label: `Rejoin ${site}`, style: "primary", body: { site },
     about: `Saves the writes stranded in ${site}, makes it the standby, then repairs what can be repaired.`,
   }),
+  resolveAll: (keep) => ({
+    type: "resolve-all", label: `Settle all as ${keep}`, style: "danger", rehearse: true, body: { keep },
+    about: keep === "current" ? "Discards every stranded write for good, on this page and the others."
+      : "Puts every stranded write in place of the later edit of its key, on this page and the others. Deleted keys stay deleted.",
+  }),
   reconcile: () => ({ label: "Reconcile", about: "Repairs what can be repaired now. It never overwrites a newer write." }),
   audit: () => ({ label: "Audit", about: "Compares all stores in both sites. Its findings become the latest report." }),
   abort: () => ({ label: "Abort the switch", about: "Ends the switch if it is still draining. The old site goes on writing." }),
@@ -42,7 +47,7 @@ export function orderButton(name, site, silentPlaces = [], style) {
 }
 
 function open(plan, site, silentPlaces) {
-  const dialog = h("dialog", { "aria-label": plan.label, onclose: () => dialog.remove() });
+  const dialog = h("dialog", { "aria-label": plan.label, onclose });
   const close = (label) => h("button", { type: "button", onclick: () => dialog.close() }, label);
   const why = h("input", { maxlength: 1000, autocomplete: "off" });
   const typed = h("input", { autocomplete: "off", autocapitalize: "none", spellcheck: "false", oninput: arm });
@@ -51,6 +56,12 @@ function open(plan, site, silentPlaces) {
   const down = silentPlaces.map((place) => h("input", { type: "checkbox", value: place, onchange: () => rehearse(false) }));
   const undelete = h("input", { type: "checkbox", onchange: () => rehearse(false) });
   let rehearsal = null;
+
+  function onclose() {
+    dialog.remove();
+    // The button that opened it may be gone, now that the order has changed things.
+    if (document.activeElement === document.body) document.querySelector("nav [aria-current]").focus();
+  }
 
   function body() {
     const confirmed = down.filter((box) => box.checked).map((box) => box.value);

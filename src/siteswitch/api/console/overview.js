@@ -6,6 +6,7 @@ import { orderButton } from "./orders.js";
 import { plot } from "./plot.js";
 
 const SLOW_SECONDS = 5;
+const SHOWN = 3; // Of a site's problems, and of its warnings. Each of many shards may have its own.
 
 const tile = (label, value, detail, tone = "") =>
   h(`div.card.tile.${tone}`, h("span.quiet", label), h("strong", value), h("span.quiet", detail));
@@ -58,11 +59,14 @@ function siteCard(session, site) {
   const element = h("section.card.site", { "aria-label": site }, head, stores, actions);
   function update(status) {
     const { state = "unknown", note, problems = [], warnings = [], stores: lags = {} } = status?.sites[site] ?? {};
+    const rest = [...problems.slice(SHOWN), ...warnings.slice(SHOWN)];
     element.dataset.state = state;
     redraw(head, [state, note, problems, warnings], () => [
       h("div.heading", h("h2", site), badge(state)),
-      problems.length > 0 ? notice("warn", `Not ready. ${problems.join(" ")}`) : note && h("p.quiet", note),
-      warnings.map((warning) => h("p.quiet", warning))]);
+      problems.length > 0 ? notice("warn", `Not ready. ${problems.slice(0, SHOWN).join(" ")}`) : note && h("p.quiet", note),
+      warnings.slice(0, SHOWN).map((warning) => h("p.quiet", warning)),
+      rest.length > 0 && h("details", { open: Boolean(head.querySelector("details[open]")), "data-id": "rest" },
+        h("summary", `${count(rest.length)} more`), rest.map((line) => h("p.quiet", line)))]);
     put(stores, Object.entries(lags).map(([store, lag]) => storeRow(site, store, lag)));
     redraw(actions, [state, status?.writer, status?.places_answering, status && !outage(status)], () => buttons(session, status, site));
   }

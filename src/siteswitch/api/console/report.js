@@ -1,7 +1,7 @@
 // A report's totals, the progress of its repair, and its lines. The controller searches and pages, so size does not matter.
 
 import { get, save } from "./api.js";
-import { REFRESH_MS, badge, count, every, field, h, keyName, loader, meter, notice, plural, put, redraw, refresher, table, tally, words } from "./dom.js";
+import { REFRESH_MS, badge, count, every, field, h, keyName, loader, meter, moment, notice, plural, put, redraw, refresher, table, tally, words } from "./dom.js";
 import { orderButton } from "./orders.js";
 
 const PAGE_LINES = 100;
@@ -19,14 +19,15 @@ const otherReports = ({ other_reports: others }) =>
   others.length > 0 && notice("warn", ["This is not everything. Open findings or conflicts wait in ",
     others.map((id, index) => [index > 0 && ", ", h("a", { href: `#report/${id}` }, id)]), "."]);
 
-function totals({ operation, type, complete, stores_verified: verified, reason, total, counts, states }) {
+function totals({ operation, type, complete, stores_verified: verified, reason, total, counts, states, summary }) {
   if (!operation) return h("section.card", h("h2", "No report"), h("p.quiet", reason));
   const settled = total - (states.open ?? 0) - (states.conflict ?? 0);
   return h("section.card",
     h("div.heading", h("h2", `${plural(total, "key")} in the report of ${type} `, h("code", operation)),
       badge(complete ? "complete" : "incomplete")),
     !complete && notice("bad", reason),
-    complete && !verified && notice("warn", "Every write is accounted for. The stores are still being compared with the rows, which may add lines."),
+    h(complete && !verified ? "p.notice.warn" : "p", summary[0]),
+    h("ul.summary", summary.slice(1).map((line) => h("li", line))),
     h("div.counts", Object.entries(FINDINGS).map(([name, meaning]) =>
       h(counts[name] ? "div" : "div.quiet", h("strong", count(counts[name] ?? 0)), words(name), h("span.quiet", meaning)))),
     total > 0 && h("dl", h("dt", "Repair"),
@@ -41,7 +42,8 @@ function lines(operation) {
   let starts = [null];
   let following, typing;
   const number = h("span.quiet");
-  const previous = h("button", { onclick: () => go(starts.slice(0, -1)) }, "Previous");
+  // They are never `disabled`, which would drop the focus.
+  const previous = h("button", { onclick: () => starts.length > 1 && go(starts.slice(0, -1)) }, "Previous");
   const next = h("button", { onclick: () => following && go([...starts, following]) }, "Next");
 
   const load = loader(list, async (isLatest) => {
@@ -53,17 +55,18 @@ function lines(operation) {
     } while (page.next && found.length < PAGE_LINES && isLatest());
     if (!isLatest()) return null;
     following = page.next;
-    next.disabled = !following;
+    next.ariaDisabled = !following;
     if (found.length === 0) return h("p.quiet", "No lines match.");
-    return table(["Key", "Kind", "Version", "Finding", "Stores", "State"], found.map((line) => [
-      keyName(line.key), line.kind, line.version, words(line.finding), line.stores.join(", "),
-      [badge(line.state), h("span.quiet", line.note && ` ${line.note}`)],
+    return table(["Key", "Write", "Version", "Finding", "Stores", "State"], found.map((line) => [
+      [keyName(line.key), h("span.quiet", ` ${line.kind}`)], line.time ? `${line.action ?? "made"} ${moment(line.time)}` : line.action ?? "unknown", line.version,
+      words(line.finding), line.stores.join(", "),
+      [badge(line.state), h("span.quiet", ` ${line.note || (line.finding === "resurrected" && line.state === "removed" ? "the delete was applied in time" : "")}`)],
     ]));
   });
 
   function go(to) {
     [starts, following] = [to, null];
-    previous.disabled = starts.length === 1;
+    previous.ariaDisabled = starts.length === 1;
     put(number, `Page ${starts.length}`);
     load();
   }

@@ -4,16 +4,33 @@ import re
 import secrets
 from collections.abc import Callable
 from functools import partial
-from typing import Any
+from typing import Any, Self
 
-from django.db import transaction
+from django.db import ProgrammingError, transaction
 from django.db.backends import utils
-from django.db.backends.postgresql import base
+from django.db.backends.postgresql import base, schema
+from django.db.models.signals import pre_migrate
+from psycopg.pq import TransactionStatus
 
+from siteswitch.django.migrating import adapt_plan
 from siteswitch.django.scope import current, end_job, guard
+from siteswitch.guard import Unavailable, WrongSite
 
-_WRITE = re.compile(r"\s*(INSERT|UPDATE|DELETE|MERGE|WITH)\b", re.IGNORECASE)
+_WRITE = re.compile(r"(?:\s|--[^\n]*|/\*.*?\*/)*+(INSERT|UPDATE|DELETE|MERGE|WITH)\b", re.IGNORECASE | re.DOTALL)
 _CONTROL = re.compile(r"\s*(SAVEPOINT|RELEASE|ROLLBACK|SET)\b", re.IGNORECASE)
+_BYPASS = "siteswitch refuses this change"
+_HAS_ADOPTED = """SELECT to_regproc('siteswitch_tables.take_writers_rows') IS NOT NULL
+                     AND EXISTS (SELECT FROM pg_trigger WHERE tgname = 'siteswitch_insert')"""
+
+pre_migrate.connect(adapt_plan)
+
+
+def _is_standby() -> bool:
+    try:
+        guard().expect_write()
+    except (WrongSite, Unavailable) as refusal:
+        return isinstance(refusal, WrongSite)
+    return False
 
 
 class _Cursor(utils.CursorWrapper):
@@ -33,9 +50,29 @@ class _DebugCursor(_Cursor, utils.CursorDebugWrapper):
     pass
 
 
+class _SchemaEditor(schema.DatabaseSchemaEditor):
+    """It spans one migration. A write that the process makes afterwards must be refused, not silently undone."""
+
+    connection: "DatabaseWrapper"
+
+    def __enter__(self) -> Self:
+        editor = super().__enter__()
+        self.connection.follows_writer = self.connection.migrates_standby
+        return editor
+
+    def __exit__(self, *failure: Any) -> None:
+        try:
+            super().__exit__(*failure)
+        finally:
+            self.connection.follows_writer = False
+
+
 class DatabaseWrapper(base.DatabaseWrapper):
+    SchemaEditorClass = _SchemaEditor
     last_version = 0
     """What the latest commit on this connection returned."""
+    migrates_standby = follows_writer = False
+    """Whether `migrate` found this site to be the standby, and whether one of its migrations is running."""
     _migrating = _in_sequel = False
     _sequel = ""
 
@@ -47,6 +84,14 @@ class DatabaseWrapper(base.DatabaseWrapper):
         """Only `migrate` calls this. It must run at a site that cannot serve reads until it has run."""
         self._migrating = True
         super().prepare_database()
+        with self.cursor() as cursor:
+            cursor.execute(_HAS_ADOPTED)
+            self.migrates_standby = cursor.fetchone()[0] and _is_standby()
+
+    def take_writers_rows(self, *, arrived_too: bool) -> None:
+        """Undoes the transaction's changes to adopted rows. It can also put in those that the schema had kept out."""
+        with self.cursor() as cursor:
+            cursor.execute("SELECT siteswitch_tables.take_writers_rows(%s)", [arrived_too])
 
     def close_if_unusable_or_obsolete(self) -> None:
         """`close_old_connections` calls this, as task queues do between jobs."""
@@ -59,19 +104,35 @@ class DatabaseWrapper(base.DatabaseWrapper):
     def make_debug_cursor(self, cursor: Any) -> utils.CursorDebugWrapper:
         return _DebugCursor(cursor, self)
 
-    def _execute(self, execute: Callable[..., Any], sql: Any, *rest: Any) -> Any:
+    def _execute(self, execute: Callable[..., Any], sql: Any, params: Any, many: bool, context: Any) -> Any:
         text = sql if isinstance(sql, str) else sql.as_string(self.connection)
         if not self._migrating and not _CONTROL.match(text):
             current().read_sql(text)
-        if self.autocommit and _WRITE.match(text):
-            with transaction.atomic(using=self.alias):
-                return execute(sql, *rest)
-        return execute(sql, *rest)
+
+        def run() -> Any:
+            begins = self.follows_writer and self.connection.info.transaction_status == TransactionStatus.IDLE
+            if begins and not self.autocommit:  # For its lock, which must come before any table's.
+                self.connection.execute("SELECT siteswitch_tables.take_writers_rows(false)")
+            return execute(sql, params, many, context)
+
+        if not self.autocommit:
+            return run()
+        if not (many or _WRITE.match(text)):
+            try:
+                return run()
+            except ProgrammingError as error:
+                # It wrote all the same, as a function may. The database has rolled it back.
+                if not str(error).startswith(_BYPASS):
+                    raise
+        with transaction.atomic(using=self.alias):
+            return run()
 
     def _commit(self) -> None:
         if self.connection is None:
             return
         scope = current()
+        if self.follows_writer and self.connection.info.transaction_status == TransactionStatus.INTRANS:
+            self.take_writers_rows(arrived_too=False)
         # What `on_commit` has queued may write too, and a switch must not come between.
         sequel = secrets.token_hex(8) if self.run_on_commit and not self._in_sequel else ""
         self._sequel = sequel or self._sequel

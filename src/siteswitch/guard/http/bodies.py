@@ -35,8 +35,9 @@ async def receive(request: web.BaseRequest, limit_bytes: int, guard: Guard) -> A
             await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
             request.writer.output_size = 0  # aiohttp would otherwise think that the answer has begun.
         while not request.content.at_eof():
-            async with asyncio.timeout(STALL_TIMEOUT_S):
-                chunk = await request.content.readany()
+            if not (chunk := request.content.read_nowait()):
+                async with asyncio.timeout(STALL_TIMEOUT_S):
+                    chunk = await request.content.readany()
             size += len(chunk)
             _check_size(size, limit_bytes)
             yield chunk

@@ -28,7 +28,7 @@ Wanted = tuple[str, str, Form[Finished]]
 """A kind, a name and a form."""
 
 
-def finishing(show: Show, always: Mapping[str, str], share: float) -> Form[Finished]:
+def finishing(show: Show, always: Mapping[str, str], share: float, uses_data: bool) -> Form[Finished]:
     being_sent = WeakValueDictionary[tuple[str, int], _Large]()
 
     def finish(name: str, found: Found) -> Finished:
@@ -45,7 +45,7 @@ def finishing(show: Show, always: Mapping[str, str], share: float) -> Form[Finis
             raise ValueError(f"A header for {name!r} has a line break in it.")
         return b"Content-Length: %d\r\n%b\r\n%b" % (len(content := _bytes(body)), lines.encode(), content)
 
-    return Form(finish, lambda finished: len(finished) if isinstance(finished, bytes) else sys.maxsize, share)
+    return Form(finish, lambda made: len(made) if isinstance(made, bytes) else sys.maxsize, share, uses_data)
 
 
 def _bytes(body: bytes | Payload) -> bytes:

@@ -1,15 +1,15 @@
-"""The quick way to answer a plain read of a held key, without aiohttp's objects or a task.
+"""The quick way to answer a plain read of a key, without aiohttp's objects or a task.
 
 A request is plain if it came whole and alone, and has nothing that would make aiohttp do more than pass on its path,
-`Accept` and `If-None-Match`. Anything else, errors included, is left to aiohttp. A property test holds the two ways to
+`Accept` and `If-None-Match`. Anything else is left to aiohttp. A property test holds the two ways to
 the same answers.
 """
 
 import functools
 import re
-import time
 from collections.abc import Callable
 from email.utils import formatdate
+from http import HTTPStatus
 from types import SimpleNamespace
 
 import httptools
@@ -67,14 +67,13 @@ def _spellings(names: tuple[bytes, ...]) -> tuple[bytes, bytes, bytes] | None:
     return written.get(b"accept", b""), written.get(b"connection", b""), written.get(b"if-none-match", b"")
 
 
-@functools.lru_cache(maxsize=4)
-def _opening(status: str, second: int) -> bytes:
-    return f"HTTP/1.1 {status}\r\nDate: {formatdate(second, usegmt=True)}\r\nServer: {SERVER_SOFTWARE}\r\n".encode()
+def opening(status: int, second: float) -> bytes:
+    line = f"HTTP/1.1 {status} {HTTPStatus(status).phrase}"
+    return f"{line}\r\nDate: {formatdate(second, usegmt=True)}\r\nServer: {SERVER_SOFTWARE}\r\n".encode()
 
 
 def response(finished: bytes, version: int, if_none_match: bytes | None) -> tuple[int, bytes]:
-    """The status, and all that is to be sent."""
+    """The status, and all that follows its `opening`."""
     if if_none_match and etag(version).encode() in if_none_match:
-        headers = finished[finished.index(b"\n") + 1 : finished.index(b"\r\n\r\n") + 4]
-        return 304, _opening("304 Not Modified", int(time.time())) + headers
-    return 200, _opening("200 OK", int(time.time())) + finished
+        return 304, finished[finished.index(b"\n") + 1 : finished.index(b"\r\n\r\n") + 4]
+    return 200, finished

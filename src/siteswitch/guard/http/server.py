@@ -17,22 +17,30 @@ import uvloop
 from aiohttp import web
 
 from siteswitch.config import split_address
-from siteswitch.guard import Config, ConfigError, Guard, GuardError, WrongSite, connect
+from siteswitch.guard import Config, ConfigError, Guard, GuardError, Unavailable, WrongSite, connect
+from siteswitch.guard.counting import counted
 from siteswitch.guard.guard import HELD_BYTES
-from siteswitch.guard.held import Copy, Form
-from siteswitch.guard.http.connection import TICK_S, Connections
+from siteswitch.guard.held import Form
+from siteswitch.guard.http.connection import OVERLOADED, PROBES, TICK_S, Connections, handed_over
 from siteswitch.guard.http.finished import Finished, Show, Wanted, finishing, respond
-from siteswitch.guard.http.overload import Overload
 from siteswitch.guard.http.problems import Problem, problem_of
 from siteswitch.network.rotation import reload_on_hangup
+from siteswitch.runtime import clock
+from siteswitch.runtime.limiter import Limiter
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import Tasks
+from siteswitch.runtime.turns import Turns
 
 READS = ("GET", "HEAD")
 WRITES = ("PUT", "DELETE")
 
-_PROBES = ("/readable", "/writable", "/serving", "/metrics")
 _SHUTDOWN_S = 5
+_BURST_S, _BURST = 1.0, 1_000
+"""A burst is soon worked off, so nothing is refused until turns have been long for so long, or so much is in hand."""
+_WRITES_ADMITTED = 64
+_ACCEPTS_PER_TURN = 256
+_COLLECT_S = 1.0
+"""Every request waits for a collection, which takes as long as there are young objects."""
 
 log = logging.getLogger(__name__)
 
@@ -49,7 +57,23 @@ class Front(ABC):
 
     def __init__(self, guard: Guard, site: str) -> None:
         self.guard, self.site = guard, site
-        self.overload = Overload()
+        self.turns, self._refusing_until = Turns(), 0.0
+        # A write takes many turns, so long ones make it too late. A read costs little more than its refusal.
+        self._reads = Limiter(always_admitted=_BURST, is_late=self.turns.long_for_s)
+        self._writes = Limiter(always_admitted=_WRITES_ADMITTED, is_late=self._is_behind)
+
+    def limiter(self, *, write: bool) -> Limiter | None:
+        """What counts the request, unless it is to be refused. While writes are, reads share their few places."""
+        limiter = self._writes if write or clock.now() < self._refusing_until else self._reads
+        if not limiter.is_jammed:
+            return limiter
+        if write:
+            self._refusing_until = clock.now() + _BURST_S
+        return None
+
+    def _is_behind(self) -> bool:
+        long_s, flooded = self.turns.long_for_s(), self._reads.in_hand + self._writes.in_hand > _BURST
+        return long_s > (0 if flooded or clock.now() < self._refusing_until else _BURST_S)
 
     @abstractmethod
     def route(self, request: web.BaseRequest) -> Awaitable[web.StreamResponse]: ...
@@ -62,16 +86,9 @@ class Front(ABC):
         form from `finished`. Such a read never reaches `route`. `path` is as it was sent, less the query."""
         return None
 
-    def finished(self, show: Show, *, share: float = 1.0) -> Form[Finished]:
+    def finished(self, show: Show, *, share: float = 1.0, uses_data: bool = True) -> Form[Finished]:
         """The form that holds the response which `show` describes. It gets an `ETag`, and answers `If-None-Match`."""
-        return finishing(show, {self.site_header: self.site}, share)
-
-    def held_for(self, path: str, accept: str) -> Copy[Finished] | None:
-        try:
-            wanted = None if path in _PROBES else self.wanted(path, accept)
-        except Exception:
-            return None  # The ordinary way answers it.
-        return self.guard.reader.held.use(wanted[:2], wanted[2]) if wanted else None
+        return finishing(show, {self.site_header: self.site}, share, uses_data)
 
     def answered(self, method: str, status: int, seconds: float) -> None:  # noqa: B027
         """Called for each request, for metrics."""
@@ -79,13 +96,15 @@ class Front(ABC):
     async def answer(self, request: web.BaseRequest) -> web.StreamResponse:
         started = time.perf_counter()
         try:
-            if request.rel_url.raw_path in _PROBES:
+            if request.rel_url.raw_path in PROBES:
                 response = await self._probe(request)
+            elif not (limiter := self.limiter(write=request.method not in READS)):
+                raise Unavailable(OVERLOADED)
             else:
-                with self.overload.admit_read() if request.method in READS else self.overload.admit_write():
+                with limiter.live():
                     path, accept = request.rel_url.raw_path, request.headers.get("Accept", "")
                     if request.method in READS and (wanted := self.wanted(path, accept)):
-                        response = await respond(request, await self.guard.get_as(*wanted))
+                        response = await respond(request, await self._read(request, wanted))
                     else:
                         response = await self.route(request)
         except Problem as problem:
@@ -102,6 +121,12 @@ class Front(ABC):
             response.force_close()  # A refused client may never send the rest, so nothing can follow it.
         self.answered(request.method, response.status, time.perf_counter() - started)
         return response
+
+    async def _read(self, request: web.BaseRequest, wanted: Wanted) -> Finished:
+        if read := handed_over(request):
+            with counted("read"):
+                return read.result().value
+        return await self.guard.get_as(*wanted)
 
     async def _probe(self, request: web.BaseRequest) -> web.StreamResponse:
         allow(request, READS)
@@ -143,10 +168,34 @@ def run(
             log.info("listening on %s, at %s", address, site)
             gc.freeze()  # Full collections would otherwise walk every imported module while requests wait.
             gc.set_threshold(20_000, 20, 50)
+            collecting = asyncio.create_task(_collect_garbage(guard))
             await stop.wait()
+            collecting.cancel()
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
     uvloop.run(serve())
+
+
+async def _watch(turns: Turns, listeners: list[socket.socket], serve: Callable[[socket.socket], object]) -> None:
+    """Also accepts connections, of which uvloop takes only one in each turn. The rest would wait unanswered."""
+    while True:
+        await turns.tick()
+        for listener in listeners:
+            with suppress(OSError):
+                for _ in range(_ACCEPTS_PER_TURN):
+                    serve(listener.accept()[0])
+
+
+async def _collect_garbage(guard: Guard) -> None:
+    """The collector takes 0.2 s to walk a full process's keys. One key that replaces another does not count towards
+    its threshold, so young ones would pile up for it too."""
+    frozen = False
+    while True:
+        await asyncio.sleep(_COLLECT_S)
+        gc.collect(0)
+        if guard.filled() and not frozen:
+            frozen = True
+            gc.freeze()
 
 
 @asynccontextmanager
@@ -162,7 +211,7 @@ async def _listen(front: Front, address: str, tls: ssl.SSLContext | None) -> Asy
     except OSError as error:
         raise ConfigError(f"Cannot listen on {address}: {error.strerror}.") from error
     copies = [socket.fromfd(own.fileno(), own.family, own.type) for own in listener.sockets]
-    tasks.spawn(front.overload.watch(copies, lambda accepted: tasks.spawn(serve(accepted))))
+    tasks.spawn(_watch(front.turns, copies, lambda accepted: tasks.spawn(serve(accepted))))
     tasks.spawn(repeat("dropping stalled connections", connections.drop_the_stalled, TICK_S))
     try:
         yield

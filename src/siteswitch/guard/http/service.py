@@ -13,7 +13,7 @@ import msgspec
 from aiohttp import web
 
 from siteswitch.config import split_address
-from siteswitch.guard import Config, ConfigError, Found, Guard, Key, Payload, WrongSite
+from siteswitch.guard import Config, ConfigError, Found, Guard, Key, Payload, WrongSite, show_version
 from siteswitch.guard.guard import MAX_CONTENT_BYTES, MAX_DATA_BYTES
 from siteswitch.guard.http import bodies
 from siteswitch.guard.http.headers import etag, parse_name, write_terms
@@ -26,6 +26,12 @@ _DATA_LENGTH, _LINKS_LENGTH = "Siteswitch-Data-Length", "Siteswitch-Links-Length
 _MAX_LINKS_BYTES = 2 << 20
 _EMPTY = Payload()
 _decode_links = msgspec.json.Decoder(list[Key]).decode
+
+
+class _KindQuery(msgspec.Struct, forbid_unknown_fields=True):
+    after: str = ""
+    limit: int = 1000
+    lost: str | None = None
 
 
 def serve(config: Config, site: str, address: str, *, plain: bool) -> None:
@@ -63,6 +69,8 @@ class _Service(Front):
         except Stranger as error:
             raise Problem(401, str(error), {"WWW-Authenticate": "Bearer"}) from error
         parts = request.rel_url.raw_path.split("/", 3)
+        if len(parts) == 3 and parts[1] == "v1" and parts[2] in self._kinds:
+            return await self._about_kind(request, parts[2])
         # Not 404, which would tell the client that its key does not exist.
         if len(parts) < 4 or parts[1] != "v1":
             raise Problem(400, "This release serves version 1 of the guard's interface, at /v1/KIND/NAME.")
@@ -83,6 +91,21 @@ class _Service(Front):
             receipt = await self.guard.put(kind, name, data=data, body=body, links=links, **terms)
             status = 201 if receipt.created else 200
         return web.Response(status=status, headers={"ETag": etag(receipt.version)})
+
+    async def _about_kind(self, request: web.BaseRequest, kind: str) -> web.StreamResponse:
+        allow(request, READS)
+        try:
+            query = msgspec.convert(dict(request.query), _KindQuery, strict=False)
+        except msgspec.ValidationError as error:
+            raise Problem(400, f"The query takes `after` and `limit`, or else `lost`: {error}.") from None
+        if query.lost is not None:
+            answer: object = {"lost": await self.guard.is_lost(kind, query.lost)}
+        else:
+            page = await self.guard.keys(kind, query.after, query.limit)
+            keys = [{"name": key.name, "version": show_version(key.version), "size": key.size} for key in page.keys]
+            answer = {"keys": keys, "next": page.next}
+        headers = {"Content-Type": "application/json", "Cache-Control": "no-store"}
+        return web.Response(body=msgspec.json.encode(answer), headers=headers)
 
     async def _get(self, request: web.BaseRequest, kind: str, name: str) -> web.StreamResponse:
         headers, before, body = self._shown(await self.guard.get(kind, name))

@@ -108,6 +108,13 @@ class Renew(Call[Grant | None]):
     """The holder itself has. For a relay, it is ahead of `seen`."""
 
 
+class Ended(Call[None]):
+    """A guard's will. The keeper gives its leases back for it, to every keeper and relay."""
+
+    holder: str
+    site: str
+
+
 class AwaitCleared(Call[bool]):
     """Waits until every holder of this keeper's leases has seen a safe version, or has let its lease run out."""
 

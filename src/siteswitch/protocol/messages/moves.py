@@ -1,12 +1,15 @@
-"""Calls that ask a scribe to move the writer."""
+"""Calls that move the writer: from a controller to a scribe, and from that scribe to the old one and to auditors."""
 
-from typing import Literal
+from collections.abc import Iterable
+from typing import Literal, Self
 
 from msgspec import Struct
 
 from siteswitch.protocol.cases import Switch
-from siteswitch.protocol.journal import Entry
+from siteswitch.protocol.journal import Entry, Hold, Intent
 from siteswitch.protocol.messages import Call
+from siteswitch.protocol.messages.recovery import Share
+from siteswitch.protocol.versions import Version
 
 
 class Progress(Struct):
@@ -48,6 +51,55 @@ class Inquire(Call[Progress | None]):
 
     operation: str
     cancel: bool = False
+
+
+class Amount(Struct, frozen=True, array_like=True):
+    keys: int = 0
+    bytes: int = 0
+    """Of their bodies."""
+
+    @classmethod
+    def of(cls, writes: Iterable[Intent]) -> Self:
+        sizes = [write.body.size if write.body else 0 for write in writes]
+        return cls(len(sizes), sum(sizes))
+
+    def __add__(self, other: "Amount") -> "Amount":
+        return Amount(self.keys + other.keys, self.bytes + other.bytes)
+
+
+class Reached(Struct, array_like=True):
+    done: bool
+    doubt: str
+    """Why what was checked cannot be relied on. Unless the version is final, the drain has begun again."""
+    verified: Amount
+    left: Amount
+    """The writes that are known to have committed, and not to be here."""
+    waiting_for: list[str]
+    slowest_s: dict[str, float]
+    failed_caches: set[str]
+
+
+class Reach(Call[Reached]):
+    """Has an auditor make a cell hold every write that was known to be committed at this entry. Repeat it."""
+
+    operation: str
+    share: Share
+    version: Version
+    final: bool
+
+
+class Prepared(Struct):
+    end: Version
+    """Of the journal."""
+    obstacle: str
+    """Why it could not fence now."""
+
+
+class Prepare(Call[Prepared | None]):
+    """Has the old site's scribe hold back these writes for a moment, and try its databases as a fence would."""
+
+    epoch: int
+    hold: Hold
 
 
 class Handoff(Struct):

@@ -66,6 +66,12 @@ class Tally(Struct):
     """For each body store, the incarnation that a report checked, and the version from which."""
     operations: set[str] = field(default_factory=set)
     """Those whose findings a repair has worked on."""
+    written_through: Version = 0
+    """The other site can serve the repaired keys once it holds every write up to here."""
+    peer_behind: bool = False
+    """The other site has not set its stranded writes aside, so the findings that need them were left open."""
+    note: str = ""
+    """Why a repair has left some findings open."""
 
 
 class Work(Call[Tally]):

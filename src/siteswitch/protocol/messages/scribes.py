@@ -54,6 +54,11 @@ class Marks(Amend):
     """Those that the caller watches. Without this, `marks` stands for every shard."""
 
 
+def marks_every_s(shards: int) -> float:
+    """How often each shard's are sent. One scribe hears those of both sites."""
+    return min(max(shards / 100, 0.1), 0.4)
+
+
 class Announce(Amend):
     """The shard's database is in this life. Saying so twice changes nothing."""
 

@@ -1,5 +1,6 @@
 """Calls to an auditor's scrubber. Each is safe to repeat, at any auditor of the site."""
 
+import math
 from typing import Literal
 
 from msgspec import Struct
@@ -29,6 +30,8 @@ class Listing(Call[tuple[int, list[bytearray]]]):
     low: int
     after: Version
     """The listing must have begun after this entry of the journal."""
+    busy: float = math.inf
+    """See `scrub/pace.py`."""
 
 
 class Coverage(Struct, frozen=True):

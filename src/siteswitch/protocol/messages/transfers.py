@@ -7,7 +7,7 @@ from typing import Literal, Self
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.journal import Intent, Lane
 from siteswitch.protocol.keys import Head, Key, Revision
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.versions import Version
@@ -78,6 +78,25 @@ class Left(Struct, frozen=True):
 
 class WhatIsLeft(Call[dict[Copied, Left]]):
     """Asks an auditor for the sum of the backlogs that it is working on."""
+
+
+class AwaitMarks(Call[dict[Lane, Version]]):
+    """Asks an auditor for one cell's watermarks. It answers once they have reached the version, or after a moment."""
+
+    cell: int
+    lanes: tuple[Lane, ...]
+    version: Version
+
+
+class FetchStranded(Call[bytes]):
+    """Asks an auditor for these keys' stranded writes. The reply is like that to `Fetch`."""
+
+    cell: int
+    keys: list[Key]
+
+    @property
+    def channel(self) -> str:
+        return "rows"
 
 
 class Fetch(Call[bytes]):

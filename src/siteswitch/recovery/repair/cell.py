@@ -1,61 +1,172 @@
-"""One pass over a cell's open findings, a page at a time."""
+"""One pass over a cell's open findings.
 
+Files, pages and lost writes each go at their own pace, since they wait for different things. Nothing here needs another
+cell, but for the keys that a row lists.
+"""
+
+import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from functools import partial
 
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.cases import LOST, Finding
+from siteswitch.protocol.findings import Ending, end
 from siteswitch.protocol.messages.recovery import Repair, Share, Tally
 from siteswitch.protocol.transactions import is_row
+from siteswitch.recovery.repair.bulk import put_back
 from siteswitch.recovery.repair.links import unlink
+from siteswitch.recovery.repair.listing import Listing, WaitingRoom
 from siteswitch.recovery.repair.means import Means, repair_writer
-from siteswitch.recovery.repair.page import repair_keys
+from siteswitch.recovery.repair.page import Repaired, found_elsewhere, restore_keys
 from siteswitch.recovery.repair.rows import repair_rows
-from siteswitch.runtime.faults import FAULTS
+from siteswitch.replication.pace import Pace
+from siteswitch.replication.rendering import Rendering
+from siteswitch.replication.source import Nowhere, peer_source
+from siteswitch.replication.watermarks import has_set_aside
+from siteswitch.runtime import clock
+from siteswitch.runtime.batcher import batches
+from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.runtime.retry import persist
-from siteswitch.runtime.tasks import each_streamed, together
+from siteswitch.runtime.tasks import each, each_streamed, together
 from siteswitch.site import Site
 from siteswitch.stores.base import Casebook
 
 _PAGE, _PAGES_AT_ONCE = 600, 4
-_FILES_PAGE, _FILES_PAGES_AT_ONCE = 50, 6
-"""For the whole cell. A blob store takes far fewer writes than the others, and is soon jammed."""
+_FILES_PAGE, _FILES_PAGES_AT_ONCE = 25, 12
+"""Files are slow to store, and pages wait for them, so their findings end in small steps."""
+_BULK_TIMES = 2
+"""A page of missing bodies has so many times the findings, since it holds none of them in memory."""
+_READ_AHEAD = 5_000
 _CATCH_UP_S = 2.0
+_FAULTS_S = 10.0
+_LEAST_PATIENCE_S = 0.5
+_RESTORED = Ending("restored")
 
-_Repair = Callable[[Means, list[Finding]], Awaitable[list[Finding]]]
+_Repair = Callable[[Means, list[Finding]], Awaitable[Repaired]]
 
 
 async def repair_share(site: Site, share: Share, task: Repair, tally: Tally) -> None:
-    journal, casebook = site.journal, site.stores.cells[share.cell].findings
+    journal = site.journal
     # What the controller has learned of the other site's losses decides which writes never committed.
     if journal.tip.last < task.seen:
         await journal.refresh_nearest()
         if not await journal.changed.until(lambda: journal.tip.last >= task.seen, _CATCH_UP_S):
             raise Unreachable("this process is behind the journal")
-
-    async def work(means: Means, repair: _Repair, page: list[Finding]) -> None:
-        tally.operations.update(finding.operation for finding in page)
-        with contextlib.suppress(*FAULTS):
-            await casebook.record(await persist(partial(repair, means, page), 10))
-        tally.done += len(page)
-
-    kinds = await _open_kinds(casebook)
-    tables = [] if task.unlink else [kind for kind in kinds if is_row((kind, ""))]
-    files = [kind for kind in kinds if kind in site.config.kinds and site.config.kinds[kind].body == "blobs"]
-    others = [kind for kind in kinds if kind not in files and not is_row((kind, ""))]
-    of_keys = unlink if task.unlink else repair_keys
-    streams: list[tuple[list[str], _Repair, int, int]] = [
-        (files, of_keys, _FILES_PAGE, max(1, _FILES_PAGES_AT_ONCE // share.parts)),
-        (others, of_keys, _PAGE, _PAGES_AT_ONCE),
-        (tables, repair_rows, _PAGE, _PAGES_AT_ONCE),
-    ]
     with repair_writer(site) as writer:
         means = Means(site, writer, site.peer if task.with_peer else None, task.give_up)
-        await together(
-            each_streamed(_open_pages(casebook, share, some, size), partial(work, means, repair), at_once)
-            for some, repair, size, at_once in streams
-        )
+        await _Pass(means, share, task, tally).run()
+
+
+class _Pass:
+    def __init__(self, means: Means, share: Share, task: Repair, tally: Tally) -> None:
+        self._means, self._site, self._share, self._task, self._tally = means, means.site, share, task, tally
+        self._cell = cell = means.site.stores.cells[share.cell]
+        other = peer_source(means.site, cell) if task.with_peer else Nowhere()
+        self._source = Rendering(means.site.config, cell, other, at_standby=False)
+        self._room = WaitingRoom(means.site.stores, self._conclude)
+        self._asking = asyncio.Lock()
+        self._vetted = not task.with_peer
+        self._files_s = 0.0
+
+    async def run(self) -> None:
+        await together([self._repair_all(), self._room.run()])
+        self._tally.written_through = max(self._tally.written_through, *self._means.written, 0)
+
+    async def _repair_all(self) -> None:
+        kinds, known = await _open_kinds(self._cell.findings), self._site.config.kinds
+        tables = [] if self._task.unlink else [kind for kind in kinds if is_row((kind, ""))]
+        files = [kind for kind in kinds if kind in known and known[kind].body == "blobs"]
+        others = [kind for kind in kinds if kind not in files and not is_row((kind, ""))]
+
+        async def timed_files() -> None:
+            began = clock.now()
+            await self._repair_kinds(files, _FILES_PAGE, _FILES_PAGES_AT_ONCE)
+            self._files_s = clock.now() - began
+
+        of_tables = self._stream(tables, _PAGE, _PAGES_AT_ONCE, partial(self._by_key, repair_rows))
+        await together([timed_files(), self._repair_kinds(others, _PAGE, _PAGES_AT_ONCE), of_tables])
+        # Other auditors' files take about as long as these did.
+        self._room.close(max(self._files_s / 2, _LEAST_PATIENCE_S))
+
+    async def _repair_kinds(self, kinds: list[str], size: int, at_once: int) -> None:
+        if self._task.unlink:
+            await self._stream(kinds, size, at_once, partial(self._by_key, unlink))
+            return
+        names = {name for name, state in await self._cell.findings.counts() if state == "open"}
+
+        async def lost() -> None:
+            if names.intersection(LOST):
+                await self._stream(
+                    kinds, size, at_once, partial(self._by_key, restore_keys), lambda f: f.finding in LOST
+                )
+
+        async def others() -> None:
+            if names.difference(LOST):
+                await self._stream(
+                    kinds, _BULK_TIMES * size, at_once, partial(self._in_bulk, Pace()), lambda f: f.finding not in LOST
+                )
+
+        await together([lost(), others()])
+
+    async def _stream(
+        self,
+        kinds: list[str],
+        size: int,
+        at_once: int,
+        work: Callable[[list[Finding]], Awaitable[None]],
+        wanted: Callable[[Finding], bool] = lambda _: True,
+    ) -> None:
+        def ours(finding: Finding) -> bool:
+            return wanted(finding) and self._share.has(finding.key)
+
+        await each_streamed(_open_pages(self._cell.findings, kinds, ours, size), work, at_once)
+
+    async def _in_bulk(self, pace: Pace, page: list[Finding]) -> None:
+        site, whole = self._site, []
+        self._tally.operations.update(finding.operation for finding in page)
+        with contextlib.suppress(*FAULTS):
+            theirs = await found_elsewhere(site, page)  # Those end only once the other site has been looked at too.
+            whole = [
+                case
+                for case in await put_back(site, self._cell, self._source, pace, page)
+                if case[0].operation not in theirs
+            ]
+        ended = [end(finding, _RESTORED) for finding, head in whole if not head.links]
+        self._room.add(Listing(end(finding, _RESTORED), head.links) for finding, head in whole if head.links)
+        await self._conclude(ended, len(ended))
+        if len(whole) < len(page):
+            done = {finding for finding, _ in whole}
+            rest = [finding for finding in page if finding not in done]
+            await each(map(list, batches(rest, _PAGE)), partial(self._by_key, restore_keys), 1)
+
+    async def _by_key(self, repair: _Repair, page: list[Finding]) -> None:
+        self._tally.operations.update(finding.operation for finding in page)
+        if not await self._may_ask_peer():
+            return
+        repaired = Repaired()
+        try:
+            repaired = await persist(partial(repair, self._means, page), _FAULTS_S)
+        except FAULTS as error:
+            self._tally.note = in_plain_words(error)
+        if any(finding.finding in LOST for finding in page):  # A client's own write may have taken a lost one's place.
+            await self._site.journal.refresh_nearest()
+            self._tally.written_through = max(self._tally.written_through, self._site.journal.tip.last)
+        self._room.add(repaired.listing)
+        await self._conclude(repaired.ended, len(page) - len(repaired.listing))
+
+    async def _may_ask_peer(self) -> bool:
+        """The other site must have set aside every write that is known lost, or one would pass for never committed."""
+        async with self._asking:
+            if not self._vetted:
+                self._tally.peer_behind = not await has_set_aside(self._site, self._cell.index, self._task.seen)
+                self._vetted = True
+        return not self._tally.peer_behind
+
+    async def _conclude(self, ended: Sequence[Finding], dealt_with: int) -> None:
+        with contextlib.suppress(*FAULTS):
+            await persist(partial(self._cell.findings.record, ended), _FAULTS_S)
+        self._tally.done += dealt_with
 
 
 async def _open_kinds(casebook: Casebook) -> list[str]:
@@ -68,13 +179,16 @@ async def _open_kinds(casebook: Casebook) -> list[str]:
 
 
 async def _open_pages(
-    casebook: Casebook, share: Share, kinds: Iterable[str], size: int
+    casebook: Casebook, kinds: Iterable[str], wanted: Callable[[Finding], bool], size: int
 ) -> AsyncIterator[list[Finding]]:
     for kind in kinds:
-        after = (kind, ""), ""
-        while found := await casebook.findings(None, ["open"], after=after, limit=size * share.parts):
-            if page := [finding for finding in found if finding.key[0] == kind and share.has(finding.key)]:
-                yield page
-            if len(found) < size * share.parts or found[-1].key[0] != kind:
-                break
+        after, held, more = ((kind, ""), ""), list[Finding](), True
+        while more and (found := await casebook.findings(None, ["open"], after=after, limit=_READ_AHEAD)):
+            held += [finding for finding in found if finding.key[0] == kind and wanted(finding)]
             after = found[-1].key, found[-1].operation
+            more = len(found) == _READ_AHEAD and found[-1].key[0] == kind
+            while len(held) >= size:
+                yield held[:size]
+                del held[:size]
+        if held:
+            yield held

@@ -1,16 +1,15 @@
 """Makes keys fit to serve: puts back the bodies that their rows name, or else writes them again or gives them up."""
 
 import contextlib
-from collections.abc import Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from siteswitch.guard.errors import ConditionFailed
-from siteswitch.payload import Payload
 from siteswitch.protocol.findings import OPEN, Ending
-from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
+from siteswitch.protocol.keys import Condition, Head, Key, Link, Revision, Write
 from siteswitch.protocol.versions import Version, show
-from siteswitch.recovery.repair.means import SMALL_BYTES, Means, request_for, runs_of_rows
+from siteswitch.recovery.repair.means import Means, request_for, runs_of_rows
 from siteswitch.replication.bodies import body_size, intents_of, missing_bodies
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.limiter import Priority
@@ -18,13 +17,18 @@ from siteswitch.runtime.tasks import each
 from siteswitch.runtime.window import each_by_size
 from siteswitch.stores.base import Garbage, Rows
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.wholeness import verified, with_broken_links
 
 _AT_ONCE = 200
 
 
-async def make_whole(means: Means, found_at: dict[Key, Version], at_peer: bool) -> dict[Key, Ending]:
+class Mended(NamedTuple):
+    remedies: dict[Key, Ending]
     """What became of the keys that were not whole or are gone."""
+    links: dict[Key, tuple[Link, ...]]
+    """What the others list."""
+
+
+async def make_whole(means: Means, found_at: dict[Key, Version], at_peer: bool) -> Mended:
     here = means.site.stores
     heads = await here.heads(found_at)
     remedies: dict[Key, Ending] = {
@@ -35,9 +39,7 @@ async def make_whole(means: Means, found_at: dict[Key, Version], at_peer: bool) 
     lacking = await _lacking(means, suspect, at_peer)
     for keys in runs_of_rows(lacking, heads.get):
         remedies |= await _restore(means, heads, {key: lacking[key] for key in keys})
-    listing = [head for head in heads.values() if head.links and head.key not in remedies]
-    for key in await with_broken_links(here, await _with_doubtful_links(here, listing)):
-        remedies[key] = OPEN
+    links = {key: head.links for key, head in heads.items() if head.links and key not in remedies}
 
     async def recall_rollback(head: Head) -> None:
         """A run that was killed, or runs beside this one, may have rolled the key back without recording it."""
@@ -56,18 +58,7 @@ async def make_whole(means: Means, found_at: dict[Key, Version], at_peer: bool) 
     await here.by_shard(deleted, lambda key: key, recall_removals)
     if means.give_up:
         await each((h for k, h in heads.items() if h.body and h.version > found_at[k]), recall_rollback, at_once=16)
-    return remedies
-
-
-async def _with_doubtful_links(stores: Stores, heads: list[Head]) -> list[Head]:
-    """Each with only the links that must be read. Below its watermark a body is whole, unless a finding is open."""
-    if not (keys := list(dict.fromkeys(link.key for head in heads for link in head.links))):
-        return []
-    marks = await stores.marks()  # First, since a finding is recorded before a mark passes it.
-    unsettled = {finding.key for finding in await stores.findings_of(keys, "open")}
-    listed = await stores.heads(key for key in keys if key not in unsettled)
-    sound = {head.key: head.version for head in verified(listed.values(), marks)}
-    return [replace(h, links=tuple(link for link in h.links if link.version > sound.get(link.key, 0))) for h in heads]
+    return Mended(remedies, links)
 
 
 async def _lacking(means: Means, heads: list[Head], at_peer: bool) -> dict[Key, list[Stores]]:
@@ -75,7 +66,7 @@ async def _lacking(means: Means, heads: list[Head], at_peer: bool) -> dict[Key, 
     lacking: dict[Key, list[Stores]] = {}
     for stores in (means.everywhere if at_peer else [means.site.stores]) if heads else ():
         # The other site is still being sent what is newer than its watermark.
-        mark = await stores.marks() if stores is means.peer else None
+        mark = await stores.marks(head.key for head in heads) if stores is means.peer else None
         for store in stores.bodies:
             intents = intents_of((head for head in heads if not mark or head.version <= mark[store]), store)
             for intent in await missing_bodies(stores, store, intents):
@@ -94,13 +85,12 @@ async def _restore(means: Means, heads: dict[Key, Head], lacking: dict[Key, list
         with contextlib.suppress(ConditionFailed, *FAULTS):
             if body := await means.body_of(revision):
                 for stores in lacking[revision.key]:
-                    await _put(stores, revision, body, replace=True)
+                    bodies = stores.cell(revision.key).at(Priority.RECOVERY).bodies[revision.body.store]
+                    await bodies.put((revision.key, revision.version), body, replace=True)
                 del remedies[revision.key]
             else:
                 remedies[revision.key] = await _last_resort(means, revision, heads[revision.key])
 
-    for key in await _put_back(means, [revision for revision in revisions if lacking[revision.key] == [here]]):
-        del remedies[key]
     await each_by_size((r for r in revisions if r.body and r.key in remedies), body_size, restore, _AT_ONCE)
     # A delete may have removed the bytes while they were being put back.
     now = await here.heads(lacking)
@@ -109,27 +99,6 @@ async def _restore(means: Means, heads: dict[Key, Head], lacking: dict[Key, list
             for stores in lacking[revision.key]:
                 await stores.discard([Garbage(revision.body.store, (revision.key, revision.version))])
     return remedies
-
-
-async def _put(stores: Stores, revision: Revision, body: Payload, *, replace: bool) -> None:
-    assert revision.body
-    bodies = stores.cell(revision.key).at(Priority.RECOVERY).bodies[revision.body.store]
-    await bodies.put((revision.key, revision.version), body, replace=replace)
-
-
-async def _put_back(means: Means, revisions: Sequence[Revision]) -> set[Key]:
-    """The keys whose content a plain write has mended. It takes a third of the calls of one that must win."""
-    plain = [r for r in revisions if r.body and r.body.store == "content" and r.body.size <= SMALL_BYTES]
-
-    async def put(revision: Revision) -> None:
-        with contextlib.suppress(*FAULTS):
-            if body := await means.body_of(revision):
-                await _put(means.site.stores, revision, body, replace=False)
-
-    await each(plain, put, _AT_ONCE)
-    intents = intents_of(plain, "content")
-    missing = await missing_bodies(means.site.stores, "content", intents) if intents else []
-    return {intent.key for intent in intents} - {intent.key for intent in missing}
 
 
 async def _last_resort(means: Means, revision: Revision, head: Head) -> Ending:

@@ -7,13 +7,12 @@ from siteswitch.guard.errors import ConditionFailed
 from siteswitch.protocol.cases import Finding, newest_by_key
 from siteswitch.protocol.keys import Condition, Link, Write
 from siteswitch.recovery.repair.means import Means
-from siteswitch.recovery.repair.page import repair_keys
+from siteswitch.recovery.repair.page import Repaired, repair_keys
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import broken_links
 
 
-async def unlink(means: Means, findings: Sequence[Finding]) -> list[Finding]:
-    """The findings that have ended, in their new states."""
+async def unlink(means: Means, findings: Sequence[Finding]) -> Repaired:
     stores = means.site.stores
     heads = await stores.heads(finding.key for finding in findings)
     broken = set(await broken_links(stores, (link for head in heads.values() for link in head.links)))
@@ -25,7 +24,7 @@ async def unlink(means: Means, findings: Sequence[Finding]) -> list[Finding]:
                 write = Write(revision, Condition(one_of=(revision.version,)))
                 await means.write(write, body, [link.key for link in revision.links])
     rewritten = {head.key for head in stuck}
-    return await repair_keys(means, [finding for finding in findings if means.give_up or finding.key in rewritten])
+    return Repaired(await repair_keys(means, [f for f in findings if means.give_up or f.key in rewritten]))
 
 
 async def _awaited(stores: Stores, links: set[Link]) -> set[Link]:

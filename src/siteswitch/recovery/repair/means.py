@@ -3,7 +3,7 @@
 import hashlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import TypeVar
 
@@ -24,7 +24,6 @@ from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import load_body
 
 T = TypeVar("T")
-SMALL_BYTES = 256 << 10
 _RUN_BYTES = 4 << 20
 
 
@@ -59,6 +58,8 @@ class Means:
     peer: Stores | None
     """The other site's stores, if it has rejoined and answers."""
     give_up: bool = False
+    written: list[Version] = field(default_factory=list)
+    """The version of its newest write, if it has made any."""
 
     @property
     def everywhere(self) -> list[Stores]:
@@ -67,13 +68,15 @@ class Means:
     async def write(self, write: Write, body: Payload | None, links: Sequence[Key] = ()) -> Receipt | None:
         """None if it should be tried again later."""
         try:
-            return await self.writer.write(write, body, links)
+            receipt = await self.writer.write(write, body, links)
         except Overtaken as error:
             raise ConditionFailed from error
         except (ConditionFailed, WrongSite):
             raise
         except GuardError:
             return None
+        self.written[:] = [max([receipt.version, *self.written])]
+        return receipt
 
     async def body_of(self, revision: Revision) -> Payload | None:
         """Rendered again if that gives the same bytes, which spares the link; else from whichever site has it."""

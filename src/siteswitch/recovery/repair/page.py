@@ -1,6 +1,7 @@
 """Repairs one page of findings. A finding ends only once its key is fit to serve at each site that answers."""
 
 from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass, field
 from functools import partial
 
 from siteswitch.protocol.cases import LOST, Failover, Finding, newest_by_key
@@ -8,37 +9,56 @@ from siteswitch.protocol.findings import OPEN, Ending, end
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.versions import Version
-from siteswitch.recovery.repair.dangling import make_whole
+from siteswitch.recovery.repair.dangling import Mended, make_whole
+from siteswitch.recovery.repair.listing import Listing, with_whole_links
 from siteswitch.recovery.repair.means import Means
 from siteswitch.recovery.repair.stranded import Replay, replay_write, settle_lost
 from siteswitch.site import Site
 
-Mend = Callable[[dict[Key, Version], bool], Awaitable[dict[Key, Ending]]]
-"""Takes each key's finding's version, and whether to look at the other site too. Says what became of those that were
-not whole."""
+Mend = Callable[[dict[Key, Version], bool], Awaitable[Mended]]
+"""Takes each key's finding's version, and whether to look at the other site too."""
+
+
+@dataclass
+class Repaired:
+    ended: list[Finding] = field(default_factory=list)
+    """In their new states."""
+    listing: list[Listing] = field(default_factory=list)
 
 
 async def repair_keys(means: Means, findings: Sequence[Finding]) -> list[Finding]:
+    """The findings that have ended, in their new states. It waits for no key that a row lists."""
+    repaired = await restore_keys(means, findings)
+    return repaired.ended + await with_whole_links(means.site.stores, repaired.listing)
+
+
+async def restore_keys(means: Means, findings: Sequence[Finding]) -> Repaired:
     """`repair_page`, for keys that are not rows of adopted tables."""
     return await repair_page(means, partial(replay_write, means), partial(make_whole, means), findings)
 
 
-async def repair_page(means: Means, replay: Replay, mend: Mend, findings: Sequence[Finding]) -> list[Finding]:
-    """The findings that have ended, in their new states."""
-    ended = await settle_lost(means, [finding for finding in findings if finding.finding in LOST], replay)
-    ended += [finding for finding in findings if finding.finding not in LOST]
-    theirs = await _found_elsewhere(means.site, ended)
-    remedies = await mend(newest_by_key(ended), bool(theirs))
-    if not means.peer:
-        ended = await _without_peer(means, ended, theirs)
-    return [
-        finding if finding.finding in LOST else end(finding, remedy)
-        for finding in ended
-        if (remedy := remedies.get(finding.key, Ending("restored"))) != OPEN
-    ]
+async def repair_page(means: Means, replay: Replay, mend: Mend, findings: Sequence[Finding]) -> Repaired:
+    settled = await settle_lost(means, [finding for finding in findings if finding.finding in LOST], replay)
+    settled += [finding for finding in findings if finding.finding not in LOST]
+    theirs = await found_elsewhere(means.site, settled)
+    mended = await mend(newest_by_key(settled), bool(theirs))
+    return conclude(settled if means.peer else await _without_peer(means, settled, theirs), mended)
 
 
-async def _found_elsewhere(site: Site, findings: list[Finding]) -> set[str]:
+def conclude(findings: Sequence[Finding], mended: Mended) -> Repaired:
+    """Those of lost writes have their new states already."""
+    repaired = Repaired()
+    for finding in findings:
+        if (remedy := mended.remedies.get(finding.key, Ending("restored"))) != OPEN:
+            ended = finding if finding.finding in LOST else end(finding, remedy)
+            if finding.key in mended.links:
+                repaired.listing.append(Listing(ended, mended.links[finding.key]))
+            else:
+                repaired.ended.append(ended)
+    return repaired
+
+
+async def found_elsewhere(site: Site, findings: list[Finding]) -> set[str]:
     """Their operations, but for failovers to this site, which found only what this site lacks."""
     theirs = set()
     for id_ in dict.fromkeys(finding.operation for finding in findings):

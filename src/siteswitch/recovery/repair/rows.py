@@ -1,6 +1,7 @@
 """Settles the findings of adopted tables. No transaction is replayed: by now it might be one that could not commit.
 
-One that a failover left out was acknowledged to nobody, and is dropped. Any other stranded row is kept as a conflict.
+One that a failover left out was acknowledged to nobody, and is dropped. A hole is filled. Any other stranded row
+is kept as a conflict.
 """
 
 from functools import partial
@@ -13,12 +14,14 @@ from siteswitch.guard.errors import ConditionFailed
 from siteswitch.guard.writes import Writer
 from siteswitch.protocol.cases import LOST, Finding
 from siteswitch.protocol.findings import OPEN, Ending, conflict_over, end
+from siteswitch.protocol.holes import is_hole
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Key, Revision
 from siteswitch.protocol.transactions import LEFT_OUT, is_left_out
 from siteswitch.protocol.versions import Version
+from siteswitch.recovery.repair.dangling import Mended
 from siteswitch.recovery.repair.means import Means
-from siteswitch.recovery.repair.page import repair_page
+from siteswitch.recovery.repair.page import Repaired, repair_page
 from siteswitch.recovery.repair.stranded import replay_write
 from siteswitch.site import Site
 from siteswitch.stores.base import NotSent
@@ -26,8 +29,7 @@ from siteswitch.stores.base import NotSent
 _WRITE_S = 60.0
 
 
-async def repair_rows(means: Means, findings: list[Finding]) -> list[Finding]:
-    """The findings that have ended, in their new states."""
+async def repair_rows(means: Means, findings: list[Finding]) -> Repaired:
     site, tables = means.site, means.site.stores.tables()
     unfilled = (await tables.standing()).unfilled if tables else frozenset()
     # A failover that too few places answered may have missed a transaction's fate.
@@ -38,7 +40,8 @@ async def repair_rows(means: Means, findings: list[Finding]) -> list[Finding]:
     ended = [end(f, Ending("removed", LEFT_OUT)) for f in findings if f.version in dropped]
     others = [finding for finding in findings if finding.version not in dropped]
     ended = ended if means.peer or means.give_up else []
-    return ended + await repair_page(means, partial(_settle, means, unfilled, voids), partial(_unplaced, means), others)
+    repaired = await repair_page(means, partial(_settle, means, unfilled, voids), partial(_unplaced, means), others)
+    return Repaired(ended + repaired.ended)
 
 
 async def _settle(
@@ -51,6 +54,8 @@ async def _settle(
 ) -> Ending | None:
     """A row that `adopt` copied is no transaction. And a table that is still being filled has taken no writes here,
     while the stranded row may be the only form that the harness has of it."""
+    if is_hole(intent):
+        return await _fill(means, revision, intent)
     voided = any(above < revision.version < below for above, below in voids)
     if revision.key[0] in unfilled or not (intent.part or voided):
         return await replay_write(means, revision, intent, later)
@@ -58,12 +63,26 @@ async def _settle(
     return conflict_over(revision.version, "its transaction did not reach this site")
 
 
-async def _unplaced(means: Means, found_at: dict[Key, Version], _at_peer: bool) -> dict[Key, Ending]:
+async def _fill(means: Means, revision: Revision, intent: Intent) -> Ending | None:
+    """The tables have taken no commit since the row was lost, so whatever is above it had seen it."""
+    stores, key = means.site.stores, revision.key
+    others = await stores.lost((key, line.version) for line in await stores.findings_of([key], "open"))
+    head = (await stores.heads([key])).get(key)
+    if (head and head.version > revision.version) or any(
+        is_hole(other.intent) and other.intent.version > revision.version for other in others
+    ):
+        return Ending("restored", "its row is at this version or a later one")
+    return await replay_write(means, revision, intent, later=False)
+
+
+async def _unplaced(means: Means, found_at: dict[Key, Version], _at_peer: bool) -> Mended:
     tables = means.site.stores.tables()
     if tables and means.give_up and found_at.keys() & await tables.unplaced():
         await tables.call("waive", timeout_s=_WRITE_S)
     unplaced = found_at.keys() & await tables.unplaced() if tables and found_at else ()
-    return dict.fromkeys(unplaced, Ending("given_up", "its table cannot take it") if means.give_up else OPEN)
+    return Mended(
+        dict.fromkeys(unplaced, Ending("given_up", "its table cannot take it") if means.give_up else OPEN), {}
+    )
 
 
 async def keep_row(site: Site, writer: Writer, revision: Revision, over: Version) -> None:

@@ -6,65 +6,71 @@ overwrites a newer write or crosses a delete.
 
 import contextlib
 from collections.abc import Awaitable, Callable, Sequence
-from typing import NamedTuple
+from functools import partial
 
 from msgspec.structs import replace
 
 from siteswitch.guard.errors import ConditionFailed
 from siteswitch.guard.writes import Receipt
 from siteswitch.payload import Payload
-from siteswitch.protocol.cases import DAMAGE, LOST, Finding, FindingState
+from siteswitch.protocol.cases import LOST, Finding
 from siteswitch.protocol.findings import OPEN, Ending, conflict_over, end
-from siteswitch.protocol.journal import Intent, Loss
-from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
+from siteswitch.protocol.journal import Intent, Loss, State
+from siteswitch.protocol.keys import Condition, Key, Revision, Write
+from siteswitch.protocol.lost_writes import Case, is_known, unreplayed, why_gone, with_nothing_stranded
 from siteswitch.protocol.originals import is_original
+from siteswitch.protocol.trust import Verified
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.repair.means import Means, request_for, runs_of_rows
+from siteswitch.replication import watch
 from siteswitch.replication.bodies import body_size
+from siteswitch.replication.source import stranded_at_peer
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
 from siteswitch.runtime.window import each_by_size
+from siteswitch.site import Site
+from siteswitch.stores.base import StoreError
 
 Replay = Callable[[Revision, Intent, bool], Awaitable[Ending | None]]
 """Takes a stranded write, its intent, and whether a later one waits. None if it could not be replayed, which is final
 when giving up. `OPEN` leaves its finding open even then."""
 
 _AT_ONCE = 200
-_SETTLED: dict[FindingState, FindingState] = {"restored": "restored", "removed": "removed", "discarded": "removed"}
-"""How a finding ends when another line of the same write has ended so."""
-
-
-class _Case(NamedTuple):
-    finding: Finding
-    revision: Revision | None
-    """The newest stranded write that belongs to this finding and no earlier one."""
-    head: Head | None
-    since: list[Finding]
-    """The key's findings of lost writes, from this one's version on."""
 
 
 async def settle_lost(means: Means, findings: Sequence[Finding], replay: Replay) -> list[Finding]:
     """Those that have ended, in their new states."""
+    await _expect_whole(means.site, findings)
     losses = await _losses(means, findings)
     ended: list[Finding] = []
 
-    async def one(case: _Case) -> None:
+    async def one(state: State, case: Case) -> None:
         with contextlib.suppress(*FAULTS):
-            if (ending := await _settle(means, case, losses, replay)) != OPEN:
+            if (ending := await _settle(means, case, losses, state, replay)) != OPEN:
                 ended.append(end(case.finding, ending))
 
     for run in runs_of_rows(findings, lambda f: losses[f.version].intent if f.version in losses else None):
-        cases = await _cases(means, run)
+        cases = await _cases(means, run, losses)
         older = [case.revision for case in cases if case.revision and case.revision.version not in losses]
         losses.update(await _losses(means, older))
-        await each_by_size(cases, lambda case: body_size(case.revision), one, _AT_ONCE)
+        state = means.site.journal.state
+        await each_by_size(cases, lambda case: body_size(case.revision), partial(one, state), _AT_ONCE)
     return ended
 
 
-async def _cases(means: Means, findings: Sequence[Finding]) -> list[_Case]:
+async def _expect_whole(site: Site, findings: Sequence[Finding]) -> None:
+    """A database that has gone backwards has forgotten its losses too, and with them what kind each write was."""
+    for index in sorted({site.stores.shard_index(finding.key) for finding in findings}):
+        record = await watch.admitted(site, site.stores.cells[index])
+        if not isinstance(record.state("rows", site.journal.tip.start), Verified):
+            raise StoreError(f"the database of shard {index + 1} has gone backwards, and is not yet whole")
+
+
+async def _cases(means: Means, findings: Sequence[Finding], losses: dict[Version, Loss]) -> list[Case]:
     stores, keys = means.site.stores, [finding.key for finding in findings]
     stranded: dict[Key, list[Revision]] = {}
-    for revisions in await together(where.stranded(keys) for where in means.everywhere):
+    at_peer = [stranded_at_peer(means.site, keys)] if means.peer else []
+    for revisions in await together([stores.stranded(keys), *at_peer]):
         for revision in revisions:
             stranded.setdefault(revision.key, []).append(revision)
     others: dict[Key, list[Finding]] = {}
@@ -73,12 +79,14 @@ async def _cases(means: Means, findings: Sequence[Finding]) -> list[_Case]:
             others.setdefault(other.key, []).append(other)
     heads = await stores.heads(keys)
 
-    def case(finding: Finding) -> _Case:
+    def case(finding: Finding) -> Case:
         alike = others.get(finding.key, ())
         earlier = max((other.version for other in alike if other.version < finding.version), default=0)
         found = {r.version: r for r in stranded.get(finding.key, ()) if earlier < r.version <= finding.version}
         since = [other for other in alike if other.version >= finding.version]
-        return _Case(finding, found[max(found)] if found else None, heads.get(finding.key), since)
+        return Case(
+            finding, losses.get(finding.version), found[max(found)] if found else None, heads.get(finding.key), since
+        )
 
     return [case(finding) for finding in findings]
 
@@ -88,48 +96,20 @@ async def _losses(means: Means, writes: Sequence[Finding | Revision]) -> dict[Ve
     return {loss.intent.version: loss for loss in losses}
 
 
-async def _settle(means: Means, case: _Case, losses: dict[Version, Loss], replay: Replay) -> Ending:
-    site, (finding, revision, head, since) = means.site, case
-
-    def never_committed() -> bool:
-        """If the old site's rows are intact, a write that is not among them never committed. It may be this site."""
-        required = max(either.rolled_back for either in site.journal.state.sites.values())
-        presumed = loss.presumed if (loss := losses.get(finding.version)) else finding.operation == DAMAGE
-        return (
-            finding.finding == "maybe_lost" and not presumed and means.peer is not None and required < finding.version
-        )
-
-    known = (revision and revision.version == finding.version) or never_committed()
+async def _settle(means: Means, case: Case, losses: dict[Version, Loss], state: State, replay: Replay) -> Ending:
+    finding, revision = case.finding, case.revision
+    known = is_known(case, with_peer=means.peer is not None, state=state)
     if revision and (known or means.give_up):
         intent = loss.intent if (loss := losses.get(revision.version)) else Intent(revision.key, revision.version)
-        if result := await replay(revision, intent, any(other.version > finding.version for other in since)):
+        if result := await replay(revision, intent, any(other.version > finding.version for other in case.since)):
             return result if known or result.state in ("open", "conflict") else Ending("given_up", result.note)
     elif known:
-        # A line that blames more than the rows may name a write that was never lost, only not whole or not checked.
-        never_lost = finding.stores != ("rows",) and finding.version not in losses
-        if never_lost and head and head.version >= finding.version:
-            return Ending("restored", "its row had arrived")
-        if finding.operation == DAMAGE:
-            return Ending("removed", "no site has it, and nothing shows that its database went backwards")
-        return Ending("removed", "it was never committed")
-    # Its own site sweeps the row and the body of a write that it deleted afterwards.
-    wanted = revision.version if revision and known else finding.version
-    deleted_since = means.peer and head and head.last_delete > wanted
-    # A site that was given up on may come back with an older finding, whose write has been let go.
-    given_up = means.peer and any(other.state == "given_up" for other in since)
-    # Or with its own finding of a write that was reported again, and settled, while it was away.
-    settled = [o for o in since if means.peer and o.version == finding.version and o.state in _SETTLED]
-    if (deleted_since or given_up or settled) and not (
-        revision and known and (not revision.body or await means.body_of(revision))
-    ):
-        if settled:
-            return Ending(_SETTLED[settled[0].state], settled[0].note)
-        if deleted_since:
-            return Ending("removed", "it was deleted afterwards")
-        return Ending("given_up", "with a later finding")
-    if not means.give_up:
-        return OPEN
-    return Ending("given_up", f"left at {show(head.version)}" if head and not head.deleted else "removed")
+        return with_nothing_stranded(case)
+    found = revision if known else None
+    gone = why_gone(case, (found or finding).version) if means.peer else None
+    if gone and not (found and (not found.body or await means.body_of(found))):
+        return gone
+    return unreplayed(case, give_up=means.give_up)
 
 
 async def replay_write(means: Means, revision: Revision, intent: Intent, later: bool) -> Ending | None:

@@ -20,14 +20,14 @@ from siteswitch.recovery.report.examine import examine
 from siteswitch.recovery.report.window import PAGE, Window, passes, read_window
 from siteswitch.replication import watch
 from siteswitch.runtime.batcher import batches
-from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.cell import Cell
 
 T = TypeVar("T")
-_PAGES_AT_ONCE = 4
+_PAGES_AT_ONCE = 6
 _ANSWER_S = 10.0
 
 
@@ -37,12 +37,16 @@ async def report_share(site: Site, share: Share, task: Report, tally: Tally) -> 
     cell, failover = site.stores.cells[share.cell], task.state.failover
 
     async def insist(work: Callable[[], Awaitable[T]]) -> T:
+        obstacle = ""
         while True:
             try:
-                return await work()
+                result = await work()
             except FAULTS as error:
-                tally.obstacle = str(error) or repr(error)
-            await asyncio.sleep(0.1)
+                tally.obstacle = obstacle = in_plain_words(error)
+                await asyncio.sleep(0.1)
+            else:
+                tally.obstacle = "" if tally.obstacle == obstacle else tally.obstacle
+                return result
 
     async def check(window: Window, keys: list[Key]) -> None:
         findings = await insist(partial(examine, site, failover.operation, window, keys))

@@ -1,5 +1,7 @@
 """Holds one page of a report's keys against the stores. It changes nothing."""
 
+from collections.abc import Collection
+
 from msgspec.structs import replace
 
 from siteswitch.config import BodyStore
@@ -8,6 +10,7 @@ from siteswitch.protocol.journal import STORES, Intent, Loss, Store
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.transactions import transaction_of
 from siteswitch.protocol.versions import Version, epoch_of, show
+from siteswitch.recovery.report.actions import with_actions
 from siteswitch.recovery.report.window import Window
 from siteswitch.replication.bodies import intents_of, missing_bodies
 from siteswitch.runtime.limiter import Priority
@@ -19,6 +22,24 @@ from siteswitch.stores.wholeness import flaws, verified, with_broken_links
 def finding_of(loss: Loss, operation: str) -> Finding:
     intent = loss.intent
     return Finding(operation, intent.key, intent.version, loss.finding, ("rows",), note=_with(intent))
+
+
+def line_for(
+    operation: str, newest: Intent, loss: Loss | None, faults: Collection[Store], note: Finding | None
+) -> Finding | None:
+    """A key's line, given the stores that lack a part of its newest write, and what the promotion noted of it."""
+    at_fault = tuple(filter(faults.__contains__, STORES))
+    if loss and at_fault == ("rows",):  # A newer write that is here and whole is not affected.
+        return finding_of(loss, operation)
+    if loss:
+        return Finding(
+            operation, newest.key, newest.version, loss.finding if loss.intent is newest else "maybe_lost", at_fault
+        )
+    if at_fault:
+        return Finding(operation, newest.key, newest.version, "dangling", at_fault)
+    if note and (note.version == newest.version or note.finding == "stale"):
+        return replace(note, operation=operation, version=newest.version, note=_with(newest))
+    return None
 
 
 def _with(intent: Intent) -> str:
@@ -101,15 +122,7 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
     broken = await with_broken_links(stores, (h for key, h in whole.items() if h.version == newest[key].version))
     faults |= broken
     findings = await _vanished_among(site, operation, {link.key for key in broken for link in whole[key].links})
-    for key, intent in newest.items():
-        at_fault = tuple(filter(faults[key].__contains__, STORES)) if key in faults else ()
-        if key in lost and at_fault == ("rows",):  # A newer write that is here and whole is not affected.
-            findings.append(finding_of(lost[key], operation))
-        elif key in lost:
-            name = lost[key].finding if lost[key].intent is intent else "maybe_lost"
-            findings.append(Finding(operation, key, intent.version, name, at_fault))
-        elif at_fault:
-            findings.append(Finding(operation, key, intent.version, "dangling", at_fault))
-        elif (note := notes.get(key)) and (note.version == intent.version or note.finding == "stale"):
-            findings.append(replace(note, operation=operation, version=intent.version, note=_with(intent)))
-    return findings
+    lines = (line_for(operation, i, lost.get(key), faults.get(key, ()), notes.get(key)) for key, i in newest.items())
+    findings += filter(None, lines)
+    writes = [*newest.values(), *(loss.intent for loss in lost.values())]
+    return await with_actions(stores.shard(keys[0]), findings, writes)

@@ -1,5 +1,6 @@
 """The writes that a report must look at, by key."""
 
+import asyncio
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -8,15 +9,17 @@ from itertools import chain, islice
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Intent, Loss, PendingFailover
 from siteswitch.protocol.keys import Key
-from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.messages.recovery import Share
 from siteswitch.protocol.transactions import is_left_out
 from siteswitch.protocol.versions import Version, epoch_of, sequence_of
+from siteswitch.runtime.batcher import batches
+from siteswitch.runtime.tasks import chained
 from siteswitch.site import Site
 from siteswitch.stores.losses import pages_of_losses
 
-PAGE = 2_000
+PAGE = 1_500
 _PACE_S = 0.02
+_BETWEEN_PAUSES = 250
 _VERSIONS_PER_PASS = 220_000
 """Bounds memory: a longer window is read several times, for a share of the keys each time."""
 
@@ -69,12 +72,15 @@ async def read_window(site: Site, share: Share, failover: PendingFailover, since
     """It reads on until the cell has been promoted, so most of it is read while that is still under way."""
     journal, window, now = site.journal, Window(), failover
     # What every keeper has collected since was verified here.
-    ledger = Ledger(max(since, min((tip.start for tip in journal.tips.values()), default=0)))
+    start = max(since, min((tip.start for tip in journal.tips.values()), default=0))
+    past, ledger = await site.feed.recall(start, share.cell, failover.opened)
     known = max(journal.tip.safe, failover.opened)
-    async for batch in journal.follow(ledger, pace_s=_PACE_S):
-        for intent in batch.committed:
-            if intent.version < failover.opened and share.has(intent.key):
-                window.add_write(intent)
+    async for batch in chained(past, journal.follow(ledger, pace_s=_PACE_S)):
+        for intents in batches(batch.committed, _BETWEEN_PAUSES):
+            for intent in intents:
+                if intent.version < failover.opened and share.has(intent.key):
+                    window.add_write(intent)
+            await asyncio.sleep(0)  # The promotion may be running in this process, and writes wait for that.
         for loss in batch.losses:
             # One of this site's own later writes was lost by a restore, and is listed as damage.
             if loss.intent.version < failover.opened and share.has(loss.intent.key):
@@ -83,7 +89,7 @@ async def read_window(site: Site, share: Share, failover: PendingFailover, since
             if not batch.state.failover or batch.state.failover.opened != failover.opened:
                 raise Unreachable("the journal no longer waits for this report")
             now = batch.state.failover
-        if ledger.read >= known and now.promoted and share.cell not in now.waiting:
+        if batch.read >= known and now.promoted and share.cell not in now.waiting:
             break
     if now.since < since:
         return await read_window(site, share, now, now.since)

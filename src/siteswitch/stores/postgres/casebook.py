@@ -95,6 +95,10 @@ class PostgresCasebook:
         )
         return {(finding, state): lines for finding, state, lines in rows}
 
+    async def unsettled(self) -> set[str]:
+        sql = "SELECT DISTINCT operation FROM counts WHERE state IN ('open', 'conflict') AND lines > 0"
+        return {row[0].decode() for row in await self._database.fetch(sql)}
+
     async def changes(self, cursor: str, limit: int) -> tuple[str, list[Operation], list[Finding]]:
         match = re.fullmatch(r"([0-9]{1,18}):([0-9a-f-]+):([0-9]{1,18})", cursor)
         seen = (int(match[1]), match[2], int(match[3])) if match else (0, "", 0)

@@ -17,6 +17,7 @@ import msgspec
 
 from siteswitch.config import Secret
 from siteswitch.runtime import clock
+from siteswitch.runtime.faults import in_plain_words
 from siteswitch.stores.base import NotSent, StoreError
 from siteswitch.stores.ownership import Ownership
 from siteswitch.stores.postgres.schemas import installer
@@ -163,7 +164,7 @@ class Database:
             rolled_back = getattr(error, "severity_en", None) == "ERROR"
             if connection and (not rolled_back or isinstance(error, asyncpg.ReadOnlySQLTransactionError)):
                 self._drop_idle()  # They lead to the same node, and another may have taken over.
-            reason = str(error) or repr(error)
+            reason = in_plain_words(error)
             if isinstance(error, TimeoutError):
                 blockers = self._blockers if clock.now() - self._blockers_at < timeout_s + _SLOW_S else ""
                 reason = f"no answer in {timeout_s:.1f} s{blockers and f', behind a lock of {blockers}'}"

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
+from itertools import groupby
 from typing import Any
 
 import asyncpg
@@ -16,6 +17,7 @@ from siteswitch.protocol.keys import Head, Key, Revision, Verdict, Write
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.trust import Record
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
+from siteswitch.runtime.batcher import batches
 from siteswitch.stores.base import Claim, Extent, Floors, Garbage, NotSent, ObjectId, Rows, StoreError
 from siteswitch.stores.postgres import checks, columns, replication
 from siteswitch.stores.postgres.database import TIMEOUT_S, Database, allowance, script
@@ -25,7 +27,7 @@ from siteswitch.stores.postgres.tables import Tables
 _FORMAT = 1
 _SCHEMA = "siteswitch"
 _SCRIPTS = ("tables", "locks", "arrivals", "commits", "losses", "transactions", "housekeeping", "audit", "replication")
-_COPY_CHUNK = 1000
+_COPY_CHUNK, _COPY_SPLIT_FROM = 1000, 100
 _STREAMS = 4
 _SPLIT_FROM = 40
 _STRAND_SPLIT_FROM = 400
@@ -80,6 +82,7 @@ class PostgresRows:
         await self._primary.fetch("UPDATE store_states SET life = life_number() WHERE store = 'rows' AND life IS NULL")
         if (stored := len((await self.marks())["rows"])) != slices:
             raise StoreError(f"{self._primary.name} is split into {stored} slices, not {slices}. Set `slices` back.")
+        await self._primary.fetch("SELECT keep_publishing()")
         await self.tables.tend()
 
     async def _is_in_place(self, connection: Connection) -> bool:
@@ -180,6 +183,17 @@ class PostgresRows:
         sql = "SELECT * FROM revisions r WHERE key = $1 AND intact(r) ORDER BY version + 0 DESC"
         return [columns.to_revision(row) for row in await self._primary.fetch(sql, columns.from_key(key))]
 
+    async def overwrites(self, objects: Sequence[ObjectId]) -> set[Version]:
+        rows = await self._primary.bulk(
+            """SELECT ARRAY(
+                   SELECT v FROM (SELECT decode(o->>0, 'base64'), (o->1)::bigint
+                                  FROM jsonb_array_elements($1) o OFFSET 0) AS asked (k, v)
+                   WHERE (SELECT NOT deleted FROM history WHERE key = k AND version < v
+                          ORDER BY version DESC LIMIT 1))""",
+            [(columns.from_key(key), version) for key, version in objects],
+        )
+        return {version for row in rows for version in row[0]}
+
     async def holds(self, objects: Sequence[ObjectId]) -> set[Version]:
         rows = await self._primary.bulk(
             """SELECT make_durable(), ARRAY(
@@ -202,13 +216,17 @@ class PostgresRows:
             (columns.from_revision(revision, source) for revision in revisions),
             key=lambda row: (columns.stripe(row[1]), row[0]),
         )
-        chunks = (rows[start : start + _COPY_CHUNK] for start in range(0, len(rows), _COPY_CHUNK))
+        # But an application's transaction must arrive at one stroke.
+        split = len(rows) >= _COPY_SPLIT_FROM and not any(is_row(revision.key) for revision in revisions)
+        quarters = [list(part) for _, part in groupby(rows, lambda row: columns.stripe(row[1]) * _STREAMS // 1024)]
+        parts = [chunk for part in (quarters if split else [rows]) for chunk in batches(part, _COPY_CHUNK)]
+        chunks = iter(parts)
 
         async def stream() -> None:
             for chunk in chunks:
                 await self._batch("SELECT copy_in($1)", chunk, size=sum(len(row[8]) for row in chunk))
 
-        await _side_by_side((stream() for _ in range(_STREAMS)), one_statement=len(rows) <= _COPY_CHUNK)
+        await _side_by_side((stream() for _ in range(_STREAMS)), one_statement=len(parts) <= 1)
 
     async def apply_whole(self, revisions: Sequence[Revision]) -> None:
         keys, values = [columns.from_key(r.key) for r in revisions], [r.data for r in revisions]
@@ -289,6 +307,13 @@ class PostgresRows:
 
     async def admit(self, life: str, announced: Version, owed: Version) -> None:
         await self._primary.fetch("SELECT admit($1, $2, $3)", life, announced, owed)
+
+    async def admit_readers(self, life: str) -> None:
+        await self._primary.fetch(
+            """UPDATE store_states SET life = -life_number() FROM fence
+               WHERE store = 'rows' AND life() = $1 AND abs(life) <> life_number() AND NOT writable""",
+            life,
+        )
 
     async def record(self) -> Record:
         found = await self._primary.fetch(

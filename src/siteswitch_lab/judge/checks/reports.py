@@ -67,7 +67,10 @@ def _check_stalled_writes(history: History, failover: Failover, ledger: Ledger) 
     """
     stalled = _stalls(history, failover.step.end)
     rows = stalled.get("rows", math.inf)
-    since = {"page": rows, "media": min(rows, stalled.get("blobs", math.inf))}
+    since = {
+        "page": math.inf if history.pages_are_adopted else rows,
+        "media": min(rows, stalled.get("blobs", math.inf)),
+    }
     known = 0
     for key, key_history in history.keys.items():
         last = next((c for c in reversed(key_history.acknowledged) if failover.exposes(c.version)), None)
@@ -90,7 +93,7 @@ def _check_survey(history: History, failover: Failover, survey: Step, ledger: Le
     untouched = {(line.kind, line.key) for line in lines if line.state == "open" and line.kind in sealed}
     reported = {key for other in history.failovers if other.epoch <= failover.epoch for key in other.lines}
     surveyed = unread = 0
-    alarms = [key for key in failover.lines if key not in history.keys]
+    alarms = [key for key in failover.lines if key not in history.keys and key[0] != "row"]
     for key, key_history in history.keys.items():
         reads = [r for r in key_history.reads if r.phase == "survey" and survey.start <= r.sent <= survey.end]
         read = max(reads, key=lambda r: r.sent, default=None)

@@ -7,6 +7,7 @@ from siteswitch_lab.judge.record import Step, epoch_of
 from siteswitch_lab.judge.verdicts import INTERFACE, PLANNED, Ledger
 
 EXIT_CODES = {"done": 0, "refused": 3, "aborted": 4, "needs_attention": 5, "unknown": 6}
+ABORT_SECONDS = 10
 
 
 def check(history: History, ledger: Ledger) -> None:
@@ -15,6 +16,8 @@ def check(history: History, ledger: Ledger) -> None:
             ledger.offend(INTERFACE, None, f"`{step}` at {step.start:.1f} s {why}")
         if step.name == "switch" or (step.name == "failover" and "--dry-run" in step.args):
             _check_outcome(history, step, ledger)
+        elif step.name == "abort" and step.result.get("outcome") == "done":
+            _check_abort(history, step, ledger)
 
 
 def _misbehaved(step: Step) -> str:
@@ -24,6 +27,25 @@ def _misbehaved(step: Step) -> str:
     if outcome is not None and EXIT_CODES.get(outcome) != step.exit_code:
         return f"said {outcome} and exited with {step.exit_code}"
     return ""
+
+
+def _check_abort(history: History, abort: Step, ledger: Ledger) -> None:
+    """An `abort` that is done has ended the switch that it names, and any that was seen to drain all the while."""
+    running = [step for step in history.record.commands("switch") if step.start < abort.end and abort.start < step.end]
+    if len(running) != 1 or not (operation := running[0].result.get("operation")):
+        return
+    switch, outcome = running[0], running[0].result.get("outcome")
+    samples = (step.result for step in history.record.steps if step.name == "status" and step.end < abort.start)
+    seen = any((status.get("operation") or {}).get("operation") == operation for status in samples)
+    target = switch.args[switch.args.index("--to") + 1]
+    unfenced = any(c.site != target and abort.end < c.sent < switch.end for c in history.first_acknowledgements)
+    if str(operation) not in abort.result.get("reason", "") and not (seen and unfenced):
+        return
+    ledger.note(PLANNED, "switches ended by `abort`", 1)
+    if outcome == "done":
+        ledger.offend(PLANNED, None, f"`{switch}` went ahead, though `abort` was done at {abort.end:.1f} s")
+    elif (seconds := switch.end - abort.end) > ABORT_SECONDS:
+        ledger.offend(PLANNED, None, f"`{switch}` went on for {seconds:.0f} s after `abort` was done")
 
 
 def _check_outcome(history: History, step: Step, ledger: Ledger) -> None:

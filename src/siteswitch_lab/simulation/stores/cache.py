@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version
-from siteswitch.stores.base import ObjectId
+from siteswitch.stores.base import NOTICE_ID_BYTES, NOTICES_KEPT, ObjectId
 
 
 class MemoryCache:
@@ -12,6 +12,7 @@ class MemoryCache:
         self.mark = 0
         self.entries: dict[Key, tuple[Version, bytes]] = {}
         self._tickets: dict[Key, bytes] = {}
+        self._notices: list[bytes] = []
         self._serials = itertools.count()
         self._from_a_snapshot = False
 
@@ -23,10 +24,15 @@ class MemoryCache:
             return 0, [None] * len(keys)
         return self.mark, [self.entries[key][1] if key in self.entries else None for key in keys]
 
-    async def versions(self, keys: Sequence[Key]) -> tuple[Version, list[Version | None]]:
+    async def versions(self, keys: Sequence[Key], heard: bytes) -> tuple[Version, list[Version | None], list[bytes]]:
         if self._from_a_snapshot:
-            return 0, [None] * len(keys)
-        return self.mark, [self.entries[key][0] if key in self.entries else None for key in keys]
+            return 0, [None] * len(keys), []
+        news = list(itertools.takewhile(lambda notice: notice[:NOTICE_ID_BYTES] != heard, self._notices))
+        return self.mark, [self.entries[key][0] if key in self.entries else None for key in keys], news
+
+    async def post(self, notice: bytes) -> None:
+        if notice not in self._notices:
+            self._notices = [notice, *self._notices][:NOTICES_KEPT]
 
     async def keys(self, cursor: str) -> tuple[str, list[Key]]:
         return "", list(self.entries)
@@ -65,7 +71,7 @@ class MemoryCache:
         pass
 
     def restart(self) -> None:
-        self.mark, self.entries, self._tickets = 0, {}, {}
+        self.mark, self.entries, self._tickets, self._notices = 0, {}, {}, []
         self._from_a_snapshot = False
 
     def restore(self, mark: Version, entries: dict[Key, tuple[Version, bytes]]) -> None:

@@ -72,6 +72,9 @@ class MemoryCasebook:
     async def counts(self, operation: str | None = None) -> dict[tuple[str, FindingState], int]:
         return dict(Counter((f.finding, f.state) for f in self._findings.values() if operation in (None, f.operation)))
 
+    async def unsettled(self) -> set[str]:
+        return {f.operation for f in self._findings.values() if f.state in ("open", "conflict")}
+
     async def changes(self, cursor: str, limit: int) -> tuple[str, list[Operation], list[Finding]]:
         life, _, position = cursor.partition(":")
         start = int(position) if life == str(self._life) else 0

@@ -34,6 +34,7 @@ class Tables:
     epoch: int = 0
     writable: bool = False
     admitted_in: int | None = None
+    read_in: int | None = None
     incarnations: dict[Store, int] = field(default_factory=lambda: dict.fromkeys(DURABLE, 0))
     owed: dict[Store, Version] = field(default_factory=lambda: dict.fromkeys(DURABLE, 0))
     marks: dict[Lane, list[Version]] = field(default_factory=dict)
@@ -152,6 +153,13 @@ class MemoryRows:
     async def history(self, key: Key) -> list[Revision]:
         return self._history(key)
 
+    async def overwrites(self, objects: Sequence[ObjectId]) -> set[Version]:
+        return {
+            version
+            for key, version in objects
+            if next((not earlier.deleted for earlier in self._history(key) if earlier.version < version), False)
+        }
+
     async def holds(self, objects: Sequence[ObjectId]) -> set[Version]:
         tables = self.tables
         return {
@@ -233,6 +241,10 @@ class MemoryRows:
             tables.admitted_in = self._life
             tables.incarnations["rows"] = max(tables.incarnations["rows"], announced)
             tables.owed["rows"] = max(tables.owed["rows"], owed)
+
+    async def admit_readers(self, life: str) -> None:
+        if life == str(self._life) and not self.tables.writable:
+            self.tables.read_in = self._life
 
     async def record(self) -> Record:
         tables, admitted = self.tables, self.tables.admitted_in == self._life
@@ -332,7 +344,8 @@ class MemoryRows:
     def _floors(self) -> Floors:
         tables = self.tables
         tombstones, rows = min(tables.marks["tombstones"]), min(tables.marks["rows"])
-        if tables.admitted_in not in (None, self._life) or min(tombstones, rows) < tables.owed["rows"]:
+        admitted = tables.admitted_in in (None, self._life) or tables.read_in == self._life
+        if not admitted or min(tombstones, rows) < tables.owed["rows"]:
             return Floors(0, 0)
         return Floors(tombstones, max(rows, tables.incarnations["rows"]))
 

@@ -71,12 +71,60 @@ BEGIN
     RETURN false;
 END $$;
 
+-- What `admit` and `raise_head` would do one by one, for the puts that have a body and are neither here nor lost.
+-- It needs the keys' locks, and returns the versions that it has added.
+CREATE FUNCTION add_plain_puts(arrivals revisions[]) RETURNS bigint[] LANGUAGE plpgsql AS $$
+DECLARE
+    added bigint[];
+BEGIN
+    WITH plain AS MATERIALIZED (
+        SELECT DISTINCT ON (key, version) (a.*)::revisions AS r, key, version, (SELECT h FROM heads h WHERE h.key = a.key) AS head
+        FROM unnest(arrivals) a
+        WHERE store IS NOT NULL AND NOT deleted
+          AND (SELECT true FROM revisions WHERE version = a.version LIMIT 1) IS NULL
+          AND (SELECT true FROM losses WHERE version = a.version) IS NULL
+          AND (SELECT true FROM voids WHERE above < a.version AND a.version < below LIMIT 1) IS NULL
+        ORDER BY key, version),
+    placed AS MATERIALIZED (
+        SELECT key, version, head, lag(version) OVER of_key IS NULL AS lowest, lead(version) OVER of_key IS NULL AS highest,
+               (r).store, (r).size, (r).digest, (r).links
+        FROM plain WINDOW of_key AS (PARTITION BY key ORDER BY version)),
+    stored AS (
+        INSERT INTO revisions
+        SELECT version, key, false, (r).conditional, (r).store, (r).size, (r).digest, (r).links, (r).data, (r).source,
+               checksum(r)
+        FROM plain),
+    queued AS (
+        INSERT INTO retirements
+        SELECT false, version, key FROM placed WHERE (head).key IS NOT NULL OR NOT lowest
+        UNION ALL
+        SELECT true, version, key FROM placed WHERE version < (head).last_delete
+        UNION ALL
+        SELECT DISTINCT kind, above.version, p.key
+        FROM placed p, unnest(ARRAY[false, true]) kind, LATERAL (
+            SELECT version, deleted FROM history WHERE key = p.key AND version > p.version ORDER BY version LIMIT 1) above
+        WHERE p.version < (head).version AND (above.deleted OR NOT kind)),
+    raised AS (
+        INSERT INTO heads
+        SELECT key, version, false, 0, store, size, digest, links
+        FROM placed WHERE highest AND version > coalesce((head).version, -1)
+        ON CONFLICT (key) DO UPDATE SET (version, deleted, store, size, digest, links) =
+            (excluded.version, false, excluded.store, excluded.size, excluded.digest, excluded.links))
+    SELECT array_agg(version) INTO added FROM placed;
+    RETURN coalesce(added, '{}');
+END $$;
+
 CREATE FUNCTION copy_in(arrivals revisions[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     r revisions;
+    added bigint[] := '{}';
 BEGIN
     PERFORM lock_keys(ARRAY(SELECT key FROM unnest(arrivals)));
+    IF cardinality(arrivals) > 4 THEN
+        added := add_plain_puts(arrivals);
+    END IF;
     FOREACH r IN ARRAY arrivals LOOP
+        CONTINUE WHEN r.version = ANY (added);
         r.checksum := checksum(r);
         IF admit(r, 0) THEN
             INSERT INTO revisions SELECT (r).*;

@@ -1,4 +1,6 @@
--- Operations and findings. Writers take turns, so change numbers rise in the order in which they become visible.
+-- Operations and findings. Each change has a number, by which the other site reads what is new.
+-- Writers go side by side under a shared lock (-9), and take turns (-5) only to end. A reader takes both for an instant,
+-- to learn a number up to which every change is visible.
 
 CREATE SEQUENCE changes CACHE 1;
 
@@ -51,6 +53,7 @@ CREATE FUNCTION take_turn() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     turn bigint;
 BEGIN
+    PERFORM pg_advisory_xact_lock_shared(21335, -9);
     PERFORM pg_advisory_xact_lock(21335, -5);
     INSERT INTO turns DEFAULT VALUES RETURNING id INTO turn;
     DELETE FROM turns WHERE id < turn - 100000;
@@ -71,21 +74,27 @@ END $$;
 
 -- No two of the lines may have one key and operation.
 CREATE FUNCTION record_lines(new_lines finding_line[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    tallies counts[];
 BEGIN
-    PERFORM take_turn();
+    PERFORM pg_advisory_xact_lock_shared(21335, -9);
     WITH changed AS (
-        INSERT INTO findings AS f SELECT *, nextval('changes') FROM unnest(new_lines)
+        INSERT INTO findings AS f
+        SELECT *, nextval('changes') FROM (SELECT * FROM unnest(new_lines) ORDER BY key, operation) in_order_of_locks
         ON CONFLICT (key, operation) DO UPDATE SET (version, stage, finding, state, packed, change) =
             (excluded.version, excluded.stage, excluded.finding, excluded.state, excluded.packed, excluded.change)
         WHERE (f.version, f.stage) < (excluded.version, excluded.stage)
         RETURNING operation, finding, state, old.finding AS old_finding, old.state AS old_state
     )
-    INSERT INTO counts AS c
-    SELECT operation, finding, state, sum(step) FROM (
-        SELECT operation, finding, state, 1 AS step FROM changed
-        UNION ALL
-        SELECT operation, old_finding, old_state, -1 FROM changed WHERE old_state IS NOT NULL) steps
-    GROUP BY operation, finding, state
+    SELECT ARRAY(
+        SELECT (operation, finding, state, sum(step))::counts FROM (
+            SELECT operation, finding, state, 1 AS step FROM changed
+            UNION ALL
+            SELECT operation, old_finding, old_state, -1 FROM changed WHERE old_state IS NOT NULL) steps
+        GROUP BY operation, finding, state)
+    INTO tallies;
+    PERFORM take_turn();
+    INSERT INTO counts AS c SELECT * FROM unnest(tallies)
     ON CONFLICT (operation, finding, state) DO UPDATE SET lines = c.lines + excluded.lines;
 END $$;
 
@@ -95,6 +104,7 @@ DECLARE
     l jsonb;
     gone findings;
 BEGIN
+    PERFORM pg_advisory_xact_lock(21335, -9);
     PERFORM take_turn();
     FOR l IN SELECT jsonb_array_elements(old_lines) LOOP
         DELETE FROM findings WHERE (key, operation) = (decode(l->>0, 'base64'), decode(l->>1, 'base64'))
@@ -104,9 +114,27 @@ BEGIN
     END LOOP;
 END $$;
 
--- Being stable, it reads everything in one snapshot.
+-- The locks end with their block, so a caller that is slow to take the answer holds up no writer.
 CREATE FUNCTION changes_since(
     seen_turn bigint, seen_token text, seen_change bigint, most integer,
+    OUT turn bigint, OUT turn_token text, OUT last_change bigint, OUT new_operations bytea[], OUT new_findings bytea[]
+) LANGUAGE plpgsql AS $$
+DECLARE
+    visible bigint;
+BEGIN
+    BEGIN
+        PERFORM pg_advisory_xact_lock(21335, -9), pg_advisory_xact_lock(21335, -5);
+        visible := greatest((SELECT max(change) FROM operations), (SELECT max(change) FROM findings));
+        RAISE no_data_found;
+    EXCEPTION WHEN no_data_found THEN
+    END;
+    SELECT * INTO turn, turn_token, last_change, new_operations, new_findings
+    FROM changes_through(visible, seen_turn, seen_token, seen_change, most);
+END $$;
+
+-- Being stable, it reads everything in one snapshot.
+CREATE FUNCTION changes_through(
+    visible bigint, seen_turn bigint, seen_token text, seen_change bigint, most integer,
     OUT turn bigint, OUT turn_token text, OUT last_change bigint, OUT new_operations bytea[], OUT new_findings bytea[]
 ) LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -118,9 +146,10 @@ BEGIN
            coalesce(array_agg(packed) FILTER (WHERE is_operation), '{}'),
            coalesce(array_agg(packed) FILTER (WHERE NOT is_operation), '{}')
     INTO last_change, new_operations, new_findings
-    FROM ((SELECT change, packed, true AS is_operation FROM operations WHERE change > seen_change
+    FROM ((SELECT change, packed, true AS is_operation FROM operations WHERE change > seen_change AND change <= visible
            ORDER BY change LIMIT most)
           UNION ALL
-          (SELECT change, packed, false FROM findings WHERE change > seen_change ORDER BY change LIMIT most)
+          (SELECT change, packed, false FROM findings WHERE change > seen_change AND change <= visible
+           ORDER BY change LIMIT most)
           ORDER BY change LIMIT most) page;
 END $$;

@@ -3,6 +3,12 @@
 -- Losses are kept for good, and reports and releases read only those that are not settled yet.
 CREATE INDEX ON losses (version) WHERE NOT released;
 
+-- The rows of adopted tables that are missing beneath later transactions. See protocol/holes.py.
+CREATE INDEX ON losses (key) WHERE origin = version AND NOT released;
+CREATE VIEW holes AS
+SELECT key FROM losses l
+WHERE origin = version AND NOT released AND coalesce((SELECT h.version FROM heads h WHERE h.key = l.key), 0) < l.version;
+
 -- This and `set_aside` need the keys' locks.
 CREATE FUNCTION rebuild_heads(keys bytea[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

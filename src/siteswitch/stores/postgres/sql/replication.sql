@@ -23,6 +23,17 @@ SELECT slot_name::text AS name, active,
        pg_current_wal_insert_lsn() AS log_end
 FROM pg_replication_slots WHERE database = current_database() AND starts_with(slot_name, 'siteswitch_');
 
+-- A publication that was dropped, or has lost its table, silently sends nothing. The auditors copy what it missed.
+CREATE FUNCTION keep_publishing() RETURNS void LANGUAGE plpgsql SET lock_timeout = '1s' AS $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
+                   WHERE pubname = 'siteswitch' AND pubinsert AND prrelid = 'revisions'::regclass) THEN
+        PERFORM pg_advisory_xact_lock(21335, -3);
+        DROP PUBLICATION IF EXISTS siteswitch;
+        CREATE PUBLICATION siteswitch FOR TABLE revisions WHERE (source = 'commit') WITH (publish = 'insert');
+    END IF;
+END $$;
+
 CREATE FUNCTION make_slot(slot text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM pg_advisory_xact_lock(21335, -3);

@@ -9,7 +9,8 @@ CREATE UNIQUE INDEX ON placement ((true));
 
 CREATE TABLE marks (lane text, slice integer, version bigint NOT NULL, PRIMARY KEY (lane, slice));
 
--- See protocol/trust.py. For the rows, `life` is the `life_number` in which the shard was admitted.
+-- See protocol/trust.py. For the rows, `life` is the `life_number` in which the shard was admitted, or its
+-- negative while the shard serves only reads.
 CREATE TABLE store_states (
     store text PRIMARY KEY,
     incarnation bigint NOT NULL DEFAULT 0,
@@ -32,7 +33,7 @@ $$;
 CREATE VIEW floors AS
 SELECT CASE WHEN trusted THEN tombstones ELSE 0 END AS tombstones,
        CASE WHEN trusted THEN greatest(rows, incarnation) ELSE 0 END AS rows
-FROM (SELECT m.*, incarnation, coalesce(life = life_number(), true) AND least(tombstones, rows) >= owed AS trusted
+FROM (SELECT m.*, incarnation, coalesce(abs(life) = life_number(), true) AND least(tombstones, rows) >= owed AS trusted
       FROM store_states, (SELECT min(version) FILTER (WHERE lane = 'tombstones') AS tombstones,
                                  min(version) FILTER (WHERE lane = 'rows') AS rows FROM marks) m
       WHERE store = 'rows' OFFSET 0) s;

@@ -119,6 +119,22 @@ BEGIN
     PERFORM place(of_kind, names);
 END $$;
 
+-- For a migration at the standby: puts the rows that this transaction has changed back as their heads say, and on request
+-- those that did not fit before. Its lock holds off arrivals, which would otherwise deadlock with the migration.
+CREATE FUNCTION take_writers_rows(arrived_too boolean) RETURNS void LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
+BEGIN
+    IF (SELECT writable FROM fence) THEN
+        RAISE 'This site has become the writer. Run the migration again.';
+    END IF;
+    PERFORM pg_advisory_xact_lock(21335, -20);
+    PERFORM place(kind, array_agg(name)) FROM (
+        SELECT kind, name FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed'
+        UNION SELECT kind, name FROM unplaced WHERE arrived_too) due
+    GROUP BY kind;
+    PERFORM place_crowded();
+    DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed';
+END $$;
+
 -- One page of the kind's heads: its last name, and the rows that the table lacks or should have lost.
 CREATE FUNCTION missing_page(of_kind text, after text, most integer, OUT last text, OUT missing text[])
 LANGUAGE plpgsql STABLE WITH SETTINGS AS $$
@@ -190,4 +206,25 @@ BEGIN
         DELETE FROM adopted WHERE kind = of_kind;
     END IF;
     RETURN name_in(keys[cardinality(keys)]);
+END $$;
+
+-- pg_dump reads every schema, so the harness's would stop the application's own backups. An owner who can read all the
+-- adopted tables may read these too. Its application holds the harness's password anyway.
+CREATE FUNCTION let_owners_dump() RETURNS void LANGUAGE plpgsql WITH SETTINGS AS $$
+DECLARE
+    owner regrole;
+    schemas text := (SELECT string_agg(nspname, ', ') FROM pg_namespace
+                     WHERE nspname IN ('siteswitch', 'siteswitch_casebook', 'siteswitch_tables'));
+BEGIN
+    FOR owner IN
+        WITH tables AS (SELECT c.oid, relowner FROM adopted JOIN pg_class c ON c.oid = relation)
+        SELECT r.oid FROM pg_roles r WHERE NOT rolsuper AND r.oid IN (SELECT relowner FROM tables)
+        AND NOT EXISTS (SELECT FROM tables t WHERE NOT has_table_privilege(r.oid, t.oid, 'SELECT'))
+    LOOP
+        EXECUTE format('GRANT USAGE ON SCHEMA %1$s TO %2$s;
+                        GRANT SELECT ON ALL TABLES IN SCHEMA %1$s TO %2$s;
+                        GRANT SELECT ON ALL SEQUENCES IN SCHEMA %1$s TO %2$s;
+                        ALTER DEFAULT PRIVILEGES IN SCHEMA %1$s GRANT SELECT ON TABLES TO %2$s;
+                        ALTER DEFAULT PRIVILEGES IN SCHEMA %1$s GRANT SELECT ON SEQUENCES TO %2$s', schemas, owner);
+    END LOOP;
 END $$;

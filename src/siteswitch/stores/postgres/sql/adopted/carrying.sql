@@ -49,7 +49,9 @@ BEGIN
         RAISE EXCEPTION 'siteswitch cannot seal this transaction: it is not READ COMMITTED, or has changed more rows';
     END IF;
     -- A table that is still being filled would let an insert take the place of a row that is yet to come.
-    IF EXISTS (SELECT FROM adopted WHERE NOT whole AND kind = ANY (kinds)) OR NOT add_rows(arrivals) THEN
+    IF EXISTS (SELECT FROM adopted WHERE NOT whole AND kind = ANY (kinds)) OR EXISTS (SELECT FROM holes)
+        OR NOT add_rows(arrivals)
+    THEN
         RETURN false;
     END IF;
     -- It may have read a row that is out of date, or would overwrite a value that the table has no column for.

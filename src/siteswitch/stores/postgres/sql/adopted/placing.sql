@@ -318,5 +318,9 @@ BEGIN
     problem := (SELECT format('row %s of %s does not fit: %s', name, substr(kind, 7), u.problem)
                 FROM unplaced u ORDER BY state, tried LIMIT 1);
     gaps := EXISTS (SELECT FROM siteswitch_tables.gaps);
+    IF EXISTS (SELECT FROM holes) THEN
+        problem := 'a restored database has lost rows of committed transactions, which `rejoin` or `reconcile` puts back';
+        gaps := true;
+    END IF;
     undead := EXISTS (SELECT FROM unplaced WHERE state = 'deleted');
 END $$;

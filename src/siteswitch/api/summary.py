@@ -1,0 +1,60 @@
+"""A report in a few sentences, for people who do not know the harness. Each line of the report is counted once."""
+
+from collections import Counter
+from collections.abc import Mapping
+
+from siteswitch.api import views
+from siteswitch.operations.run import counted
+from siteswitch.protocol.cases import DAMAGE, LOST, FindingState
+
+_GROUPS = {
+    "gone": "lost for good, since no site has the data",
+    "discarded": "discarded by an operator, who kept another write",
+    "lost": "missing the latest write, not yet repaired",
+    "maybe_lost": "possibly missing the latest write, not yet repaired",
+    "damaged": "unavailable or damaged, not yet repaired",
+    "conflict": "waiting for an operator to choose between two writes",
+    "restored": "repaired, with nothing lost",
+    "in_time": "deleted as intended: the delete had not arrived, but was applied before anyone could read the data",
+    "purged": "deleted earlier. A copy was left, and has been removed",
+    "moot": "in need of no repair, since the write never took effect or the key was deleted afterwards",
+    "tidied": "leftover copies that nothing used, now removed",
+    "foreign": "objects that the harness did not store, left alone",
+}
+"""The worst news comes first."""
+
+
+def summary(operation: views.Operation, counts: Mapping[tuple[str, FindingState], int], doubt: str) -> list[str]:
+    """A paragraph, and then one line for each way in which keys have fared. `doubt` says why there may be more."""
+    groups = Counter[str]()
+    for (finding, state), lines in counts.items():
+        groups[_group(finding, state, operation.type)] += lines
+    total = groups.total()
+    affected = f"It lists {counted(total, 'key')} (pages, files or rows):" if total else "It lists no affected key."
+    opening = " ".join(filter(None, [_event(operation), doubt or "The report is complete.", affected]))
+    return [opening, *(f"{groups[name]:,} {words}." for name, words in _GROUPS.items() if groups[name])]
+
+
+def _group(finding: str, state: FindingState, type_: str) -> str:
+    if state == "open":
+        return finding if finding in LOST else "damaged"
+    if state == "given_up":
+        return "foreign" if finding == "orphan" else "gone"
+    if state != "removed":
+        return state
+    if finding == "resurrected":
+        return "in_time" if type_ == "failover" else "purged"
+    return "tidied" if finding in ("orphan", "stale") else "moot"
+
+
+def _event(operation: views.Operation) -> str:
+    if operation.operation == DAMAGE:
+        return "This is the damage that the auditors have found in passing."
+    when = f"On {operation.started:%Y-%m-%d at %H:%M} UTC, {operation.who or 'an operator'}"
+    why = f" ({operation.why})" if operation.why else ""
+    if operation.type != "failover":
+        return f"{when} ran {'an audit of all stores' if operation.type == 'audit' else f'a {operation.type}'}{why}."
+    opened = operation.writes_open_seconds
+    return f"{when} ordered an emergency move to {operation.order['to']}{why}." + (
+        "" if opened is None else f" Writes reopened {opened:,.1f} s later."
+    )

@@ -1,0 +1,76 @@
+"""Lists a kind's keys, one shard after another, under the rules of a read: no key whose delete was acknowledged, and
+nothing from a database that may have gone backwards."""
+
+import re
+from itertools import takewhile
+
+from msgspec import Struct
+
+from siteswitch.guard.errors import InvalidRequest, Unavailable, asking_the_database
+from siteswitch.guard.lease import Lease
+from siteswitch.protocol.keys import Head
+from siteswitch.protocol.versions import Version
+from siteswitch.site import Site
+
+MAX_KEYS = 10_000
+_UNDECIDED_S = 0.5
+_ATTEMPTS = 4
+
+
+class Listed(Struct, frozen=True, gc=False):
+    name: str
+    version: Version
+    size: int
+    """Of the body."""
+
+
+class Listing(Struct, frozen=True):
+    keys: list[Listed]
+    next: str | None
+    """Pass it as `after` until it is None. A page may be short, or empty, before the end."""
+
+
+async def list_keys(site: Site, lease: Lease, kind: str, after: str, limit: int) -> Listing:
+    shards = len(site.stores.rows)
+    place = re.fullmatch(r"([0-9]{1,9})\.((?:[0-9a-f]{2}){0,255})", after or "0.")
+    if not place or int(place[1]) >= shards:
+        raise InvalidRequest("`after` must be the `next` of an earlier page.")
+    if not 1 <= limit <= MAX_KEYS:
+        raise InvalidRequest(f"`limit` must be from 1 to {MAX_KEYS:,}.")
+    if not lease.valid:
+        await lease.regain()
+    shard = int(place[1])
+    with asking_the_database():
+        await _expect_all_files(site, kind)
+        scanned, live = await _page(site, lease, shard, (kind, bytes.fromhex(place[2]).decode(errors="replace")), limit)
+    keys = [Listed(head.key[1], head.version, head.body.size if head.body else 0) for head in live]
+    if scanned:
+        return Listing(keys, f"{shard}.{scanned[-1].key[1].encode().hex()}")
+    return Listing(keys, f"{shard + 1}." if shard + 1 < shards else None)
+
+
+async def _expect_all_files(site: Site, kind: str) -> None:
+    if kind in site.config.adopt.buckets and (tables := site.stores.tables()):
+        adopted = (await tables.adopted()).get(kind)
+        if not (adopted and adopted.whole):
+            raise Unavailable(f"The first copy of {kind} is not finished, so a list would lack keys. Run `adopt`.")
+
+
+async def _page(
+    site: Site, lease: Lease, shard: int, after: tuple[str, str], limit: int
+) -> tuple[list[Head], list[Head]]:
+    """The heads, and those of them that are live. A scan brings no floors, so they are read on both sides of it."""
+    rows, holder = site.stores.rows[shard], lease.holder
+
+    def is_decided() -> bool:
+        return all(head.deleted or holder.judge(head.key, head.version) != "undecided" for head in heads)
+
+    for _ in range(_ATTEMPTS):
+        before, _ = await rows.heads([after])
+        heads = list(takewhile(lambda head: head.key[0] == after[0], await rows.scan(after, limit)))
+        since, _ = await rows.heads([after])
+        if not await lease.changed.until(is_decided, _UNDECIDED_S):
+            raise Unavailable("A key on this page is being deleted.")
+        if all(f.rows >= holder.rows_floor(shard) and f.tombstones >= holder.floor for f in (before, since)):
+            return heads, [h for h in heads if not h.deleted and holder.judge(h.key, h.version) == "live"]
+    raise Unavailable("This site's database is still catching up.")

@@ -1,0 +1,66 @@
+"""A rejoining site may have gone on by itself, under an epoch that this site's history has since voided.
+
+That epoch voided a range of its own, which may hold writes that this site kept. The other site's watermarks then count
+in a history that is not the journal's, and its database will never take those versions.
+"""
+
+from siteswitch.protocol.election import rival_voids
+from siteswitch.protocol.journal import LANES, Intent, State
+from siteswitch.protocol.ledger import Ledger
+from siteswitch.protocol.transactions import rows_of
+from siteswitch.protocol.versions import Version
+from siteswitch.replication.source import CellSource
+from siteswitch.replication.tombstones import lose
+from siteswitch.replication.transfer import Wanted, copy
+from siteswitch.runtime.tasks import together
+from siteswitch.site import Site
+from siteswitch.stores.cell import Cell
+from siteswitch.stores.losses import pages_of_losses
+
+_PAGE = 5_000
+
+
+async def _rival_voids(cell: Cell, state: State) -> list[tuple[Version, Version]]:
+    return rival_voids(await cell.rows.voids(), state) if state.voids else []
+
+
+async def rewind_to_fork(site: Site, state: State) -> None:
+    """While the other site is still fenced. It then follows the journal from where the two histories parted.
+
+    Even a site that opened no epoch of its own may have passed a transaction that only it knew to have committed.
+    """
+    published = state.sites[site.peer_name].marks
+
+    async def rewind(cell: Cell) -> None:
+        if await _rival_voids(cell, state):
+            for lane in LANES:
+                await cell.rows.rewind(lane, published.get(lane, 0))
+        else:
+            await cell.rows.rewind("tombstones", max(published.get("tombstones", 0), site.journal.tip.start))
+
+    await together(map(rewind, site.peer.cells if state.voids else ()))
+
+
+async def hand_over_voided(site: Site, state: State) -> None:
+    """Send it this site's writes in those ranges. It records each as a loss, which the rejoin then replays."""
+    found = await together(_rival_voids(cell, state) for cell in site.peer.cells)
+    for above, below in sorted({void for voids in found for void in voids}):
+        # What the journal no longer holds has reached it by a full copy.
+        async for batch in site.journal.replay(Ledger(max(above, site.journal.tip.start)), below):
+            puts: dict[int, list[Intent]] = {}
+            for intent in (*batch.committed, *(row for one in batch.transactions for row in rows_of(one.intent))):
+                if intent.version < below and not intent.deleted:
+                    puts.setdefault(site.stores.shard_index(intent.key), []).append(intent)
+            for index, some in puts.items():
+                await copy(CellSource(site.stores.cells[index]), site.peer.cells[index], list(map(Wanted.row, some)))
+
+
+async def repeat_own_losses(site: Site, state: State) -> None:
+    """This site may be the one whose history was voided, and have taken over again. The losses that it recorded in that
+    history never reached the other site, which must set those writes aside before they can be replayed."""
+    for own, theirs in zip(site.stores.cells, site.peer.cells, strict=True):
+        if await _rival_voids(own, state):
+            async for losses in pages_of_losses(own.rows, _PAGE):
+                kept = await theirs.rows.sizes([loss.intent.version for loss in losses])
+                if unheard := [loss for loss in losses if loss.intent.version in kept]:
+                    await lose(site, unheard)

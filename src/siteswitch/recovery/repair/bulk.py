@@ -1,0 +1,47 @@
+"""Puts back missing bodies by the thousand, which is nearly all the work of a repair after a failover.
+
+It adds only bytes that match the digest in a row of this site's, so it needs to know nothing of the other site's past.
+Whatever it cannot mend is left to `page.py`, which goes key by key.
+"""
+
+from collections.abc import Sequence
+
+from siteswitch.config import BodyStore
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.keys import Head
+from siteswitch.protocol.versions import Version
+from siteswitch.replication.pace import Pace
+from siteswitch.replication.source import Source
+from siteswitch.replication.tombstones import undeleted
+from siteswitch.replication.transfer import Wanted, copy
+from siteswitch.runtime.limiter import Priority
+from siteswitch.runtime.tasks import together
+from siteswitch.site import Site
+from siteswitch.stores.cell import Cell
+from siteswitch.stores.wholeness import flaws
+
+
+def is_as_reported(finding: Finding, head: Head | None) -> bool:
+    return bool(head and head.body and head.version == finding.version and finding.finding == "dangling")
+
+
+async def put_back(
+    site: Site, cell: Cell, source: Source, pace: Pace, findings: Sequence[Finding]
+) -> list[tuple[Finding, Head]]:
+    """Those whose key is unchanged, and whose own body is now whole here."""
+    cell = cell.at(Priority.RECOVERY)
+    _, heads = await cell.rows.heads([finding.key for finding in findings])
+    cases = [(finding, heads[finding.key]) for finding in findings if is_as_reported(finding, heads.get(finding.key))]
+
+    async def left_flawed(store: BodyStore) -> set[Version]:
+        suspect = {head.version: head for _, head in cases if head.body and head.body.store == store}
+        found = await flaws(cell.bodies[store], list(suspect.values()))
+        wanted = [Wanted.body(suspect[version], replace=flaw != "absent") for version, flaw in found.items()]
+        copied = [suspect[item.version] for item in (await copy(source, cell, wanted, lambda *_: None, pace)).copied]
+        copied = await undeleted(site.stores, copied)  # A delete may have overtaken the copy.
+        # In the content store a plain write loses to an earlier removal, and only a read shows that.
+        beaten = await flaws(cell.bodies[store], copied) if store == "content" else {}
+        return found.keys() - {head.version for head in copied} | beaten.keys()
+
+    flawed = set[Version]().union(*await together(map(left_flawed, cell.bodies)))
+    return [(finding, head) for finding, head in cases if head.version not in flawed]

@@ -1,0 +1,54 @@
+"""How hard a comparison of names may work the stores.
+
+A store's speed is not known beforehand, so a pace is not a rate. It is how many requests a cell has under way on
+average, which is about how many of the store's cores it keeps busy.
+"""
+
+import asyncio
+import math
+
+from siteswitch.runtime import clock
+
+URGENT = math.inf
+"""For an audit, which has a rate of its own, and a full copy."""
+AFTER_FAILOVER = 1.0
+"""The application and the repair come first, though the report is not verified until it ends."""
+MOST_WHEN_SHARED = 0.4
+"""Of a store that every cell lists a part of."""
+ALARMED = 0.25
+GENTLE = 0.03
+"""Nothing suggests damage. A cell of 11 million keys then takes about three hours."""
+AT_ONCE = 4
+SMALL_SITE = 1_500_000
+"""So many names are listed briskly at any pace, with `AT_ONCE` requests for the whole site. It takes under a minute."""
+_STRAINED = 2.0
+"""A store that takes so many times its best is overloaded, perhaps by other processes, and the pace falls further."""
+_LONGEST_S = 2.0
+"""A request that was stuck says no more about the store's load than one that took this long."""
+
+
+class Pace:
+    def __init__(self, busy: float, cells: int, streams: int = 1) -> None:
+        """`streams` is how many tasks make requests side by side."""
+        self._busy, self._cells, self._streams = busy, cells, streams
+        self._names, self._next_at = 0, clock.now()
+        self._asked_at: dict[object, float] = {}
+        self._usual_s, self._usual_names, self._best_name_s = 0.0, 0.0, math.inf
+
+    async def rest(self, names: int) -> None:
+        """After each page. It spaces the requests evenly, whichever tasks make them."""
+        now, stream = clock.now(), asyncio.current_task()
+        asked_at = self._asked_at.get(stream, now - self._usual_s if self._names else self._next_at)
+        weight = 0.25 if self._names else 1
+        self._usual_s += weight * (min(now - asked_at, _LONGEST_S) - self._usual_s)
+        self._usual_names += weight * (max(names, 1) - self._usual_names)
+        self._names += names
+        name_s = max(self._usual_s, 1e-6) / self._usual_names
+        self._best_name_s = min(1.001 * self._best_name_s, name_s)  # One lucky stretch must not count for ever.
+        busy = self._busy * min(1, _STRAINED * self._best_name_s / name_s)
+        if self._names * self._cells < SMALL_SITE:
+            busy = max(self._busy, AT_ONCE / self._cells)
+        if busy < self._streams:
+            self._next_at = max(now, max(self._next_at, asked_at) + self._usual_s / busy)
+            await asyncio.sleep(self._next_at - now)
+        self._asked_at[stream] = clock.now()

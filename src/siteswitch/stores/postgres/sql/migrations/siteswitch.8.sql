@@ -1,0 +1,1 @@
+CREATE INDEX ON losses (key) WHERE origin = version AND NOT released;

@@ -1,0 +1,49 @@
+"""After `conflicts resolve`, both sites show what the operator chose. It never undoes a delete."""
+
+import math
+
+from siteswitch_lab.judge.history import History, KeyHistory
+from siteswitch_lab.judge.record import Call, Step, parse_version, show_version
+from siteswitch_lab.judge.verdicts import REPAIR, Ledger
+
+
+def check(history: History, ledger: Ledger) -> None:
+    for step in history.record.commands("conflicts"):
+        if step.args[0] == "resolve":
+            key_history = next(found for key, found in history.keys.items() if list(key) == step.args[1:3])
+            ledger.note(REPAIR, "conflicts resolved", 1)
+            if why := _wrong(history, key_history, step):
+                ledger.offend(REPAIR, key_history.key, f"`{step}` ended as {step.result.get('outcome')}, and {why}")
+
+
+def _shown(read: Call) -> tuple[int, int, int]:
+    return read.status, read.version, read.write
+
+
+def _wrong(history: History, key_history: KeyHistory, step: Step) -> str:
+    options, outcome = dict(zip(step.args[3::2], step.args[4::2], strict=True)), step.result.get("outcome")
+    before = max((read for read in key_history.reads if read.end < step.start), key=lambda read: read.sent)
+    last = {read.site: read for read in sorted(key_history.resolved, key=lambda read: read.sent)}
+    if len(last) < len(history.sites) or len({*map(_shown, last.values())}) > 1:
+        return "the sites then differ"
+    after, stranded = next(iter(last.values())), parse_version(options["--version"])
+    if options.get("--expect-version", show_version(before.version)) != show_version(before.version):
+        allowed = {"refused"}
+    elif options["--keep"] == "current":
+        allowed = {"done"}
+    elif before.status == 404 and any(c.method == "DELETE" and c.version > stranded for c in key_history.acknowledged):
+        allowed = {"refused"}
+    elif key_history.may_be_absent(stranded, math.inf) or history.gave_up(key_history.key):
+        allowed = {"done", "refused"}
+    else:
+        allowed = {"done"}
+    if outcome not in allowed:
+        return f"should have been {' or '.join(sorted(allowed))}"
+    if outcome == "refused" or options["--keep"] == "current":
+        return "" if _shown(after) == _shown(before) else "the key changed"
+    # A write that nobody saw under that version can only be told from those that were seen under others.
+    writes = {number: write for number, write in key_history.writes.items() if not write.refused}
+    chosen = [number for number, write in writes.items() if stranded in write.versions]
+    chosen = chosen or [number for number, write in writes.items() if max(write.versions, default=0) < stranded]
+    kept = after.status == 200 and after.write in chosen and after.version > before.version
+    return "" if kept else "the key is not the stranded write"

@@ -1,0 +1,155 @@
+"""Each site is told to go on while the other is stopped, and then they meet."""
+
+import asyncio
+import contextlib
+from functools import partial
+
+import pytest
+from steps import until, write
+
+from siteswitch.protocol.cases import Failover, Rejoin
+from siteswitch.protocol.versions import NEWER_THAN_ANY
+from siteswitch_lab.simulation.application import transact
+from siteswitch_lab.simulation.clients import FILES, PAGES
+from siteswitch_lab.simulation.layout import SITES, Layout
+from siteswitch_lab.simulation.run import run_script
+
+SHARED, DELETED, *OWN = FILES[1], FILES[2], *PAGES[1:5]
+
+
+async def take_turns(turns, world, clients, faults, operator, restart=False):
+    """Only the places of one turn run at a time. Returns each turn's writes, once all are running again."""
+    places, written = set(world.config.places), []
+    await write(clients, DELETED)
+    await asyncio.sleep(1)
+    for number, (site, *with_it) in enumerate(turns):
+        down = tuple(sorted(places - {site, *with_it}))
+        if restart and not number:
+            with faults.stopped(*places):
+                await asyncio.sleep(1)
+        with faults.stopped(*down):
+            await asyncio.sleep(3)
+            assert (await operator.order(Failover(site, confirm_down=down))).outcome == "needs_attention"
+            await asyncio.sleep(1)
+            written.append({key: await write(clients, key, site) for key in (SHARED, OWN[number])})
+            await write(clients, DELETED, site, deleted=bool(with_it))
+            await asyncio.sleep(2)
+    await asyncio.sleep(8)
+    return written
+
+
+async def expect_every_write_accounted_for(written, world, clients, operator):
+    await operator.order(Rejoin(operator.standby))
+    await asyncio.sleep(2)
+    findings = world.storage.sites[operator.writer].findings()
+    for turn, own in zip(written, OWN, strict=False):
+        for site in SITES:
+            found = (await clients.read(own, site)).found
+            assert found and found.data == world.storage.committed[turn[own]].revision.data, (own, site)
+    last = written[-1][SHARED]
+    for site in SITES:
+        served = (await clients.read(SHARED, site)).found.data == world.storage.committed[last].revision.data
+        assert served or any((f.state, f.stranded) == ("conflict", last) for f in findings)
+
+
+async def later_order(turns, world, clients, faults, operator):
+    written = await take_turns(turns, world, clients, faults, operator)
+    assert operator.writer == turns[-1][0]
+    if "witness" in turns[-1]:
+        assert (await clients.read(DELETED, operator.writer)).outcome == "absent"
+    await expect_every_write_accounted_for(written, world, clients, operator)
+
+
+@pytest.mark.parametrize("witness", [False, True], ids=["no witness", "the later has the witness"])
+def test_the_site_that_was_told_later_goes_on_writing(witness):
+    """West's epochs are the higher, all else being equal. Seen in seed 10000385."""
+    turns = [("west",), ("east", "witness") if witness else ("east",)]
+    assert run_script(partial(later_order, turns), Layout(witness=witness)).offences == []
+
+
+async def after_a_power_cut(turns, world, clients, faults, operator):
+    written = await take_turns(turns, world, clients, faults, operator, restart=True)
+    await expect_every_write_accounted_for(written, world, clients, operator)
+
+
+@pytest.mark.parametrize("order", ["we", "wew", "ewew"])
+def test_where_nobody_can_tell_which_order_came_later_no_write_vanishes(order):
+    turns = [({"e": "east", "w": "west"}[letter],) for letter in order]
+    assert run_script(partial(after_a_power_cut, turns), Layout(witness=False)).offences == []
+
+
+async def fail_over_to_the_loser(world, clients, faults, operator):
+    written = await take_turns([("east",), ("west",), ("east",)], world, clients, faults, operator, restart=True)
+    assert operator.writer == "east"
+    assert (await operator.order(Failover("west"))).complete is False
+    await expect_every_write_accounted_for(written, world, clients, operator)
+
+
+def test_a_failover_to_the_loser_before_it_has_rejoined_loses_no_write_unlisted():
+    assert run_script(fail_over_to_the_loser, Layout(witness=False)).offences == []
+
+
+async def fail_back_to_the_earlier_site(world, clients, faults, operator):
+    with faults.lagging("rows", 600):  # Or replication would bring them to the other site, which lists them too.
+        written = await take_turns([("west",), ("east",)], world, clients, faults, operator)
+        await operator.order(Failover("west"))
+        world.storage.sites["west"].rows[0].outbox = []
+    await expect_every_write_accounted_for(written, world, clients, operator)
+
+
+def test_what_the_earlier_site_wrote_alone_is_listed_though_it_takes_over_before_it_has_rejoined():
+    assert run_script(fail_back_to_the_earlier_site, Layout(witness=False)).offences == []
+
+
+async def commit_a_transaction_that_only_one_site_hears_of(world, clients, faults, operator):
+    await asyncio.sleep(2)
+    with contextlib.ExitStack() as later:
+        world.events.tripwires["rows.commit_whole"] = lambda: later.enter_context(faults.stopped("west"))
+        transaction = asyncio.create_task(transact(world, "east-web-0", ["row-0"]))
+        await asyncio.sleep(1)
+        await operator.order(Failover("east", confirm_down=("west",)))
+        await asyncio.sleep(2)
+        [row] = (await transaction).revisions
+    with faults.stopped("east"):
+        await operator.order(Failover("west", confirm_down=("east",)))
+    await asyncio.sleep(3)
+    await operator.order(Rejoin("east"))
+    assert [site.rows[0].head(row.key) for site in world.storage.sites.values()] == [None, None]
+
+
+def test_a_transaction_that_a_forced_failover_left_out_is_undone_at_the_site_that_had_passed_it():
+    assert run_script(commit_a_transaction_that_only_one_site_hears_of, Layout(witness=False)).offences == []
+
+
+async def fail_back_to_a_site_that_had_lost_a_write(world, clients, faults, operator):
+    with faults.lagging("rows", 600):
+        await write(clients, OWN[3])
+        await take_turns([("west",), ("east",)], world, clients, faults, operator)
+        await operator.order(Failover("west"))
+        world.storage.sites["east"].rows[0].outbox = []  # Or replication would bring it after all.
+    assert (await operator.order(Rejoin("east"))).outcome == "done"
+    assert {(await clients.read(OWN[3], site)).outcome for site in SITES} == {"found"}
+
+
+def test_a_loss_from_a_voided_history_is_repaired_when_its_site_takes_over_again():
+    assert run_script(fail_back_to_a_site_that_had_lost_a_write, Layout(witness=False)).offences == []
+
+
+async def dispute_a_write_whose_predecessor_is_collected(world, clients, faults, operator):
+    older = await write(clients, OWN[3])
+    await asyncio.sleep(2)
+    with faults.lagging("rows", 600):
+        await write(clients, OWN[3])
+        await take_turns([("west",), ("east",)], world, clients, faults, operator)
+        [rows] = world.storage.sites["east"].rows
+        await rows.retire(0, NEWER_THAN_ANY, 1, 10, [DELETED])  # As it would, had it given up on west.
+        rows.outbox = []
+    assert older not in rows.tables.revisions
+    rejoin = asyncio.create_task(operator.order(Rejoin("west")))
+    await until(lambda: older in rows.tables.revisions or rejoin.done())
+    assert not rejoin.done()
+    await rejoin
+
+
+def test_the_writer_gets_back_what_lay_beneath_a_disputed_write():
+    assert run_script(dispute_a_write_whose_predecessor_is_collected, Layout(witness=False)).offences == []
