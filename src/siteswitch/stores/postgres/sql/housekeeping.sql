@@ -33,6 +33,10 @@ BEGIN
     RETURN to_timestamp(steady / 1000.0);
 END $$;
 
+-- Whether this is the data of a copy of an adopted bucket's object.
+CREATE FUNCTION is_original(data bytea) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN substring(data FOR 21) = '\000siteswitch original\000'::bytea;
+
 -- A key's newest tombstone stays for good, so that a copy of the key's revisions carries its last delete. So does
 -- its newest settled one, since a failover may yet undo a later one with its transaction.
 CREATE FUNCTION retire(deleted_through bigint, superseded_through bigint, keep integer, most integer, spared bytea[])
@@ -73,8 +77,12 @@ BEGIN
                     SELECT place FROM history
                     WHERE key = due.key AND version < cut AND version NOT IN (newest_delete, settled_delete)
                     ORDER BY version LIMIT most - removed))
-                RETURNING version, (version, key, store)::body_name AS body
+                RETURNING version, (version, key, store)::body_name AS body,
+                          CASE WHEN is_original(data) THEN data END AS original
             LOOP
+                IF gone.original IS NOT NULL THEN
+                    INSERT INTO originals VALUES (due.key, gone.version, gone.original) ON CONFLICT DO NOTHING;
+                END IF;
                 removed := removed + 1;
                 IF gone.version < newest_delete THEN
                     of_deleted := of_deleted || gone.body;

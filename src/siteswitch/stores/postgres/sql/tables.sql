@@ -162,6 +162,9 @@ CREATE TABLE later_sweeps (
 );
 CREATE INDEX ON later_sweeps (store, due);
 
+-- Which object of an adopted bucket a version stood for, where no revision says so. See protocol/originals.py.
+CREATE TABLE originals (key bytea, version bigint, data bytea NOT NULL, PRIMARY KEY (key, version));
+
 -- Where the scrubber has got to.
 CREATE TABLE bookmarks (name text PRIMARY KEY, value text NOT NULL);
 

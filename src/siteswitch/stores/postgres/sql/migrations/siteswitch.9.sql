@@ -1,0 +1,1 @@
+CREATE TABLE originals (key bytea, version bigint, data bytea NOT NULL, PRIMARY KEY (key, version));
