@@ -2,6 +2,7 @@ import shutil
 import sqlite3
 
 import pytest
+from msgspec.structs import replace
 
 from siteswitch.config import ConfigError
 from siteswitch.journal.chain import Chain
@@ -71,3 +72,17 @@ def test_what_is_collected_counts_as_room_again(tmp_path, monkeypatch):
     assert log.room() == 0
     log.truncate(1)
     assert log.room() == pytest.approx(1 << 20, rel=0.01)
+
+
+@pytest.mark.parametrize("with_state", [True, False])
+def test_collection_gets_past_an_entry_of_any_number_of_rows(with_state):
+    """A transaction draws a version for each of its rows."""
+    chain, end = Chain(Log(":memory:")), 250_030
+    before = run(1, 1, 10, ORIGIN)
+    [large] = run(1, 250_010, 250_010, pack(1, 10))
+    after = run(1, 250_011, end, large.version, verified=pack(1, end))
+    chain.merge([*before, large if with_state else replace(large, state=None), *after])
+    chain.facts.safe = chain.last.version
+    for _ in range(3):
+        chain.collect(keep=5)
+    assert versions(chain) == [pack(1, sequence) for sequence in range(end - 5, end + 1)]

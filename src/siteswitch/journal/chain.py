@@ -98,10 +98,16 @@ class Chain:
             marks = (site.marks.get(lane, 0) for site in state.sites.values() for lane in ("rows", "tombstones"))
             self._log.erase(max(self.start, min(state.settled, *marks)))
             verified = min(state.verified_everywhere(), state.settled)
-            spare = min(sequence_of(verified) - keep - sequence_of(self.start), _COLLECT_AT_ONCE)
-            if spare > 0:
-                self._log.collect(min(verified, self._version_at(sequence_of(self.start) + spare)))
+            if (due := sequence_of(verified) - keep) > sequence_of(self.start):
+                self._log.collect(min(verified, self._version_at(due), self._next_stop()))
                 self._find_ends()
+
+    def _next_stop(self) -> Version:
+        """How far one step of collection may go. It is always an entry that the chain could begin with, since a single
+        transaction can span more versions than a step."""
+        first = next(self._log.entries(0)).version
+        beyond = self._log.entries(self._version_at(sequence_of(first) + _COLLECT_AT_ONCE))
+        return next((entry.version for entry in beyond if entry.state), self.last.version)
 
     def _version_at(self, sequence: int) -> Version:
         version = pack(epoch_of(self.start), sequence)
