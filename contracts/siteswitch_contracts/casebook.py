@@ -74,3 +74,13 @@ async def test_routine_operations_hide_neither_a_running_one_nor_a_report(casebo
         await casebook.save(saved)
     await casebook.save(replace(operation("routine", started=3.0, revision=9), outcome="done"))
     assert await casebook.operations(2, routine=False) == [reported, running]
+
+
+async def test_operations_are_ordered_by_the_journal_and_not_by_their_clocks(casebook):
+    earlier, later = operation("earlier", started=2e9), operation("later", started=1.0)
+    earlier.move_to(5)
+    later.move_to(6)
+    for saved in (later, earlier):
+        await casebook.save(saved)
+    assert await casebook.operations(1) == [later]
+    assert await casebook.operations(2, routine=False) == [later, earlier]

@@ -78,7 +78,7 @@ class History(Struct):
 @routes.get("/api/operations")
 async def history(call: Call, query: HistoryQuery) -> History:
     """The latest operations, oldest first."""
-    operations = sorted(await call.desk.history(query.limit), key=lambda operation: operation.started)
+    operations = sorted(await call.desk.history(query.limit), key=lambda operation: operation.rank)
     return History([views.Operation.of(operation) for operation in operations])
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections import Counter
 from collections.abc import Iterable
 from typing import Literal
@@ -22,6 +23,7 @@ from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
 
 log = logging.getLogger(__name__)
+_LAPSE_S = 300.0
 
 
 def counted(number: int, noun: str) -> str:
@@ -40,6 +42,7 @@ class Run:
     def __init__(self, site: Site, operation: Operation, colleagues: Colleagues) -> None:
         self.site, self.operation, self.colleagues = site, operation, colleagues
         self.resumed = bool(operation.steps)
+        self._left_at = float(operation.resume.get("tended", -math.inf))
         self.holder = operation if operation.revision or operation.order.dry_run else None
         """The record that has this id in the casebook, once that is known: this one, or another copy's."""
         self.changed = Signal()
@@ -85,6 +88,11 @@ class Run:
         """An order may reach several controllers. Only the copy that is first in the casebook acts or speaks for it."""
         if not self.holder:
             casebook, mine = self.site.stores.casebook, self.operation
+            if "position" not in mine.resume:
+                # The journal stands still while no site writes, and orders go on coming.
+                latest = [other.position + 1 for other in await casebook.operations(1)]
+                mine.move_to(max([0, *latest, *(tip.last for tip in self.site.journal.tips.values())]))
+                self._note_tended()
             first = mine if await casebook.save(replace(mine, revision=0)) else await casebook.operation(mine.id)
             if not first:
                 raise StoreError("the casebook has gone back")
@@ -100,8 +108,29 @@ class Run:
             await self.claim()
             if not self.operation.order.dry_run:
                 self.operation.revision += 1
+                self._note_tended()
                 if not await self.site.stores.casebook.save(self.refresh()):
                     raise Ended("unknown", "Another controller has taken this operation over.", "Ask `status`.")
+
+    def _journal_s(self) -> float:
+        tip = self.site.journal.tip
+        return tip.elapsed_ms / 1000 + tip.silent_s
+
+    def _note_tended(self) -> None:
+        with contextlib.suppress(Unreachable):
+            if not self.resumed:
+                self.operation.resume["tended"] = str(self._journal_s())
+
+    async def unattended_s(self) -> float | None:
+        """How long ago its first controller left it, by the journal's clock.
+
+        None if that is so long that the operator may have changed their mind, and it must start no move.
+        """
+        await self.site.journal.survey()
+        with contextlib.suppress(Unreachable):
+            if (seconds := self._journal_s() - self._left_at) < _LAPSE_S:
+                return max(seconds, 0)
+        return None
 
     async def state(self, timeout_s: float = 3.0) -> State:
         """As a quorum of keepers has it now."""

@@ -8,7 +8,7 @@ from msgspec import UNSET, Struct, UnsetType, field
 
 from siteswitch.protocol.journal import Store
 from siteswitch.protocol.keys import Key
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.versions import Version, pack
 
 FindingName = Literal["lost", "maybe_lost", "stale", "dangling", "resurrected", "orphan"]
 FindingState = Literal["open", "restored", "conflict", "removed", "given_up", "discarded"]
@@ -174,8 +174,26 @@ class Operation(Struct):
     resume: dict[str, str] = field(default_factory=dict)
     """For the controller that takes it over: where an audit had got to, the operation `after` which and the `epoch` in
     which a move was checked, the `home` site that must run it, and its `report`, the `doubt` on that, or the operation
-    whose report it is the `same_as`."""
+    whose report it is the `same_as`. Earlier releases keep what they do not know of here, and drop other new fields."""
     hooks: list[HookResult] = field(default_factory=list)
+
+    @property
+    def position(self) -> Version:
+        """Where the journal stood when it was ordered, or what a failover opened. Release 0.4.0 kept only an epoch."""
+        return int(self.resume.get("position", pack(self.epoch or 0, 0)))
+
+    def move_to(self, position: Version) -> None:
+        self.resume["position"] = str(position)
+
+    @property
+    def rank(self) -> tuple[Version, float, str]:
+        """Operations are ordered by this. No two machines need agree on the time, so that only breaks a tie."""
+        return self.position, self.started, self.id
+
+    @property
+    def part_of(self) -> str | None:
+        """For a way back, the switch that it undoes."""
+        return self.resume.get("part_of")
 
     @property
     def routine(self) -> bool:

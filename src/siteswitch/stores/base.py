@@ -357,7 +357,7 @@ class Casebook(Protocol):
     async def operation(self, id_: str) -> Operation | None: ...
 
     async def operations(self, limit: int, *, routine: bool = True) -> list[Operation]:
-        """The newest first, by `started`. With `routine` false, those that are `routine` may be left out."""
+        """The newest first, by `rank`. With `routine` false, those that are `routine` may be left out."""
 
     async def record(self, findings: Sequence[Finding]) -> None:
         """One line for each operation and key: of two, keep the one whose `rank` is higher, or else the first."""

@@ -109,7 +109,7 @@ class Casebooks:
         for index, one in enumerate(found):
             if not routine and any(all(other.id != one.id for other in some) for some in lists.values()):
                 found[index] = await self.operation(one.id) or one
-        return sorted(found, key=lambda operation: -operation.started)[:limit]
+        return sorted(found, key=lambda operation: operation.rank, reverse=True)[:limit]
 
     async def _from_any(
         self, first: int, work: Callable[[int, Casebook], Awaitable[T]], straggler_s: float = _STRAGGLER_S

@@ -27,7 +27,7 @@ class PostgresCasebook:
 
     async def save(self, operation: Operation) -> bool:
         row = operation.id.encode(), operation.revision, operation.started, _encode(operation), operation.routine
-        return bool(await self._database.value("SELECT save($1, $2, $3, $4, $5)", *row))
+        return bool(await self._database.value("SELECT save($1, $2, $3, $4, $5, $6)", *row, operation.position))
 
     async def operation(self, id_: str) -> Operation | None:
         rows = await self._database.fetch("SELECT packed FROM operations WHERE id = $1", id_.encode())
@@ -36,9 +36,10 @@ class PostgresCasebook:
     async def operations(self, limit: int, *, routine: bool = True) -> list[Operation]:
         which = "" if routine else "WHERE NOT routine"
         rows = await self._database.fetch(
-            f"SELECT packed FROM operations {which} ORDER BY started DESC LIMIT $1", limit
+            f"SELECT packed FROM operations {which} ORDER BY position DESC, started DESC LIMIT $1", limit
         )
-        return [_decode_operation(row[0]) for row in rows]
+        # What an earlier release saved has no position in its column.
+        return sorted((_decode_operation(row[0]) for row in rows), key=lambda operation: operation.rank, reverse=True)
 
     async def record(self, findings: Sequence[Finding]) -> None:
         best: dict[tuple[Key, str], Finding] = {}

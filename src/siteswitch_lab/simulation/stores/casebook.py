@@ -34,7 +34,7 @@ class MemoryCasebook:
 
     async def operations(self, limit: int, *, routine: bool = True) -> list[Operation]:
         wanted = (op for op in map(_decode, self._operations.values()) if routine or not op.routine)
-        return sorted(wanted, key=lambda operation: -operation.started)[:limit]
+        return sorted(wanted, key=lambda operation: operation.rank, reverse=True)[:limit]
 
     async def record(self, findings: Sequence[Finding]) -> None:
         for finding in findings:

@@ -17,10 +17,11 @@ CREATE TABLE operations (
     started double precision NOT NULL,
     packed bytea NOT NULL,
     change bigint NOT NULL,
-    routine boolean NOT NULL DEFAULT false
+    routine boolean NOT NULL DEFAULT false,
+    position bigint NOT NULL DEFAULT 0
 );
-CREATE INDEX ON operations (started);
-CREATE INDEX ON operations (started) WHERE NOT routine;
+CREATE INDEX ON operations (position, started);
+CREATE INDEX ON operations (position, started) WHERE NOT routine;
 CREATE INDEX ON operations (change);
 
 CREATE TABLE findings (
@@ -60,14 +61,16 @@ BEGIN
 END $$;
 
 CREATE FUNCTION save(
-    new_id bytea, new_revision bigint, new_started double precision, new_packed bytea, new_routine boolean DEFAULT false
+    new_id bytea, new_revision bigint, new_started double precision, new_packed bytea, new_routine boolean DEFAULT false,
+    new_position bigint DEFAULT 0
 ) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM take_turn();
-    INSERT INTO operations AS o VALUES (new_id, new_revision, new_started, new_packed, nextval('changes'), new_routine)
+    INSERT INTO operations AS o
+    VALUES (new_id, new_revision, new_started, new_packed, nextval('changes'), new_routine, new_position)
     ON CONFLICT (id) DO UPDATE
     SET revision = new_revision, started = new_started, packed = new_packed, change = excluded.change,
-        routine = new_routine
+        routine = new_routine, position = greatest(o.position, new_position)
     WHERE o.revision < new_revision;
     RETURN FOUND;
 END $$;
