@@ -18,10 +18,10 @@ class Payload:
     __slots__ = ("_file", "_held", "digest", "size")
 
     def __init__(self, data: bytes = b"") -> None:
-        self._held = data
-        self._file: IO[bytes] | None = None
-        self.size = len(data)
         self.digest = hashlib.sha256(data).digest()
+        self._held = bytes(data)  # A copy of whatever its owner could change.
+        self._file: IO[bytes] | None = None
+        self.size = len(self._held)
 
     @classmethod
     async def gather(cls, chunks: AsyncIterable[bytes]) -> Self:

@@ -1,5 +1,6 @@
 """The blocking guard, on a real lab."""
 
+import asyncio
 import subprocess
 import sys
 import textwrap
@@ -15,6 +16,7 @@ from siteswitch.guard import (
     NotFound,
     Overtaken,
     Payload,
+    Receipt,
     Unavailable,
     WrongSite,
     connect_sync,
@@ -106,3 +108,80 @@ def test_a_forked_worker_connects_by_itself_and_leaves_its_parent_connected(modu
     child, parent = subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines()
     assert child.startswith(in_child)
     assert parent == "ok ok"
+
+
+FORKING = """
+import faulthandler, os, sys, threading, time
+from pathlib import Path
+from siteswitch.guard import Payload, connect_sync, load_config
+
+config = load_config(Path(sys.argv[1]))
+guard = connect_sync(config, "east")
+
+def fork():
+    if not os.fork():
+        faulthandler.dump_traceback_later(60, exit=True)
+        guard.put("page", "Forked", body=Payload(b"hello"))
+        sys.exit()
+    print(os.wait()[1])
+"""
+MOMENTS = {
+    "after a guard was closed": """
+        with connect_sync(config, "east") as first:
+            first.put("page", "Forked", body=Payload(b"hello"))
+        fork()""",
+    "during the first call": """
+        importing = threading.Event()
+        sys.addaudithook(lambda event, args: event == "import" and args[0] == "acsylla" and importing.set())
+        threading.Thread(target=guard.readable).start()
+        importing.wait()
+        fork()""",
+    "while the guard's thread holds a lock": """
+        lock, held = threading.Lock(), threading.Event()
+        async def step(_):
+            with lock:
+                held.set()
+                time.sleep(0.5)
+        os.register_at_fork(after_in_child=lambda: lock.locked() and os._exit(1))
+        threading.Thread(target=guard.run, args=[step]).start()
+        held.wait()
+        fork()""",
+}
+
+
+@pytest.mark.parametrize("moment", MOMENTS)
+def test_a_worker_writes_and_ends_whenever_it_was_forked(module_lab, moment):
+    command = [sys.executable, "-c", FORKING + textwrap.dedent(MOMENTS[moment]), module_lab.config_path]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.stdout.split() == ["0"], done.stderr
+
+
+BAD_ARGUMENTS = [
+    *({"condition": Condition(one_of=(version,))} for version in (None, "1-1", 1 << 63, -1, 1.5)),
+    {"condition": Condition(one_of=5)},
+    {"condition": Condition(exists="no")},
+    {"condition": Condition(below="x")},
+    {"condition": {"exists": False}},
+    {"data": "text"},
+    {"body": b"bytes"},
+    {"links": ["media"]},
+    {"links": [("media", 5)]},
+    {"idempotency_key": object()},
+    {"name": 5},
+    {"kind": ["page"]},
+]
+
+
+def test_a_bad_argument_is_refused_and_fails_no_other_write(guard):
+    class Title(str):
+        pass
+
+    async def write_together(guard):
+        bad = [guard.put(**{"kind": "page", "name": "Kept"} | arguments) for arguments in BAD_ARGUMENTS]
+        bad.append(guard.delete("page", "Kept", condition=Condition(one_of=(None,))))
+        good = [guard.put("page", name, data=bytearray(b"good")) for name in ("Beside", Title("Titled"), "a\0b")]
+        return await asyncio.gather(*bad, *good, return_exceptions=True)
+
+    version = guard.put("page", "Kept").version
+    assert list(map(type, guard.run(write_together))) == [InvalidRequest] * (len(BAD_ARGUMENTS) + 1) + [Receipt] * 3
+    assert guard.get("page", "Kept").version == version

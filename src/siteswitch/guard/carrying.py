@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import Any, Protocol
 
-from siteswitch.guard.errors import OutcomeUnknown, Unavailable, WrongSite, asking_the_database
+from siteswitch.guard.errors import OutcomeUnknown, Refused, Unavailable, WrongSite, asking_the_database
 from siteswitch.guard.writes import FENCED_S, Writer
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Fate, Intent
@@ -75,7 +75,10 @@ async def carry(pending: Pending, rows: Sequence[Row], on_loop: OnLoop) -> Versi
             await on_loop(partial(Transactions.abandon, version=first))
         raise
     await pending.commit()
-    await on_loop(partial(Transactions.conclude, version=first, deletes=intent.deleted))
+    try:
+        await on_loop(partial(Transactions.conclude, version=first, deletes=intent.deleted))
+    except Refused as error:
+        raise OutcomeUnknown("The transaction was committed, but a failover may still lose it.") from error
     return int(first) + len(rows) - 1
 
 

@@ -1,5 +1,6 @@
 """The guard: the only way that an application reads or writes keys under the harness."""
 
+import asyncio
 import hashlib
 import secrets
 from collections.abc import AsyncIterator, Sequence
@@ -9,7 +10,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from siteswitch.config import Config
-from siteswitch.guard import transactions
+from siteswitch.guard import arguments, transactions
 from siteswitch.guard.carrying import Transactions
 from siteswitch.guard.counting import counted
 from siteswitch.guard.errors import InvalidRequest, asking_the_database
@@ -40,6 +41,8 @@ MAX_DATA_BYTES = 4 << 20
 MAX_LINKS = 1_000
 MAX_CONTENT_BYTES = 32 << 20
 """Whoever reads or checks a body in the content store holds it in memory."""
+CLOSING_S = 60.0
+"""How long closing waits for commits, which may be stuck on a lock of the application's own."""
 
 
 class Guard:
@@ -50,6 +53,7 @@ class Guard:
         self._lease = Lease(site, holder_name)
         self.reader, self._writer = Reader(site, self._lease, held_bytes), Writer(site, self._lease)
         self._fillers: list[Filler] = []
+        self._commits: set[asyncio.Future[None]] = set()
         site.tasks.spawn(drop_unheard_deletes(site, self._lease, self.reader))
         self._viewer = Viewer(site, self._lease)
         self.transactions = Transactions(site, self._writer)
@@ -118,9 +122,19 @@ class Guard:
         """Of the body. It raises as `get` would, but seldom has to read a large one."""
         return await self.reader.size(await self._brought(kind, name))
 
+    async def version_to_change(self, kind: str, name: str) -> Version:
+        """For a later write's condition: the key's version at the writer, even if its body is missing. 0 if absent."""
+        key = await self._brought(kind, name)
+        await self.expect_write()
+        with asking_the_database():
+            head = (await self._site.stores.heads([key])).get(key)
+        return head.version if head and not head.deleted else 0
+
     async def keys(self, kind: str, after: str = "", limit: int = 1000) -> Listing:
         """One page of the keys that exist, in no useful order. One that exists throughout a listing is in it once."""
-        self._key(kind, "any")
+        kind, _ = self._key(kind, "any")
+        arguments.expect("after", after, str)
+        arguments.expect("limit", limit, int)
         return await list_keys(self._site, self._lease, kind, after, limit)
 
     async def is_lost(self, kind: str, name: str) -> bool:
@@ -136,19 +150,34 @@ class Guard:
 
     @asynccontextmanager
     async def transaction(self, connection: Any) -> AsyncIterator[Transaction]:
-        """One transaction on a connection of asyncpg or psycopg. It is rolled back if the block raises."""
-        await transactions.begin(connection)
+        """One transaction on a connection of asyncpg or psycopg. It is rolled back if the block raises.
+
+        Inside another block it is a savepoint, and commits only with that one.
+        """
+        await (block := transactions.Block(connection)).enter()
         try:
-            yield (transaction := Transaction())
+            yield block.transaction
         except BaseException:
-            await transactions.roll_back(connection)
+            await block.leave(failed=True)
             raise
-        transaction.version = await self.commit(connection)
+        await block.leave(failed=False)
+        if block.commits:
+            block.transaction.version = await self.commit(connection)
 
     async def commit(self, connection: Any) -> Version:
         """In place of the connection's own commit. The transaction has ended when this does, however it does."""
-        with counted("commit"):
-            return await transactions.commit(connection, lambda step: step(self.transactions))
+        self._commits.add(ended := asyncio.get_running_loop().create_future())
+        try:
+            with counted("commit"):
+                return await transactions.commit(connection, lambda step: step(self.transactions))
+        finally:
+            self._commits.remove(ended)
+            ended.set_result(None)
+
+    async def finish_commits(self) -> None:
+        """Those that are under way. `connect` does it on the way out."""
+        if self._commits:
+            await asyncio.wait(self._commits, timeout=CLOSING_S)
 
     async def put(
         self,
@@ -162,7 +191,10 @@ class Guard:
         idempotency_key: str | None = None,
     ) -> Receipt:
         """Store `data` as the key's row and `body` in its kind's store. A read is unavailable while a link is lost."""
-        key = await self._brought(kind, name)
+        key, condition = self._key(kind, name), arguments.checked(condition)
+        arguments.expect("data", data, bytes, bytearray, memoryview)
+        arguments.expect("body", body, Payload, type(None))
+        data, links = bytes(data), [self._link(link) for link in arguments.items("links", links)]
         store = self._site.config.kinds[kind].body
         if body is not None and store is None:
             raise InvalidRequest(f"Keys of kind {kind} have no body.")
@@ -174,15 +206,17 @@ class Guard:
             raise InvalidRequest("The row's data begins with the mark that siteswitch gives an adopted file.")
         revision = Revision(key, 0, data=data, body=Body(store, body.size, body.digest) if body and store else None)
         write = Write(revision, condition, _request("put", key, idempotency_key))
+        await self._brought(kind, name)
         with counted("put"):
-            return await self._writer.write(write, body, [self._key(*link) for link in links])
+            return await self._writer.write(write, body, links)
 
     async def delete(
         self, kind: str, name: str, *, condition: Condition | None = None, idempotency_key: str | None = None
     ) -> Receipt:
         """Once this returns, no read at either site returns the deleted data."""
-        key = await self._brought(kind, name)
+        key, condition = self._key(kind, name), arguments.checked(condition)
         write = Write(Revision(key, 0, deleted=True), condition, _request("delete", key, idempotency_key))
+        await self._brought(kind, name)
         with counted("delete"):
             return await self._writer.write(write)
 
@@ -192,12 +226,17 @@ class Guard:
             await self._originals.bring(key)
         return key
 
+    def _link(self, link: Key) -> Key:
+        if not isinstance(link, tuple | list) or len(link) != 2:
+            raise InvalidRequest("A link must be a kind and a name.")
+        return self._key(*link)
+
     def _key(self, kind: str, name: str) -> Key:
-        if kind not in self._site.config.kinds:
+        if not isinstance(kind, str) or kind not in self._site.config.kinds:
             raise InvalidRequest(f"There is no kind {kind!r}.")
         try:
-            if 1 <= len(name.encode()) <= MAX_NAME_BYTES:
-                return kind, name
+            if isinstance(name, str) and 1 <= len(name.encode()) <= MAX_NAME_BYTES:
+                return str.__str__(kind), str.__str__(name)  # No message can carry a subclass, such as `SafeString`.
         except UnicodeEncodeError:
             pass
         raise InvalidRequest(f"A name must be 1 to {MAX_NAME_BYTES} bytes of UTF-8.")
@@ -206,7 +245,10 @@ class Guard:
 def _request(action: str, key: Key, idempotency_key: str | None) -> bytes | None:
     if idempotency_key is None:
         return None
-    return hashlib.sha256(msgspec.json.encode([action, key, idempotency_key])).digest()[:16]
+    try:
+        return hashlib.sha256(msgspec.json.encode([action, key, idempotency_key])).digest()[:16]
+    except (TypeError, UnicodeEncodeError) as error:
+        raise InvalidRequest("An idempotency key must be text.") from error
 
 
 @asynccontextmanager
@@ -217,4 +259,7 @@ async def connect(config: Config, site: str, *, held_bytes: int = HELD_BYTES) ->
         try:
             yield guard
         finally:
-            await guard.stop_reading()
+            try:
+                await guard.finish_commits()
+            finally:
+                await guard.stop_reading()

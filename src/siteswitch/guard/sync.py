@@ -6,8 +6,8 @@ import os
 import threading
 from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine, Iterator
-from concurrent.futures import Future
-from contextlib import contextmanager
+from concurrent.futures import Future, thread  # noqa: F401 - its fork hook must run after ours, so it is added first
+from contextlib import contextmanager, suppress
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar
 
 import uvloop
@@ -17,7 +17,7 @@ from siteswitch.guard import transactions
 from siteswitch.guard.carrying import Transactions
 from siteswitch.guard.counting import counted
 from siteswitch.guard.errors import OutcomeUnknown, Unavailable
-from siteswitch.guard.guard import HELD_BYTES, Guard, connect
+from siteswitch.guard.guard import CLOSING_S, HELD_BYTES, Guard, connect
 from siteswitch.guard.transactions import Transaction, blocking
 from siteswitch.protocol.versions import Version
 
@@ -25,6 +25,8 @@ P = ParamSpec("P")
 R = TypeVar("R")
 
 _FIRST_LEASE_S = 2.0
+_PAUSE_S = 10.0
+"""How long a fork waits for the guard's thread, which may itself be waiting for a lock of the forking one."""
 
 
 class _Call(Generic[R]):
@@ -60,7 +62,8 @@ class _Background:
         self._opened: Future[Guard] = Future()
         self._stop = asyncio.Event()
         self._inbox: deque[_Call[Any]] = deque()
-        self._waking = False
+        self._waking = self._stopped = False
+        self._resumed = threading.Event()
         self._calls: set[asyncio.Task[None]] = set()
         self._loop = uvloop.new_event_loop()
         self._thread = threading.Thread(target=self._run, args=(config, site), name="siteswitch guard", daemon=True)
@@ -95,8 +98,31 @@ class _Background:
             self._calls.add(task)
             task.add_done_callback(self._calls.discard)
 
-    def close(self) -> None:
-        self._loop.call_soon_threadsafe(self._stop.set)
+    def pause(self) -> None:
+        """Returns once the thread is doing nothing, until `resume`."""
+        paused, self._resumed = threading.Event(), (resumed := threading.Event())
+
+        def wait() -> None:
+            paused.set()
+            resumed.wait()
+
+        if threading.current_thread() is self._thread:
+            return
+        if self._stopped:
+            self._thread.join(_PAUSE_S)
+        else:
+            self._loop.call_soon_threadsafe(wait)
+            paused.wait(_PAUSE_S)
+
+    def resume(self) -> None:
+        self._resumed.set()
+
+    def stop(self) -> None:
+        if not self._stopped:
+            self._stopped = True
+            self._loop.call_soon_threadsafe(self._stop.set)
+
+    def join(self) -> None:
         self._thread.join()
 
 
@@ -115,11 +141,13 @@ class SyncGuard:
 
     def __init__(self, config: Config, site: str, held_bytes: int = HELD_BYTES) -> None:
         self._config, self._site, self._held_bytes = config, site, held_bytes
-        self._lock = threading.Lock()
+        self._lock = threading.Condition()
+        self._committing: set[int] = set()
+        """The threads that are in a commit."""
         self._background: _Background | None = None
         self._inherited: list[_Background | None] = []
         self._closed = False
-        os.register_at_fork(after_in_child=self._forked)
+        os.register_at_fork(before=self._before_fork, after_in_parent=self._after_fork, after_in_child=self._forked)
         atexit.register(self.close)
 
     get = _blocking(Guard.get)
@@ -146,13 +174,15 @@ class SyncGuard:
     @contextmanager
     def transaction(self, connection: Any) -> Iterator[Transaction]:
         """As `Guard.transaction`, on a blocking connection of psycopg."""
-        blocking(transactions.begin(connection))
+        blocking((block := transactions.Block(connection)).enter())
         try:
-            yield (transaction := Transaction())
+            yield block.transaction
         except BaseException:
-            blocking(transactions.roll_back(connection))
+            blocking(block.leave(failed=True))
             raise
-        transaction.version = self.commit(connection)
+        blocking(block.leave(failed=False))
+        if block.commits:
+            block.transaction.version = self.commit(connection)
 
     def commit(self, connection: Any, *, migration: bool = False, sequel: str = "") -> Version:
         """As `Guard.commit`. The connection is used only on the caller's thread.
@@ -164,32 +194,65 @@ class SyncGuard:
         async def on_loop(step: Callable[[Transactions], Awaitable[R]]) -> R:
             return self.run(lambda guard: step(guard.transactions))
 
-        with counted("commit"):
+        with counted("commit"), self._kept_open():
             return blocking(transactions.commit(connection, on_loop, migration=migration, sequel=sequel))
 
+    @contextmanager
+    def _kept_open(self) -> Iterator[None]:
+        """A commit is several calls, and `close` must not come between them."""
+        with self._lock:
+            if not self._closed:
+                self._committing.add(threading.get_ident())
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._committing.discard(threading.get_ident())
+                self._lock.notify_all()
+
     def end_sequel(self, name: str) -> None:
-        self.run(lambda guard: guard.transactions.end_sequel(name))
+        with suppress(Unavailable):  # The guard is closed. The switch stops waiting by itself.
+            self.run(lambda guard: guard.transactions.end_sequel(name))
 
     def run(self, work: Callable[[Guard], Awaitable[R]]) -> R:
         """Await `work(guard)` on the guard's loop. It must not block, and it goes on if the caller is interrupted."""
         with self._lock:
-            if self._closed:
+            if self._closed and threading.get_ident() not in self._committing:
                 raise Unavailable("The guard is closed.")
             self._background = self._background or _Background(self._config, self._site, self._held_bytes)
             self._background.submit(call := _Call(work))
         return call.result()
 
     def close(self) -> None:
-        """Let the calls in progress end, and disconnect."""
+        """Let the calls and commits in progress end, and disconnect."""
         with self._lock:
-            background, self._background, self._closed = self._background, None, True
+            self._closed = True
+            if threading.get_ident() in self._committing:  # A signal's handler has interrupted this thread's commit.
+                threading.Thread(target=self.close, name="siteswitch close").start()
+                return
+            self._lock.wait_for(lambda: not self._committing, CLOSING_S)
+            self._committing.clear()
+            if background := self._background:
+                background.stop()
         if background:
-            background.close()
+            background.join()
+
+    def _before_fork(self) -> None:
+        """The child gets only the forking thread. A lock that the guard's thread held, as for an import, would stay
+        locked there. So a fork waits until the guard has connected, and its thread is between two steps."""
+        self._lock.acquire()
+        if self._background:
+            self._background.pause()
+
+    def _after_fork(self) -> None:
+        if self._background:
+            self._background.resume()
+        self._lock.release()
 
     def _forked(self) -> None:
         # Collecting the parent's connections here would close them for the parent too.
         self._inherited.append(self._background)
-        self._lock, self._background = threading.Lock(), None
+        self._lock, self._background, self._committing = threading.Condition(), None, set()
 
     def __enter__(self) -> Self:
         return self

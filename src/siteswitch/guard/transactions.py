@@ -4,10 +4,11 @@ They are written once. For a blocking connection they run on the caller's thread
 """
 
 import inspect
+import secrets
 from collections.abc import Coroutine, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Any, TypeVar
+from typing import Any, ClassVar, TypeVar
 
 from siteswitch.guard.carrying import OnLoop, Row, Transactions, carry
 from siteswitch.guard.errors import InvalidRequest, OutcomeUnknown, Unavailable
@@ -69,15 +70,61 @@ def blocking(steps: Coroutine[Any, Any, R]) -> R:
 async def begin(connection: Any) -> None:
     if getattr(connection, "autocommit", True):
         await query(connection, "BEGIN ISOLATION LEVEL READ COMMITTED")
+    else:  # It makes psycopg begin now. Otherwise a block of psycopg's own inside would be the outermost, and commit.
+        await query(connection, "SHOW transaction_isolation")
 
 
-async def roll_back(connection: Any) -> bool:
+async def roll_back(connection: Any, savepoint: str = "") -> bool:
     """False if the connection has failed."""
     try:
-        await query(connection, "ROLLBACK")
+        await query(connection, f"ROLLBACK TO {savepoint}" if savepoint else "ROLLBACK")
+        if savepoint:
+            await query(connection, f"RELEASE {savepoint}")
     except Exception:
         return False
     return True
+
+
+class Block:
+    """One `with guard.transaction(...)`. Inside another block, or after a BEGIN, it is a savepoint, as in psycopg."""
+
+    _open: ClassVar[dict[int, "Block"]] = {}
+    """The outermost, by its connection's id."""
+
+    def __init__(self, connection: Any) -> None:
+        self._connection, outer = connection, self._open.get(id(connection))
+        is_asyncpg = hasattr(connection, "fetch")
+        begun = connection.is_in_transaction() if is_asyncpg else connection.info.transaction_status.name != "IDLE"
+        # Without autocommit any query begins a transaction, and only psycopg's count tells that from a block.
+        self.commits = not (
+            begun and (outer or getattr(connection, "autocommit", True) or connection._num_transactions)
+        )
+        self._savepoint = f"siteswitch_{secrets.token_hex(8)}" if begun else ""
+        self.transaction: Transaction = outer.transaction if outer and not self.commits else Transaction()
+
+    async def enter(self) -> None:
+        try:
+            await (
+                query(self._connection, f"SAVEPOINT {self._savepoint}") if self._savepoint else begin(self._connection)
+            )
+        except BaseException:
+            if not self._savepoint:  # The next block would take it for a caller's transaction, and never commit.
+                await roll_back(self._connection)
+            raise
+        self._open.setdefault(id(self._connection), self)
+
+    async def leave(self, *, failed: bool) -> None:
+        """Unless it `failed`, one that `commits` is then ready for that."""
+        if self._open.get(id(self._connection)) is self:
+            del self._open[id(self._connection)]
+        if failed:
+            await roll_back(self._connection, self._savepoint)
+        elif not self.commits:
+            try:
+                await query(self._connection, f"RELEASE {self._savepoint}")
+            except BaseException:
+                await roll_back(self._connection, self._savepoint)
+                raise
 
 
 async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False, sequel: str = "") -> Version:

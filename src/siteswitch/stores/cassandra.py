@@ -8,7 +8,9 @@ A body is a partition of parts, and exists once part 0 does, which is written la
 
 import asyncio
 import contextlib
+import ctypes
 import hashlib
+import os
 import socket
 import uuid
 from collections import deque
@@ -87,6 +89,8 @@ def _weight(body: tuple[str, bytes]) -> int:
 
 
 _closed: deque[tuple[float, Any]] = deque()
+_unfreed: dict[int, Any] = {}
+"""Every session, open or closed, by its id."""
 
 
 async def _close(session: Any) -> None:
@@ -103,7 +107,16 @@ async def _close(session: Any) -> None:
 def _free_closed() -> None:
     with contextlib.suppress(IndexError):
         while _closed[0][0] < clock.now():
-            _closed.popleft()
+            _unfreed.pop(id(_closed.popleft()[1]), None)
+
+
+def _disown() -> None:
+    """Freeing a session waits for its threads, which a forked child lacks. So there none is freed, even at exit."""
+    for session in _unfreed.values():
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(session))
+
+
+os.register_at_fork(after_in_child=_disown)
 
 
 class _Host:
@@ -127,6 +140,7 @@ class _Host:
         if (ip := str(found[0][4][0])) not in self._clusters:
             self._clusters[ip] = self._cluster(ip, port)
         session = await self._clusters[ip].create_session()
+        _unfreed[id(session)] = session
         try:
             # LOCAL_QUORUM means the coordinator's datacenter, so a host of the other site would verify the wrong copy.
             local = await session.execute(acsylla.create_statement("SELECT data_center FROM system.local"))

@@ -1,0 +1,125 @@
+"""How a transaction's block ends: inside another, and when its guard is closed. The tests share a lab."""
+
+import asyncio
+import contextlib
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import asyncpg
+import psycopg
+import pytest
+
+from siteswitch import guard
+
+ADD = "INSERT INTO public.entries VALUES ('{}')".format
+WAITING = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 71 AND NOT granted"
+SCHEMA = """
+    CREATE TABLE entries (what text PRIMARY KEY);
+    CREATE FUNCTION wait() RETURNS trigger LANGUAGE plpgsql AS
+        'BEGIN PERFORM pg_advisory_xact_lock(71); RETURN NULL; END';
+    CREATE CONSTRAINT TRIGGER wait AFTER INSERT ON entries INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION wait()"""
+
+
+@pytest.fixture(scope="module")
+def adopted(app):
+    asyncio.run(app.everywhere(SCHEMA))
+    app.configure('\n[adopt]\ntables = ["entries"]\n')
+    app.must("adopt")
+
+
+@pytest.fixture
+async def blocking(app, adopted):
+    await app.write("DELETE FROM entries")
+    with guard.connect_sync(guard.load_config(app.path_of("east")), "east") as opened:
+        yield opened
+
+
+def connect(app, autocommit=True):
+    url, password = app.login("east")
+    return contextlib.closing(psycopg.connect(url, password=password, autocommit=autocommit))
+
+
+@pytest.mark.parametrize("autocommit", [True, False])
+async def test_a_block_inside_another_is_a_savepoint(app, blocking, autocommit):
+    with connect(app, autocommit) as connection:
+        with blocking.transaction(connection) as outer:
+            with connection.transaction():
+                connection.execute(ADD("order"))
+            with pytest.raises(psycopg.errors.UniqueViolation), blocking.transaction(connection):
+                connection.execute(ADD("undone"))
+                connection.execute(ADD("order"))
+            with blocking.transaction(connection) as inner:
+                connection.execute(ADD("payment"))
+        assert inner.version == outer.version > 0
+        for enclosing in (blocking.transaction(connection), connection.transaction()):
+            with pytest.raises(KeyError), enclosing:
+                with blocking.transaction(connection):
+                    connection.execute(ADD("half"))
+                raise KeyError
+        connection.execute("SELECT 1")  # Without autocommit this begins a transaction, which is no enclosing block.
+        with blocking.transaction(connection):
+            connection.execute(ADD("receipt"))
+    assert await app.agree("entries") == ["(order)", "(payment)", "(receipt)"]
+
+
+async def test_so_it_is_with_asyncpg(app, blocking):
+    async with app.guard() as opened, app.connect() as connection:
+        async with opened.transaction(connection):
+            await connection.execute(ADD("order"))
+            with pytest.raises(asyncpg.InFailedSQLTransactionError):
+                async with opened.transaction(connection):
+                    with contextlib.suppress(asyncpg.UniqueViolationError):
+                        await connection.execute(ADD("order"))
+            await connection.execute(ADD("payment"))
+        with pytest.raises(KeyError):
+            async with opened.transaction(connection):
+                async with opened.transaction(connection):
+                    await connection.execute(ADD("half"))
+                raise KeyError
+    assert await app.agree("entries") == ["(order)", "(payment)"]
+
+
+def is_closed(blocking):
+    try:
+        blocking.readable()
+    except guard.Unavailable:
+        return True
+    return False
+
+
+@pytest.mark.parametrize("closer", ["another thread", "a signal's handler"])
+async def test_closing_the_blocking_guard_lets_a_commit_finish(app, blocking, closer):
+    def close_during_the_commit(holder):
+        while not holder.execute(WAITING).rowcount:
+            pass
+        if closer == "another thread":
+            pool.submit(blocking.close)
+        else:
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+        while not is_closed(blocking):
+            pass
+        holder.execute("SELECT pg_advisory_unlock(71)")
+
+    before = signal.signal(signal.SIGUSR1, lambda *_: blocking.close())
+    with connect(app) as holder, connect(app) as connection, ThreadPoolExecutor(2) as pool:
+        holder.execute("SELECT pg_advisory_lock(71)")
+        pool.submit(close_during_the_commit, holder)
+        with blocking.transaction(connection):
+            connection.execute(ADD("finished"))
+        with pytest.raises(guard.Unavailable, match="closed"), blocking.transaction(connection):
+            connection.execute(ADD("too late"))
+    signal.signal(signal.SIGUSR1, before)
+    assert await app.agree("entries") == ["(finished)"]
+
+
+async def test_leaving_the_async_guard_lets_a_commit_finish(app, blocking):
+    async with app.connect() as holder, app.connect() as connection:
+        await holder.execute("SELECT pg_advisory_lock(71)")
+        await connection.execute(f"BEGIN; {ADD('finished')}")
+        async with app.guard() as opened:
+            commit = asyncio.create_task(opened.commit(connection))
+            await app.until(lambda: holder.fetch(WAITING))
+            holder.terminate()
+        assert commit.done() and commit.result()
+    assert await app.agree("entries") == ["(finished)"]
