@@ -439,3 +439,19 @@ async def test_a_read_gives_the_heads_with_their_data_if_it_is_small(writer):
     floors, heads = await writer.heads([A, B, C])
     assert await writer.read([A, B, C], len(b"text 2")) == (floors, heads, {A: b"text 2"})
     assert await writer.read([], 100) == (floors, {}, {})
+
+
+async def test_a_write_from_before_the_shards_incarnation_is_refused_since_a_restore_forgets_refusals(writer):
+    await writer.admit((await writer.record()).life, v(5), 0)
+    assert (await commit(writer, revision(A, 4))).result == Result.FENCED
+    assert (await commit(writer, revision(A, 6))).committed
+
+
+async def test_erasing_a_range_uncovers_what_lay_beneath_and_makes_no_loss(rows):
+    await rows.copy_in([revision(A, 1), tombstone(A, 3), revision(B, 4), revision(C, 6)])
+    await rows.discard([body_of(B, 2)])
+    assert await rows.between(v(1), v(6), 10) == [Intent(A, v(3), deleted=True), Intent(B, v(4))]
+    assert await rows.between(v(3), v(9), 1) == [Intent(B, v(4))]
+    await rows.erase(v(1), v(6))
+    assert ((await head(rows, A)).version, await head(rows, B), await versions(rows, C)) == (v(1), None, [v(6)])
+    assert (await rows.losses(0, 10), await rows.garbage("content", 10)) == ([], [])

@@ -3,9 +3,9 @@
 import asyncio
 
 import pytest
-from test_postgres import NO_FLOORS, east, make, revision, until  # noqa: F401
+from test_postgres import NO_FLOORS, commit, east, make, revision, until  # noqa: F401
 
-from siteswitch.protocol.keys import Write
+from siteswitch.protocol.keys import Result, Write
 from siteswitch.stores.base import StoreError
 
 # ruff: noqa: F811
@@ -13,27 +13,38 @@ from siteswitch.stores.base import StoreError
 LEAP = """
 DO $$ BEGIN
     UPDATE requests SET added = added - interval '3 hours';
-    UPDATE refusals SET added = added - interval '3 hours';
     PERFORM setval(oid::regclass, pg_sequence_last_value(oid) - 3 * 3600000)
     FROM pg_class WHERE relname IN ('steady_ms', 'wall_ms');
 END $$"""
 """All that is stored falls three hours behind the wall clock, just as when that leaps ahead."""
 
 
-async def test_requests_and_refusals_outlast_a_leap_of_the_wall_clock_and_go_as_time_passes(east):
+async def test_requests_outlast_a_leap_of_the_wall_clock_and_go_as_time_passes(east):
     rows = east.rows
     await east.sql("SELECT setval(oid::regclass, 99999999) FROM pg_class WHERE relname = 'steady_ms'")
     await rows.retire(0, 0, 1, 10)
     await rows.commit([Write(revision(), request=b"key")], NO_FLOORS)
-    await rows.settle([revision().version])
     await east.sql(LEAP)
     await rows.retire(0, 0, 1, 10)
-    assert (await rows.remembered([b"key"]), await east.sql("SELECT count(*) FROM refusals")) == ({b"key"}, 1)
+    assert await rows.remembered([b"key"]) == {b"key"}
 
     await east.sql("SELECT setval('steady_ms', last_value + 7199000) FROM steady_ms")
     await asyncio.sleep(1.2)
     await rows.retire(0, 0, 1, 10)
-    assert (await rows.remembered([b"key"]), await east.sql("SELECT count(*) FROM refusals")) == (set(), 0)
+    assert await rows.remembered([b"key"]) == set()
+
+
+async def test_a_refused_write_never_commits_and_its_refusal_goes_only_once_the_mark_has_passed_it(east):
+    rows, late = east.rows, revision()
+    await rows.settle([late.version])
+    await east.sql("SELECT setval('steady_ms', last_value + 3 * 3600000) FROM steady_ms")
+    await rows.retire(0, 0, 1, 10)
+    assert [verdict.result for verdict in await commit(rows, late)] == [Result.FENCED]
+
+    await rows.advance("rows", None, 0, late.version)
+    await rows.retire(0, 0, 1, 10)
+    assert await east.sql("SELECT count(*) FROM refusals") == 0
+    assert [verdict.result for verdict in await commit(rows, late)] == [Result.FENCED]
 
 
 async def test_a_call_that_waits_for_a_prepared_transaction_names_it(east):

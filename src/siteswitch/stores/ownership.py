@@ -10,7 +10,8 @@ from siteswitch.protocol.owners import Owner, mismatch
 from siteswitch.runtime import clock
 from siteswitch.stores.base import NotSent
 
-_UNRECORDED_S = 5.0
+VETTED_S = 5.0
+"""A store can be replaced under a running process, so what it has shown counts for this long."""
 
 
 class Foreign(NotSent):
@@ -31,21 +32,28 @@ class Ownership:
         for ownership in (self, *self.others):
             ownership._expected = expected
 
-    async def vet(self, read: Callable[[], Awaitable[str]]) -> None:
-        """Raises `Foreign` if the record that it reads names another owner. Once one has matched, it reads nothing.
+    async def vet(self, read: Callable[[], Awaitable[str]], *, afresh: bool = False) -> None:
+        """Raises `Foreign` if the record that it reads names another owner. After one that passes, it reads nothing
+        for `VETTED_S`, unless asked to look `afresh`. A store with no record passes: it is new, or 0.3.0 made it."""
+        if not self._expected or (clock.now() < self._due_at and not afresh):
+            return
+        if self._due_at > -math.inf:  # It has passed before, so the other calls go on while this one looks.
+            self._due_at = clock.now() + VETTED_S
+        try:
+            certain = await self._compare(self.decode(await read()), self._expected)
+        except BaseException:
+            self._due_at = -math.inf
+            raise
+        self._due_at = clock.now() + VETTED_S if certain else -math.inf
 
-        A store with no record passes, since it is new or 0.3.0 made it. It is looked at again until it has one.
-        """
-        if not self._expected or clock.now() < self._due_at:
-            return
-        if not (recorded := self.decode(await read())):
-            self._due_at = clock.now() + _UNRECORDED_S
-            return
-        if why := mismatch(recorded, expected := await self._expected()):
+    async def _compare(self, recorded: Owner | None, ask: Callable[[], Awaitable[Owner]]) -> bool:
+        """False while the journal cannot say which deployment this is."""
+        if not recorded:
+            return True
+        if why := mismatch(recorded, expected := await ask()):
             fix = f"Correct the configuration. Only if the store is really meant for this use now, {self._removal}"
             raise Foreign(f"{self._name} is refused: {why}. {fix}")
-        if expected.deployment:
-            self._due_at = math.inf
+        return bool(expected.deployment)
 
     def decode(self, record: str) -> Owner | None:
         try:

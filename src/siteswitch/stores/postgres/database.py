@@ -7,10 +7,11 @@ not used because it waits for a cancelled query to end before it returns, which 
 import asyncio
 import contextlib
 import math
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Coroutine, Sequence
 from functools import partial
 from typing import Any, Literal
 from urllib.parse import urlsplit
+from weakref import WeakSet
 
 import asyncpg
 import msgspec
@@ -19,9 +20,12 @@ from siteswitch.config import Secret
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import in_plain_words
 from siteswitch.stores.base import NotSent, StoreError
-from siteswitch.stores.ownership import Ownership
+from siteswitch.stores.ownership import VETTED_S, Ownership
 from siteswitch.stores.postgres.schemas import installer
 from siteswitch.stores.postgres.schemas import script as script
+
+Vet = Literal["if due", "first", "not"]
+"""Whether a call checks the database's owner, its shard and that its schema is whole."""
 
 TIMEOUT_S = 5.0
 _CONNECTIONS = 6
@@ -77,9 +81,9 @@ class Database:
         password: Secret,
         schema: str,
         role: Literal["primary", "standby"] = "primary",
-        vet: Callable[[asyncpg.Connection], Awaitable[bool]] | None = None,
+        placement: tuple[int, int] | None = None,
     ) -> None:
-        """`vet` may refuse each new connection by raising, until it returns True."""
+        """`placement` is which of how many shards the database must hold."""
         parts = urlsplit(url)
         user, at, hosts = parts.netloc.rpartition("@")
         self.name = f"PostgreSQL at {hosts}{parts.path}"
@@ -88,17 +92,23 @@ class Database:
         self.url = self.urls[0]
         """The URL of the node that last accepted a connection."""
         self.ownership = Ownership(self.name, "run `COMMENT ON SCHEMA siteswitch IS NULL` in it")
-        self._schema, self._vet = schema, vet
+        self._schema = schema
+        shard, shards = placement or ("NULL", "NULL")
+        self._vetting = script("vetting").format(shard=shard, shards=shards) if schema != "public" else ""
+        self._vetted_until = -math.inf
         self._role: Any = "any" if role == "standby" and len(self.urls) == 1 else role
         self._turns = asyncio.Semaphore(_CONNECTIONS)
         self._idle: list[asyncpg.Connection] = []
+        self._unvetted: WeakSet[asyncpg.Connection] = WeakSet()
         self._chores: set[asyncio.Task[None]] = set()
         self._closed = False
         self._blockers, self._blockers_at = "", -math.inf
         """Who held the locks that the last slow call waited for, and when that was asked."""
 
-    async def fetch(self, sql: str, *args: object, timeout_s: float = TIMEOUT_S) -> list[asyncpg.Record]:
-        async with self.session(timeout_s) as connection:
+    async def fetch(
+        self, sql: str, *args: object, timeout_s: float = TIMEOUT_S, vet: Vet = "if due"
+    ) -> list[asyncpg.Record]:
+        async with self.session(timeout_s, vet=vet) as connection:
             return await connection.fetch(sql, *args)
 
     async def value(self, sql: str, *args: object, timeout_s: float = TIMEOUT_S) -> Any:
@@ -111,7 +121,7 @@ class Database:
 
     async def install(self, definitions: str, format_: int) -> None:
         """Create the schema or upgrade it, in one transaction, and refuse one of another format."""
-        async with self.session(12 * TIMEOUT_S) as connection:
+        async with self.session(12 * TIMEOUT_S, vet="first") as connection:
             await connection.execute(installer(self._schema, definitions, format_))
             stored = await connection.fetchval("SELECT version FROM format")
         if stored != format_:
@@ -121,7 +131,7 @@ class Database:
             )
 
     async def owner(self) -> str:
-        async with self.session(TIMEOUT_S, any_owner=True) as connection:
+        async with self.session(TIMEOUT_S, vet="not") as connection:
             return str(await connection.fetchval(_OWNER))
 
     async def set_owner(self, record: str) -> None:
@@ -141,7 +151,7 @@ class Database:
         await asyncio.gather(*self._chores, return_exceptions=True)
 
     @contextlib.asynccontextmanager
-    async def session(self, timeout_s: float, *, any_owner: bool = False) -> AsyncIterator[asyncpg.Connection]:
+    async def session(self, timeout_s: float, *, vet: Vet = "if due") -> AsyncIterator[asyncpg.Connection]:
         connection = None
         notices: list[Any] = []
         slow = asyncio.get_running_loop().call_later(_SLOW_S, self._note_slow_call)
@@ -151,7 +161,7 @@ class Database:
 
         try:
             async with asyncio.timeout(timeout_s), self._turns:
-                connection = await (self._acquire() if any_owner else self._acquire_own())
+                connection = await self._acquire_vetted(vet)
                 connection.add_log_listener(listen)
                 try:
                     yield connection
@@ -177,13 +187,22 @@ class Database:
         if any(notice.server_source_filename == "syncrep.c" for notice in notices):
             raise StoreError(f"{self.name}: the change is committed on the primary, but its replica may lack it")
 
-    async def _acquire_own(self) -> asyncpg.Connection:
+    async def _acquire_vetted(self, vet: Vet) -> asyncpg.Connection:
+        """A new connection may lead to another database than the last one did. An old one outlasts `pg_restore`."""
         connection = await self._acquire()
+        if vet == "not":
+            return connection
         try:
-            await self.ownership.vet(partial(connection.fetchval, _OWNER))
+            if due := vet == "first" or connection in self._unvetted or clock.now() > self._vetted_until:
+                self._vetted_until = clock.now() + VETTED_S
+                if self._vetting:
+                    await connection.execute(self._vetting)
+            await self.ownership.vet(partial(connection.fetchval, _OWNER), afresh=due)
         except BaseException:
+            self._vetted_until = -math.inf
             connection.terminate()
             raise
+        self._unvetted.discard(connection)
         return connection
 
     async def _acquire(self) -> asyncpg.Connection:
@@ -224,12 +243,7 @@ class Database:
             server_settings={**_SETTINGS, "search_path": self._schema},
             max_cached_statement_lifetime=0,
         )
-        try:
-            if self._vet and await self._vet(connection):
-                self._vet = None
-        except BaseException:
-            connection.terminate()
-            raise
+        self._unvetted.add(connection)
         return connection
 
     def _abandon(self, connection: asyncpg.Connection) -> None:

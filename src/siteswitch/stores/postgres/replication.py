@@ -26,7 +26,8 @@ async def follow(here: Database, peer: Database, *, from_now: bool) -> None:
     # A new slot that a caller left unused would hold the peer's log.
     if not sound or from_now or next_slot in slots:
         await peer.fetch("SELECT make_slot($1)", next_slot)
-        await here.fetch("SELECT subscribe($1, $2)", next_slot, _address(peer), timeout_s=2 * TIMEOUT_S)
+        # Rows that arrive before a restore has made the triggers would move no head.
+        await here.fetch("SELECT subscribe($1, $2)", next_slot, _address(peer), timeout_s=2 * TIMEOUT_S, vet="first")
     elif slot and not slot["active"]:
         await here.fetch("SELECT reconnect($1)", _address(peer))
 

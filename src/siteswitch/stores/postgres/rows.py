@@ -7,7 +7,6 @@ from itertools import groupby
 from typing import Any
 
 import asyncpg
-from asyncpg import Connection, UndefinedTableError
 from msgspec.structs import replace
 
 from siteswitch.config import BodyStore, RowsConfig
@@ -20,7 +19,7 @@ from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime.batcher import batches
 from siteswitch.stores.base import Claim, Extent, Floors, Garbage, NotSent, ObjectId, Rows, StoreError
 from siteswitch.stores.postgres import checks, columns, replication
-from siteswitch.stores.postgres.database import TIMEOUT_S, Database, allowance, script
+from siteswitch.stores.postgres.database import TIMEOUT_S, Database, Vet, allowance, script
 from siteswitch.stores.postgres.replica import Replica
 from siteswitch.stores.postgres.tables import Tables
 
@@ -32,6 +31,7 @@ _STREAMS = 4
 _SPLIT_FROM = 40
 _STRAND_SPLIT_FROM = 400
 _PAGE_BYTES = 4 << 20
+_UNFILLED = "the harness's tables are empty, as when a restore is under way"
 _COLUMNS = "version, key, deleted, conditional, store, size, digest, links, data, source, checksum"
 
 
@@ -62,7 +62,7 @@ async def _side_by_side(calls: Iterable[Awaitable[object]], *, one_statement: bo
 class PostgresRows:
     def __init__(self, config: RowsConfig, shard: int = 1, shards: int = 1) -> None:
         self._placement = shard, shards
-        self._primary = Database(config.primary, config.password, _SCHEMA, vet=self._is_in_place)
+        self._primary = Database(config.primary, config.password, _SCHEMA, placement=self._placement)
         self.tables = Tables(config, self._primary)
         self._replica = (
             Replica(Database(config.replica, config.password, _SCHEMA, "standby")) if config.replica else None
@@ -84,19 +84,6 @@ class PostgresRows:
             raise StoreError(f"{self._primary.name} is split into {stored} slices, not {slices}. Set `slices` back.")
         await self._primary.fetch("SELECT keep_publishing()")
         await self.tables.tend()
-
-    async def _is_in_place(self, connection: Connection) -> bool:
-        """False while the database does not yet say."""
-        try:
-            stored = await connection.fetchrow("SELECT shard, shards FROM placement")
-        except UndefinedTableError:
-            return False
-        if stored and tuple(stored) != self._placement:
-            raise StoreError(
-                f"it holds shard {stored['shard']} of {stored['shards']}, but is listed as "
-                f"{self._placement[0]} of {self._placement[1]}. Put the `rows` tables back as they were."
-            )
-        return bool(stored)
 
     async def follow(self, peer: Rows, *, from_now: bool = False) -> None:
         assert isinstance(peer, PostgresRows)
@@ -165,6 +152,8 @@ class PostgresRows:
             *args,
             timeout_s=TIMEOUT_S + allowance(len(keys)),
         )
+        if not rows or rows[0]["rows"] is None:
+            raise StoreError(f"{self._primary.name}: {_UNFILLED}")
         return Floors(rows[0]["tombstones"], rows[0]["rows"]), [row for row in rows if row["key"] is not None]
 
     async def revisions(self, versions: Sequence[Version]) -> list[Revision]:
@@ -199,7 +188,9 @@ class PostgresRows:
             """SELECT make_durable(), ARRAY(
                    SELECT v FROM (SELECT decode(o->>0, 'base64'), (o->1)::bigint
                                   FROM jsonb_array_elements($1) o OFFSET 0) AS asked (k, v)
-                   WHERE (SELECT source <> 'early' FROM revisions WHERE version = v LIMIT 1)
+                   WHERE (SELECT source <> 'early' AND v <= (
+                              SELECT CASE WHEN r.deleted THEN last_delete ELSE version END FROM heads WHERE key = r.key)
+                          FROM revisions r WHERE version = v LIMIT 1)
                       OR (SELECT true FROM losses WHERE version = v)
                       OR EXISTS (SELECT FROM voids WHERE above < v AND v < below)
                       OR v < (SELECT last_delete FROM heads WHERE key = k))""",
@@ -282,6 +273,14 @@ class PostgresRows:
         # The range's size is unknown, and it must go in one transaction.
         await self._primary.fetch("SELECT void_range($1, $2)", above, below, timeout_s=24 * TIMEOUT_S)
 
+    async def between(self, above: Version, below: Version, limit: int) -> list[Intent]:
+        sql = """SELECT key, version, deleted FROM revisions
+                 WHERE $2 < version AND version < $3 ORDER BY version LIMIT $1"""
+        return [Intent(columns.to_key(key), *rest) for key, *rest in await self._page(sql, limit, above, below)]
+
+    async def erase(self, above: Version, below: Version) -> None:
+        await self._primary.fetch("SELECT erase_range($1, $2)", above, below, timeout_s=24 * TIMEOUT_S)
+
     async def voids(self) -> list[tuple[Version, Version]]:
         return [(above, below) for above, below in await self._primary.fetch("TABLE voids ORDER BY above, below")]
 
@@ -316,12 +315,23 @@ class PostgresRows:
         )
 
     async def record(self) -> Record:
+        """A life that has not been admitted may be any database at all, or half of one."""
+        record = await self._record("if due")
+        while not record.admitted:
+            before, record = record, await self._record("first")
+            if record.life == before.life:
+                break
+        return record
+
+    async def _record(self, vet: Vet) -> Record:
         found = await self._primary.fetch(
             """SELECT lane, marks, incarnation, owed, life() AS life, life = life_number() AS admitted
                FROM (SELECT lane, array_agg(version ORDER BY slice) AS marks FROM marks GROUP BY lane) m
-               LEFT JOIN store_states ON store = lane"""
+               LEFT JOIN store_states ON store = lane WHERE EXISTS (TABLE store_states)""",
+            vet=vet,
         )
-        lanes = {row["lane"]: row for row in found}
+        if not (lanes := {row["lane"]: row for row in found}):
+            raise StoreError(f"{self._primary.name}: {_UNFILLED}")
         return Record(
             lanes["rows"]["life"],
             bool(lanes["rows"]["admitted"]),

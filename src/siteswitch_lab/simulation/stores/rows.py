@@ -46,7 +46,7 @@ class Tables:
     own_deletes: set[Version] = field(default_factory=set)
     """Those that committed here."""
     requests: dict[bytes, tuple[Version, float]] = field(default_factory=dict)
-    refused: dict[Version, float] = field(default_factory=dict)
+    refused: set[Version] = field(default_factory=set)
     losses: dict[Version, Loss] = field(default_factory=dict)
     sealing_keys: set[bytes] = field(default_factory=set)
     released: set[Version] = field(default_factory=set)
@@ -133,7 +133,7 @@ class MemoryRows:
 
     async def settle(self, versions: Sequence[Version]) -> set[Version]:
         committed = {version for version in versions if version in self.tables.revisions}
-        self.tables.refused |= {version: _now() for version in versions if version not in committed}
+        self.tables.refused |= set(versions) - committed
         return committed
 
     async def heads(self, keys: Sequence[Key]) -> tuple[Floors, dict[Key, Head]]:
@@ -211,6 +211,15 @@ class MemoryRows:
             if not revision.deleted:
                 self._add(revision)
 
+    async def between(self, above: Version, below: Version, limit: int) -> list[Intent]:
+        found = sorted(item for item in self.tables.revisions.items() if above < item[0] < below)
+        return [Intent(revision.key, version, revision.deleted) for version, revision in found[:limit]]
+
+    async def erase(self, above: Version, below: Version) -> None:
+        for revision in [revision for version, revision in self.tables.revisions.items() if above < version < below]:
+            self._drop(revision)
+        self.tables.garbage.clear()
+
     async def voids(self) -> list[tuple[Version, Version]]:
         return sorted(set(self.tables.voids))
 
@@ -282,7 +291,7 @@ class MemoryRows:
                 buried = buried or (revision.deleted and revision.version <= deleted_through)
         horizon = _now() - _FORGET_SECONDS
         tables.requests = {request: first for request, first in tables.requests.items() if first[1] > horizon}
-        tables.refused = {version: at for version, at in tables.refused.items() if at > horizon}
+        tables.refused = {version for version in tables.refused if version > self._floors().rows}
         return retired
 
     async def discard(self, garbage: Sequence[Garbage]) -> None:
@@ -356,7 +365,8 @@ class MemoryRows:
     def _is_fenced(self, version: Version) -> bool:
         tables = self.tables
         is_open = tables.writable and tables.epoch == epoch_of(version)
-        return not is_open or version in tables.refused or version in tables.losses or self._is_void(version)
+        refused = version in tables.refused or version <= self._floors().rows
+        return not is_open or refused or version in tables.losses or self._is_void(version)
 
     def _commit(self, write: Write, floors: Floors) -> Verdict:
         revision = write.revision

@@ -58,6 +58,12 @@ BEGIN
     INTO seen;
     IF seen.duplicate THEN
         PERFORM confirm_early(r);
+        -- The first copy may have come while a restore had taken the trigger away.
+        IF seen.released IS NULL AND NOT seen.voided
+            AND r.version > coalesce(CASE WHEN r.deleted THEN (seen.head).last_delete ELSE (seen.head).version END, 0)
+        THEN
+            PERFORM raise_head(r, seen.head);
+        END IF;
         RETURN false;
     ELSIF seen.released OR (r.source = 'early' AND seen.released IS NOT NULL) THEN
         RETURN false;

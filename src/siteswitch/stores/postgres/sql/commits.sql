@@ -5,6 +5,13 @@ BEGIN
     RETURN (SELECT tombstones >= tombstones_floor AND rows >= rows_floor FROM floors);
 END $$;
 
+-- Every intent up to the shard's mark has been settled, and one from before its incarnation may have been refused in a
+-- life that this one does not remember. So a refusal need be kept only while it is above both.
+CREATE FUNCTION is_refused(v bigint) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN v <= (SELECT rows FROM floors) OR EXISTS (SELECT FROM refusals WHERE version = v);
+END $$;
+
 -- The added 0 keeps the planner off the index by version, as in `history`.
 CREATE FUNCTION newest_loss(of_key bytea) RETURNS bigint LANGUAGE plpgsql AS $$
 BEGIN
@@ -84,7 +91,7 @@ BEGIN
         END IF;
         r.checksum := checksum(r);
         SELECT (SELECT source FROM revisions WHERE version = r.version LIMIT 1) AS source,
-               EXISTS (SELECT FROM refusals WHERE version = r.version)
+               is_refused(r.version)
                    OR EXISTS (SELECT FROM losses WHERE version = r.version)
                    OR EXISTS (SELECT FROM voids WHERE above < r.version AND r.version < below) AS barred,
                (SELECT h FROM heads h WHERE key = r.key) AS head

@@ -12,7 +12,7 @@ BEGIN
     SET recurring = g.recurring OR again, added = now(), due = least(g.due, excluded.due);
 END $$;
 
--- Requests and refusals age by a clock that cannot leap. It moves only by the small steps that housekeeping sees the wall
+-- Requests age by a clock that cannot leap. It moves only by the small steps that housekeeping sees the wall
 -- clock take, so it can fall behind, and then they are kept for longer.
 CREATE SEQUENCE steady_ms;
 CREATE SEQUENCE wall_ms;
@@ -99,9 +99,25 @@ BEGIN
     forgotten := tick() - interval '2 hours';
     DELETE FROM requests WHERE ctid = ANY (ARRAY(
         SELECT ctid FROM requests WHERE added < forgotten LIMIT 50000));
+    -- A frozen writer may wake at any time, so a refusal goes only once `is_refused` no longer needs it.
     DELETE FROM refusals WHERE ctid = ANY (ARRAY(
-        SELECT ctid FROM refusals WHERE added < forgotten LIMIT 50000));
+        SELECT ctid FROM refusals WHERE version <= (SELECT rows FROM floors) LIMIT 50000));
     RETURN removed;
+END $$;
+
+-- For a backup of a history that was given up. The bodies that it had queued may be current in this one.
+CREATE FUNCTION erase_range(low bigint, high bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    keys bytea[];
+BEGIN
+    PERFORM lock_housekeeping();
+    PERFORM close_gate();
+    PERFORM allow_changes(), lock_stripe(s) FROM generate_series(0, 1023) s;
+    WITH gone AS (DELETE FROM revisions WHERE low < version AND version < high RETURNING key)
+    SELECT array_agg(key) INTO keys FROM gone;
+    DELETE FROM garbage;
+    DELETE FROM later_sweeps;
+    PERFORM rebuild_heads(keys), make_durable();
 END $$;
 
 -- A body that is still named leaves the queue. It comes back when its revision is retired or its loss released.

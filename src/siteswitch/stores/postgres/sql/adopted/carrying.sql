@@ -78,7 +78,7 @@ BEGIN
     END IF;
     PERFORM pass_gate();
     IF NOT EXISTS (SELECT FROM fence WHERE writable AND epoch = first >> 43 AND reached(tombstones_floor, rows_floor))
-        OR EXISTS (SELECT FROM refusals WHERE version = first)
+        OR is_refused(first)
         -- It was open when a failover undid rows here, and may have read them.
         OR (SELECT to_timestamp(last_value / 1e6) BETWEEN now() AND clock_timestamp() FROM undone_at)
         OR EXISTS (SELECT FROM losses WHERE version >= first AND version < first + parts)

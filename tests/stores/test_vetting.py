@@ -1,0 +1,135 @@
+"""A database that is replaced or restored under a running process is not believed until it has been looked at again."""
+
+import asyncio
+import subprocess
+
+import msgspec
+import pytest
+from test_postgres import HOST, PASSWORD, commit, east, make, replicates, revision, until, url, west  # noqa: F401
+
+from siteswitch.config import RowsConfig, Secret
+from siteswitch.protocol.owners import Owner
+from siteswitch.stores import ownership
+from siteswitch.stores.base import StoreError
+from siteswitch.stores.ownership import Foreign, Ownership
+from siteswitch.stores.postgres import PostgresCasebook, PostgresRows
+from siteswitch_lab import binaries
+
+# ruff: noqa: F811
+
+pytestmark = pytest.mark.timeout(120)
+
+OURS = Owner("ours", "east", ("east", "west"), 1)
+THEIRS = msgspec.json.encode(Owner("theirs", "east", ("east", "west"), 1)).decode()
+
+
+async def ours():
+    return OURS
+
+
+def tool(server, name, *arguments):
+    login = [f"--host={HOST}", f"--port={server.port}", "--username=postgres", "--dbname=postgres"]
+    return {"args": [binaries.program(name), *login, *arguments], "env": {"PGPASSWORD": PASSWORD}}
+
+
+def dump(server):
+    return subprocess.run(
+        **tool(server, "pg_dump", "-Fc", "--no-subscriptions"), capture_output=True, check=True
+    ).stdout
+
+
+def restore(server, backup, *options):
+    return subprocess.run(**tool(server, "pg_restore", *options), input=backup, capture_output=True).returncode
+
+
+async def test_a_database_that_comes_back_as_another_shard_is_refused_by_a_running_process(make):
+    first, second = await make.server("first"), await make.server("second")
+    adapters = [
+        PostgresRows(RowsConfig(primary=url(server.port), password=Secret(PASSWORD)), number, 2)
+        for number, server in enumerate((first, second), 1)
+    ]
+    for rows in adapters:
+        await rows.install(2)
+    await asyncio.gather(*(adapters[1].marks() for _ in range(20)))
+    first.stop()
+    second.stop()
+    first.copy_to(second.disk)
+    await second.start()
+    for _ in range(10):
+        with pytest.raises(StoreError):
+            await adapters[1].heads([])
+    with pytest.raises(StoreError, match="holds shard 1 of 2, but is listed as 2 of 2"):
+        await adapters[1].record()
+    await asyncio.gather(*(rows.close() for rows in adapters))
+
+
+async def test_another_owners_dump_is_not_admitted_over_a_connection_that_outlasts_the_restore(make, east):
+    other = await make.shard("other")
+    await other.rows.set_owner(THEIRS)
+    east.rows.ownership.expect(ours)
+    await east.rows.set_owner(msgspec.json.encode(OURS).decode())
+    assert (await east.rows.record()).admitted
+    assert restore(east, dump(other), "--clean", "--if-exists") == 0
+    with pytest.raises(Foreign, match="belongs to another deployment"):
+        await east.rows.record()
+
+
+async def test_any_store_has_its_owner_compared_again(monkeypatch):
+    monkeypatch.setattr(ownership, "VETTED_S", -1)
+    records, owned = [msgspec.json.encode(OURS).decode(), THEIRS], Ownership("the bucket", "remove it")
+    owned.expect(ours)
+
+    async def read():
+        return records.pop(0)
+
+    await owned.vet(read)
+    with pytest.raises(Foreign):
+        await owned.vet(read)
+
+
+async def test_nothing_is_installed_subscribed_or_admitted_until_a_restore_has_made_the_triggers(make, east, west):
+    casebook = make.adapter(west.port, kind=PostgresCasebook)
+    await casebook.install()
+    backup = dump(west)
+    await west.sql("DROP PUBLICATION siteswitch", "DROP SCHEMA siteswitch, siteswitch_casebook CASCADE")
+    for section in ("pre-data", "data"):
+        assert restore(west, backup, f"--section={section}") == 0
+        for call in (west.rows.record(), west.rows.install(2), west.rows.follow(east.rows), casebook.install()):
+            with pytest.raises(StoreError, match=r"its schema lacks|tables are empty"):
+                await call
+    assert restore(west, backup, "--section=post-data") == 0
+    assert not (await west.rows.record()).admitted
+    await replicates(east, west)
+
+
+async def test_no_schema_is_made_under_a_running_pg_restore(make):
+    server = await make.server("empty")
+    rows, restoring = make.adapter(server.port), await server.connect()
+    await restoring.execute("SET application_name = pg_restore")
+    with pytest.raises(StoreError, match="pg_restore is at work"):
+        await rows.install(2)
+    await restoring.execute("RESET application_name")
+    await rows.install(2)
+    await restoring.execute("SET application_name = pg_restore")  # As for one of the application's own tables.
+    await rows.install(2)
+    await restoring.close()
+
+
+async def test_a_dump_that_was_restored_over_the_harnesss_tables_is_refused(east):
+    assert restore(east, dump(east)) == 1
+    with pytest.raises(StoreError, match="Repeat the restore with --clean"):
+        await east.rows.install(2)
+
+
+@pytest.mark.parametrize("deleted", [False, True])
+async def test_a_row_that_arrived_with_no_trigger_is_not_held_until_a_copy_has_moved_its_head(east, west, deleted):
+    await replicates(east, west)
+    await commit(east.rows, first := revision())
+    await until(lambda: west.rows.revisions([first.version]))
+    await west.sql("ALTER TABLE revisions DISABLE TRIGGER admit")
+    await commit(east.rows, second := revision(deleted=deleted))
+    await until(lambda: west.rows.revisions([second.version]))
+    assert await west.rows.holds([(second.key, second.version)]) == set()
+    await west.rows.copy_in([second])
+    assert await west.rows.holds([(second.key, second.version)]) == {second.version}
+    assert (await west.rows.heads([second.key]))[1] == (await east.rows.heads([second.key]))[1]
