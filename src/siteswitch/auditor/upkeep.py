@@ -28,6 +28,7 @@ _QUIET_S = 0.3
 async def install_shard(site: Site, cell: Cell) -> None:
     await cell.rows.install(site.config.slices)
     await cell.findings.install()
+    await watch.note_site(site, cell)
 
 
 async def install_shared(site: Site) -> None:

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from siteswitch.guard.errors import Unavailable, asking_the_database
 from siteswitch.guard.lease import Lease
-from siteswitch.protocol.journal import Fate
+from siteswitch.protocol.journal import TABLES_CACHE, Fate
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
 from siteswitch.site import Site
@@ -25,7 +25,7 @@ class View(Struct, frozen=True):
     """What a cache must know. Something derived from this site's data stays good while both parts are unchanged."""
 
     era: str
-    """Changes when the writer moves, or this site's database goes back in time."""
+    """Changes when the writer moves, or this site's database goes back in time or undoes a transaction."""
     tokens: dict[str, str]
     """For each adopted kind. It changes whenever one of its keys is deleted, or taken back after a failover."""
 
@@ -64,6 +64,7 @@ class Viewer:
             if clock.now() > deadline or standing.unfilled:
                 raise Unavailable(problem)
             await asyncio.sleep(0.01)
-        era = f"{state.operation}.{state.promoted:d}.{state.sites[site.name].rolled_back}"
+        here = state.sites[site.name]
+        era = f"{state.operation}.{state.promoted:d}.{max(here.rolled_back, here.required.get(TABLES_CACHE, 0))}"
         unsure = {delete.key[0]: secrets.token_hex(8) for delete in unapplied}
         return [View(era, (standing.tokens or {}) | unsure)] * len(askers)

@@ -69,6 +69,11 @@ async def _heads(rows: Rows, keys: list[Key]) -> list[tuple[Floors, Head | None]
     return [(floors, heads.get(key)) for key in keys]
 
 
+async def _holds(rows: Rows, objects: list[ObjectId]) -> list[bool]:
+    durable = await rows.holds(list(dict.fromkeys(objects)))
+    return [version in durable for _, version in objects]
+
+
 def _refusal(result: Result) -> Refused:
     kind, message = _REFUSALS[result]
     return kind(message)
@@ -84,6 +89,7 @@ class Writer:
             for rows in site.stores.rows
         ]
         self._looks = [Batcher(site.tasks, partial(_heads, rows), at_once=2) for rows in site.stores.rows]
+        self._holds = [Batcher(site.tasks, partial(_holds, rows), at_once=2) for rows in site.stores.rows]
         caches = range(len(site.stores.caches))
         self._evictions = [Batcher(site.tasks, partial(self._evict, index), at_once=64) for index in caches]
         self._cache_breakers = [Breaker(_CACHE_REST_S, _CACHE_REST_S) for _ in caches]
@@ -97,12 +103,24 @@ class Writer:
             retry_until = None
             while (outcome := await self._attempt(write, body, links)) is None:
                 retry_until = retry_until or clock.now() + FENCED_S
-                if clock.now() > retry_until:
-                    raise _refusal(Result.FENCED)
-                await asyncio.sleep(0.02)
+                while True:
+                    if clock.now() > retry_until:
+                        raise _refusal(Result.FENCED)
+                    await asyncio.sleep(0.02)
+                    if await self._is_worth_a_try(write.revision.key):
+                        break
             return outcome
         finally:
             self._in_flight -= 1
+
+    async def _is_worth_a_try(self, key: Key) -> bool:
+        """Each try stores the body again, which would swamp its store while the database is being checked."""
+        if not (state := self._holder.state) or state.writer != self._site.name:
+            return True
+        try:
+            return self._is_current(key, (await self._head(key))[0])
+        except StoreError:
+            return False
 
     async def _attempt(self, write: Write, body: Payload | None, links: Sequence[Key]) -> Receipt | None:
         """None if the database was fenced or a node froze: the write is refused so far, and may be tried again."""
@@ -181,13 +199,25 @@ class Writer:
                 with cell.limiters[revision.body.store].live(body.size), self.admission.storing(version, body.size):
                     await cell.bodies[revision.body.store].put((revision.key, version), body)
             if links:
-                heads = [(await look)[1] for look in looks]
-                versions = (head.version if head and not head.deleted else 0 for head in heads)
-                revision = replace(revision, links=tuple(map(Link, links, versions)))
+                revision = replace(revision, links=await self._pin(links, [await look for look in looks]))
         finally:
             for look in looks:
                 look.cancel()
         return replace(write, revision=revision)
+
+    async def _pin(self, keys: Sequence[Key], found: list[tuple[Floors, Head | None]]) -> tuple[Link, ...]:
+        """A head above its shard's mark may be a commit that the replica lacks. Were a takeover to undo it, the row
+        would ask for a version that no site will ever have."""
+        if not all(self._is_current(key, floors) for key, (floors, _) in zip(keys, found, strict=True)):
+            raise StoreError("the database of a key that it lists is not whole")
+        recent = [(head.key, head.version) for floors, head in found if head and head.version > floors.rows]
+        if not all(await together(self._holds[self._stores.shard_index(one[0])].submit(one) for one in recent)):
+            raise StoreError("a write to a key that it lists has been undone")
+        return tuple(map(Link, keys, (head.version if head and not head.deleted else 0 for _, head in found)))
+
+    def _is_current(self, key: Key, reached: Floors) -> bool:
+        floors = self.floors(self._stores.shard_index(key))
+        return reached.rows >= floors.rows and reached.tombstones >= floors.tombstones
 
     def _head(self, key: Key) -> asyncio.Future[tuple[Floors, Head | None]]:
         return self._looks[self._stores.shard_index(key)].submit(key)
@@ -200,9 +230,7 @@ class Writer:
         cell = self._stores.cell(write.revision.key)
         with cell.limiters["rows"].live():
             reached, head = await self._head(write.revision.key)
-        floors = self.floors(cell.index)
-        is_current = reached.rows >= floors.rows and reached.tombstones >= floors.tombstones
-        return is_current and not write.condition.holds(head)
+        return self._is_current(write.revision.key, reached) and not write.condition.holds(head)
 
     async def _commit(self, rows: Rows, writes: list[Write]) -> list[Verdict]:
         if self._holder.state is None:  # Without the floors, a database that has gone backwards would pass.

@@ -137,6 +137,10 @@ class Incarnation(Struct, frozen=True, array_like=True):
     """If it has gone backwards, the mark at which it is whole again."""
 
 
+TABLES_CACHE = "tables-cache"
+"""In `SiteState.required`, stands for all that applications have derived from the site's adopted tables."""
+
+
 class SiteState(Struct, frozen=True):
     standing: Literal["member", "fenced", "rejoining", "abandoned"] = "member"
     """A failover leaves the old site fenced. Only a member serves reads."""

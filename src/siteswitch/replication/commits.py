@@ -1,6 +1,10 @@
 """Searches a database for the commits that it must have. Its watermark may have stood still since before a backup."""
 
+import asyncio
+import contextlib
+
 from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.transactions import rows_of
 from siteswitch.protocol.trust import Record
@@ -12,16 +16,19 @@ from siteswitch.site import Site
 from siteswitch.stores.cell import Cell
 
 _PACE_S = 0.05
+_ASK_S = 1.0
 
 
 class CommitSearch:
     """A site has held every commit up to the end of its last time as the writer. After that it may merely trail."""
 
     def __init__(self, site: Site, cell: Cell, record: Record) -> None:
-        self._site, self._cell = site, cell
+        self._site, self._cell, self._life = site, cell, record.life
         self.through = min(record.marks["rows"])
         """Every write up to here is settled, and has been found if it committed."""
         self._ledger = Ledger(self.through)
+        self._harmless: set[Version] = set()
+        """Open intents that are here, or cannot have committed in an earlier life."""
 
     async def lacks_any(self, version: Version, *, open_too: bool = False) -> bool:
         """Of the commits known at this safe version. With `open_too` it waits for the outcome of each older intent
@@ -62,16 +69,24 @@ class CommitSearch:
         return bool(missing) and max(missing) > min((await rows.marks())["rows"])
 
     async def _awaits(self, below: Version) -> bool:
+        """The scribe settles a small write within seconds. Only an upload can stay open for long."""
         if not (self._is_writer() and self._site.journal.state.is_promoted(self._cell.index)):
             return False  # A promotion settles them all before it opens the fence.
-        waiting = [intent for intent in self._ledger.open.values() if intent.version < below and self._is_here(intent)]
-        held = await self._cell.rows.holds(objects_of(waiting))
-        return any(await each([i for i in waiting if i.version not in held], self._may_have_committed, at_once=16))
-
-    async def _may_have_committed(self, intent: Intent) -> bool:
-        """A row follows its body, so an upload that is still under way is not waited for."""
-        try:
-            body = intent.body
-            return not body or await self._cell.bodies[body.store].size((intent.key, intent.version)) is not None
-        except FAULTS:
+        if (await self._cell.rows.record()).life != self._life:
+            return False  # It has restarted again, and the scribe settles nothing until that has been announced.
+        older = (i for i in self._ledger.open.values() if i.version < below and i.version not in self._harmless)
+        waiting = [intent for intent in older if self._is_here(intent)]
+        self._harmless |= await self._cell.rows.holds(objects_of(waiting))
+        absent = [intent for intent in waiting if intent.version not in self._harmless]
+        if any(not intent.body or intent.body.size <= SLOWEST_BYTES_PER_S for intent in absent):
             return True
+        with contextlib.suppress(*FAULTS):
+            async with asyncio.timeout(_ASK_S):
+                await each(absent, self._note_if_unstored, at_once=16)
+        return any(intent.version not in self._harmless for intent in absent)
+
+    async def _note_if_unstored(self, intent: Intent) -> None:
+        """A row follows its body, so an upload that is still under way is not waited for."""
+        assert intent.body
+        if await self._cell.bodies[intent.body.store].size((intent.key, intent.version)) is None:
+            self._harmless.add(intent.version)

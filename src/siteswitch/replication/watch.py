@@ -38,6 +38,7 @@ WATCH_S = 1.0
 _ANSWER_S = 1.0
 _CLEARED_S = 5.0
 _NO_SCRIBE_S = 1.0
+_SITE = "site"
 
 
 async def look(site: Site, cell: Cell, timeout_s: float = _ANSWER_S) -> dict[Store, Trust]:
@@ -96,7 +97,8 @@ async def admit(site: Site, cell: Cell) -> Record:
             return record
         search = CommitSearch(site, cell, record)
         # The scribe settles none of the shard's intents until it has heard this first verdict.
-        gone_back = has_fallen(record, state, site.name, cell.index) or await search.lacks_any(journal.tip.safe)
+        fallen = has_fallen(record, state, site.name, cell.index) or await _is_the_peers(site, cell)
+        gone_back = fallen or await search.lacks_any(journal.tip.safe)
         if not (gone_back or record.admitted) and _is_standby_without_scribe(site, state, record, cell):
             await cell.rows.admit_readers(record.life)
         version = await journal.amend(Announce(site.name, cell.index, record.life, gone_back))
@@ -107,7 +109,21 @@ async def admit(site: Site, cell: Cell) -> Record:
         await together([journal.await_cleared(version, journal.state.voters, _CLEARED_S), journal.survey()])
         news = journal.state.sites[site.name].incarnations.get(cell.index)
         if news and news.life == record.life and journal.tip.last >= version:
+            # The database may be another's copy, whose mark says nothing of what has left this site's cache.
+            await cell.rows.rewind("cache", state.sites[site.name].marks.get("cache", 0))
             await cell.rows.admit(news.life, news.announced, news.owed)
+            await cell.rows.set_bookmark(_SITE, site.name)
+
+
+async def note_site(site: Site, cell: Cell) -> None:
+    """So that a copy of the database can be told from the other site's own, once its record of its owner is gone."""
+    if _SITE not in await cell.rows.bookmarks():
+        await cell.rows.set_bookmark(_SITE, site.name)
+
+
+async def _is_the_peers(site: Site, cell: Cell) -> bool:
+    """Its marks are then ahead, and yet it lacks whatever only this site had."""
+    return (await cell.rows.bookmarks()).get(_SITE) == site.peer_name
 
 
 def _is_standby_without_scribe(site: Site, state: State, record: Record, cell: Cell) -> bool:

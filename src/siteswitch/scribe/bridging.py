@@ -6,17 +6,14 @@ above them, so any store that has not got that far is copied in full.
 """
 
 import asyncio
-import contextlib
 from collections.abc import Sequence
 
 from siteswitch.protocol.journal import Lane, State
 from siteswitch.protocol.versions import ORIGIN, Version, epoch_of, show
-from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import regardless, together
 from siteswitch.site import Site
 from siteswitch.stores.base import Extent, Rows
 
-_PEER_S = 2.0
 _SHARD_S = 2.0
 _LANES: tuple[Lane, ...] = ("tombstones", "rows")
 
@@ -44,12 +41,9 @@ async def highest_epoch(shards: Sequence[Rows]) -> int:
     return max(epoch_of(await _newest_in(shards)), *(extent.epoch for extent in await _extents(shards)))
 
 
-async def without_journal(site: Site) -> str:
-    """For when the keepers are empty: why this is no first start, if it is not. The other site need not answer."""
-    newest = await newest_safe(site)
-    with contextlib.suppress(*FAULTS):
-        async with asyncio.timeout(_PEER_S):
-            newest = max(newest, await _newest_in(site.peer.rows))
+async def without_journal(shards: Sequence[Rows]) -> str:
+    """For when the keepers are empty: why these shards show that this is no first start, if they do."""
+    newest = await _newest_in(shards)
     if newest <= ORIGIN:
         return ""
     return f"The keepers are empty, but the databases hold writes up to {show(newest)}, so the journal has been lost."

@@ -59,8 +59,10 @@ async def look(site: Site, mandate: Mandate) -> Ballot:
 async def _check_first(site: Site, ballot: Ballot) -> None:
     """A first epoch over data of later ones would take no writes, and would serve keys that were deleted since."""
     if not ballot.seen.opened and not ballot.doubt:
-        await together(rows.install(site.config.slices) for rows in site.stores.rows)
-        if why := await without_journal(site):
+        # A site that is silent may hold them all.
+        theirs = [] if site.peer_name in ballot.candidate.mandate.down else site.peer.rows
+        await together(rows.install(site.config.slices) for rows in (*site.stores.rows, *theirs))
+        if why := await without_journal([*site.stores.rows, *theirs]):
             raise Refusal(why.rstrip("."))
 
 

@@ -26,9 +26,9 @@ from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist, repeat
 from siteswitch.runtime.tasks import Signal
-from siteswitch.scribe.promotion import Promotions, pass_over_caches, take_up
+from siteswitch.scribe.promotion import Promotions, take_up
 from siteswitch.scribe.settling import settle
-from siteswitch.scribe.shards import Watermarks, announce
+from siteswitch.scribe.shards import Watermarks, announce, pass_over_caches
 from siteswitch.scribe.term import Deposed, Term
 from siteswitch.scribe.transactions import carry_on
 from siteswitch.scribe.unreported import LOOK_S, Unreported

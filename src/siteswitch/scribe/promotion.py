@@ -19,6 +19,7 @@ from siteswitch.recovery.worker import Workers, new_attempt
 from siteswitch.replication import watch
 from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.scribe.settling import settle
+from siteswitch.scribe.shards import pass_over_caches
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 
@@ -35,14 +36,6 @@ async def take_up(site: Site, term: Term) -> None:
             pass
         term.inherit(intent for intent in ledger.open.values() if intent.version < term.state.opened)
         term.changed.notify()
-
-
-async def pass_over_caches(site: Site, term: Term, caches: set[str]) -> None:
-    """Returns once no reader uses these nodes, until they have been emptied."""
-    if caches:
-        version = max(term.distrust(site.name, name) for name in caches)
-        await term.make_safe(version, math.inf)
-        await site.journal.await_cleared(version, term.state.voters, math.inf)
 
 
 class Promotions:

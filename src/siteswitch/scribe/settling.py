@@ -10,14 +10,14 @@ import logging
 from collections.abc import Sequence
 from functools import partial
 
-from siteswitch.protocol.journal import Fate, Intent, Loss
+from siteswitch.protocol.journal import TABLES_CACHE, Fate, Intent, Loss
 from siteswitch.protocol.messages.scribes import Announce
 from siteswitch.protocol.trust import has_fallen, is_admitted
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.replication.tombstones import list_in_flight
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
-from siteswitch.scribe.shards import announce
+from siteswitch.scribe.shards import announce, pass_over_caches
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
@@ -25,6 +25,7 @@ from siteswitch.stores.cell import Cell
 
 log = logging.getLogger(__name__)
 _BRIEF_S = 1.0
+_CLEARED_S = 5.0
 _PEER_S = 5.0
 """A scribe that has just started must first connect across the link, which takes many round trips."""
 
@@ -75,7 +76,10 @@ async def _judge_absent(site: Site, term: Term, cell: Cell, absent: list[Intent]
     if not searched and not is_admitted(record, state, site.name, cell.index):
         raise StoreError(f"the database of shard {cell.index + 1} has restarted, and has not been checked yet")
     announced = max(record.incarnations["rows"], news.announced if news else 0)
-    copied = await _held_by_peer(site, term, cell, [i.version for i in absent if i.version < announced])
+    earlier = [intent for intent in absent if intent.version < announced]
+    copied = await _held_by_peer(site, term, cell, [intent.version for intent in earlier])
+    if undone := [intent for intent in earlier if intent.version not in copied]:
+        await _evict_undone(site, term, undone, announced)
     if copied or any(term.order.has_committed(intent.version) for intent in absent):
         announce(term, Announce(site.name, cell.index, record.life, gone_back=True))
     owed = max(record.owed["rows"], term.state.sites[site.name].owed(cell.index))
@@ -90,6 +94,18 @@ async def _judge_absent(site: Site, term: Term, cell: Cell, absent: list[Intent]
         return Fate.REFUSED if unacknowledged or intent.version >= announced else Fate.UNKNOWN
 
     return {intent.version: fate(intent) for intent in absent}
+
+
+async def _evict_undone(site: Site, term: Term, intents: list[Intent], announced: Version) -> None:
+    """A commit whose wait for the replica is cut short can be read, and so cached, until a takeover undoes it.
+
+    A reader that has not heard of the new incarnation could fill the cache again from the old one.
+    """
+    await term.make_safe(announced)
+    await site.journal.await_cleared(announced, term.state.voters, _CLEARED_S)
+    failed = {TABLES_CACHE} if any(intent.part for intent in intents) else set()
+    await site.stores.evict([(intent.key, NEWER_THAN_ANY) for intent in intents], failed)
+    await pass_over_caches(site, term, failed)
 
 
 async def _held_by_peer(site: Site, term: Term, cell: Cell, versions: list[Version]) -> set[Version]:

@@ -1,6 +1,7 @@
 """What the journal's state says of the shards: each site's lowest watermarks, and the databases that are exceptions."""
 
 import asyncio
+import math
 
 from msgspec.structs import replace
 
@@ -31,6 +32,14 @@ def announce(term: Term, call: Announce) -> Version:
                 term.amend_site(name, overcollected=True)
     incarnations, last_rollback = before.incarnations | {call.shard: news}, max(before.last_rollback, news.owed)
     return term.amend_site(call.site, urgent=True, incarnations=incarnations, last_rollback=last_rollback)
+
+
+async def pass_over_caches(site: Site, term: Term, caches: set[str]) -> None:
+    """Returns once no reader uses these nodes, until they have been emptied."""
+    if caches:
+        version = max(term.distrust(site.name, name) for name in sorted(caches))
+        await term.make_safe(version, math.inf)
+        await site.journal.await_cleared(version, term.state.voters, math.inf)
 
 
 async def admit_if_unwatched(site: Site) -> None:

@@ -1,0 +1,167 @@
+"""A replica takes over without a write that was seen, or a database is replaced by another's copy."""
+
+import asyncio
+import copy
+from dataclasses import replace
+from functools import partial
+
+import pytest
+from steps import FILE, PAGE, refuse, until, write
+
+from siteswitch.guard import Payload
+from siteswitch.guard.errors import Unavailable
+from siteswitch.protocol.cases import Failover, Switch
+from siteswitch.stores.base import StoreError
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.stores.rows import Tables
+
+
+def stall_replica(rows):
+    """Commits are visible and get no answer, and nothing else becomes durable. Returns what makes the replica take
+    over."""
+    replica, commit, outbox = copy.deepcopy(rows.tables), rows.commit, rows.outbox
+    waiting = ("commit", "settle", "holds", "advance")
+
+    async def unanswered(*args):
+        rows.outbox = []  # The other site gets only what the replica has.
+        await commit(*args)
+        rows.outbox = outbox
+        raise StoreError("its replica may lack it")
+
+    def take_over():
+        for name in waiting:
+            delattr(rows, name)
+        rows.restore(replica)
+
+    vars(rows).update(dict.fromkeys(waiting, refuse), commit=unanswered)
+    return take_over
+
+
+async def hold_the_watermarks(world, key):
+    """As any upload does while it is open. Returns a task to cancel."""
+    guard, body = world.services["east-web-0"], Payload(b"large")
+    body.size, blobs = 1 << 30, guard._site.stores.cell(key).bodies["blobs"]
+    put = blobs.put
+    blobs.put = lambda object_, payload: asyncio.sleep(20) if payload is body else put(object_, payload)
+    upload = world.loop.start(world.process("east-web-0"), guard.put(key[0], f"large-{key[1]}", body=body))
+    await asyncio.sleep(1)
+    return upload
+
+
+async def read_a_write_that_is_then_undone(deleted, world, clients, faults, operator):
+    faults.loses_data, [rows] = True, world.storage.sites["east"].rows
+    first, guard = await write(clients, PAGE), world.services["east-web-0"]
+    upload = await hold_the_watermarks(world, FILE)
+    take_over = stall_replica(rows)
+    known = dict(world.storage.committed), set(world.storage.tombstones)
+    attempt = await clients.write(replace(clients.new_put(PAGE), deleted=deleted, links=()), "east")
+    assert attempt.outcome == "unknown"
+    world.storage.committed, world.storage.tombstones = known
+    [cache] = world.storage.sites["east"].caches
+    if deleted:  # A reader that has not heard of the delete yet finds its tombstone.
+        await asyncio.sleep(0.1)
+    await asyncio.gather(world.ask("east-web-0", guard.get(*PAGE), 5), return_exceptions=True)
+    await until(lambda: cache.entries.get(PAGE, (0,))[0] > first)
+    take_over()
+    await asyncio.sleep(3)
+    upload.cancel()
+    assert (await clients.read(PAGE, "east")).found.version == first
+
+
+@pytest.mark.parametrize("deleted", [False, True])
+def test_a_write_that_a_takeover_undid_leaves_the_cache(deleted):
+    layout = Layout(web_processes=1, caches=1)
+    assert run_script(partial(read_a_write_that_is_then_undone, deleted), layout).offences == []
+
+
+async def list_a_file_whose_new_version_is_not_durable(world, clients, faults, operator):
+    faults.loses_data, east, guard = True, world.storage.sites["east"], world.services["east-web-0"]
+    name = next(name for name in "abcdef" if east.shard(("page", name)) is not east.shard(FILE))
+    first = await write(clients, FILE)
+    await asyncio.sleep(1)
+    known, take_over = dict(world.storage.committed), stall_replica(east.shard(FILE))
+    assert (await clients.write(clients.new_put(FILE), "east")).outcome == "unknown"
+    world.storage.committed = known
+    with pytest.raises(Unavailable):
+        await world.ask("east-web-0", guard.put("page", name, links=[FILE]), 10)
+    take_over()
+    await asyncio.sleep(3)
+    await world.ask("east-web-0", guard.put("page", name, links=[FILE]), 10)
+    assert [link.version for link in east.shard(("page", name)).head(("page", name)).links] == [first]
+    await world.ask("east-web-0", guard.delete("page", name), 10)
+
+
+def test_a_row_lists_no_version_that_a_takeover_may_undo():
+    assert run_script(list_a_file_whose_new_version_is_not_durable, Layout(shards=2, web_processes=1)).offences == []
+
+
+async def seed_the_standby(world, clients, faults, operator):
+    faults.loses_data = True
+    east, west = (world.storage.sites[name] for name in ("east", "west"))
+    await write(clients, PAGE)
+    await asyncio.sleep(2)
+    await clients.read(PAGE, "west")
+    await until(lambda: any(PAGE in cache.entries for cache in west.caches))
+    with faults._down(west.servers["rows"]):
+        edit = await write(clients, PAGE)
+        await asyncio.sleep(3)
+        west.rows[0].restore(copy.deepcopy(east.rows[0].tables))
+    await asyncio.sleep(5)
+    assert world.state().sites["west"].rolled_back > edit
+    assert (await operator.order(Switch("west"))).outcome == "done"
+    assert (await clients.read(PAGE, "west")).found.version == edit
+
+
+def test_a_standby_that_is_seeded_from_the_writer_evicts_what_it_missed():
+    assert run_script(seed_the_standby, Layout()).offences == []
+
+
+async def start_empty_beside_a_late_database(world, clients, faults, operator):
+    faults.loses_data = True
+    east, west = (world.storage.sites[name] for name in ("east", "west"))
+    version = await write(clients, PAGE)
+    await asyncio.sleep(3)
+    with faults._down(west.servers["rows"]):
+        with faults.stopped("east", "west", "witness"):
+            east.rows[0].restore(Tables(marks={lane: [0] * len(m) for lane, m in east.rows[0].tables.marks.items()}))
+            for name in world.disks:
+                world.disks[name] = world.new_disk()
+        await asyncio.sleep(15)
+        assert world.state() is None
+    await asyncio.sleep(3)
+    assert (await operator.order(Failover("west", accept_backup=True))).writer == "west"
+    await asyncio.sleep(2)
+    assert (await clients.read(PAGE, "west")).found.version == version
+
+
+def test_an_empty_first_writer_opens_no_epoch_while_the_other_sites_database_is_silent():
+    assert run_script(start_empty_beside_a_late_database, Layout()).offences == []
+
+
+async def restart_under_load(again, world, clients, faults, operator):
+    east, guard = world.storage.sites["east"], world.services["east-web-0"]
+    [rows], [blobs] = east.rows, east.servers["blobs"]
+
+    async def upload(number):
+        await asyncio.gather(guard.put("media", f"open-{number}", body=Payload(b"bytes")), return_exceptions=True)
+
+    async def crowd():
+        await asyncio.gather(*map(upload, range(400)))
+
+    await asyncio.sleep(1)
+    with faults.hung([blobs]):
+        world.loop.start(world.process("east-web-0"), crowd())
+        await asyncio.sleep(0.5)
+        rows.restart()
+        if again:
+            await until(lambda: world.state().sites["east"].incarnations)
+            await asyncio.sleep(0.3)
+            rows.restart()
+        await asyncio.sleep(8)
+        assert (await rows.record()).admitted
+
+
+@pytest.mark.parametrize("again", [False, True], ids=["once", "twice"])
+def test_a_restarted_database_is_checked_in_seconds_though_many_writes_wait_for_a_jammed_store(again):
+    assert run_script(partial(restart_under_load, again), Layout(web_processes=1)).offences == []
