@@ -199,9 +199,14 @@ async def test_an_archived_object_is_named_and_neither_it_nor_an_odd_header_hold
     assert given_back["Content-Disposition"] == 'attachment; filename="r%C3%A9sum%C3%A9.pdf"'
 
 
-def test_an_object_that_is_listed_under_another_name_is_not_passed_over(app, config):
+async def test_objects_with_odd_names_are_adopted_under_exactly_those_names(app, config):
     signer = {"region": config.region, "key": config.access_key.reveal(), "secret": config.secret_key.reveal()}
-    for name, body in (("folder/", b""), ("odd.txt/", b"text")):
+    objects = {name: name.encode() for name in ("odd.txt/", "x//y", "x/y", "x/../z", "100% a+b\n")}
+    for name, body in (objects | {"folder/": b""}).items():
         put_to_s3(config.endpoints[0].removeprefix("http://"), f"/uploads/{quote(name)}", "", body, **signer)
-    [problem] = app.must("adopt", outcome="needs_attention")["problems"]
-    assert problem.startswith("1 objects") and "'odd.txt'" in problem
+    app.must("adopt")
+    async with app.guard(app.standby) as opened:
+        assert {name: (await opened.get("media", name)).body.read() for name in objects} == objects
+        for name in ("odd.txt", "z", "folder/"):
+            with pytest.raises(guard.NotFound):
+                await opened.get("media", name)

@@ -5,7 +5,6 @@ from contextlib import asynccontextmanager
 from functools import partial
 
 from siteswitch.adoption import buckets, tables
-from siteswitch.adoption.first_copy import record_finished
 from siteswitch.adoption.job import Job, Refusal, patiently
 from siteswitch.config import Config
 from siteswitch.guard.errors import Unavailable
@@ -95,8 +94,6 @@ async def remove(job: Job, names: Sequence[str]) -> None:
             job.tables[table_of(kind)] = {}
         elif not await buckets.give_back(job, kind):
             kinds.remove(kind)
-        else:
-            await record_finished(job, kind, finished=False)
     for site, at in reversed(sites.items()):
         if site != job.site.name:
             await job.await_standby()

@@ -1,7 +1,8 @@
 """An original is an adopted bucket's object, as the harness first copied it.
 
-Whenever it is copied, it stands for the time before every write through the guard. So only a key that was never written
-gets one, any write may replace it, a lost one included, and only an original follows a change in its bucket.
+A key gets one only if it has not been written through the guard since it last agreed with its bucket. So any write may
+replace it, a lost one included. Its ETag stays on record when its revision is retired, since nothing else shows whether
+the object has changed. `adopt` makes the same record when it follows a delete, or writes a file back.
 """
 
 import msgspec
@@ -17,6 +18,10 @@ class Original(Struct, frozen=True, array_like=True):
     """A checksum of the bucket's name and prefix."""
     etag: str
     headers: dict[str, str]
+
+    @classmethod
+    def absent(cls, source: int) -> "Original":
+        return cls(source, "", {})
 
     def data(self) -> bytes:
         return _MARK + msgspec.msgpack.encode(self)

@@ -243,7 +243,7 @@ class S3Bodies:
         await self.ownership.vet(self.owner)
         return await _patiently(partial(self._nodes.call, request, sent_bytes))
 
-    async def _write(self, name: str, payload: Payload, headers: dict[str, str] | None = None) -> None:
+    async def _write(self, name: str, payload: Payload) -> None:
         """In Garage an upload displaces an earlier one of its name just before it ends. If it then breaks off, or is
         cancelled, neither is left."""
         in_parts = payload.size > _PART_BYTES
@@ -254,7 +254,6 @@ class S3Bodies:
                 store,
                 name,
                 source,
-                attributes=headers,
                 use_multipart=in_parts,
                 chunk_size=_PART_BYTES,
                 max_concurrency=_PARTS_AT_ONCE,
@@ -278,13 +277,6 @@ class S3Bodies:
                 raise Unreadable(str(failed(self._name, error))) from error
 
         return await self._call(read)
-
-    async def _read_with_metadata(self, name: str) -> tuple[str, dict[str, str], Payload] | None:
-        """Its ETag, its headers and its bytes."""
-        if (response := await self._nodes.call(lambda store: _open(store, name))) is None:
-            return None
-        tag, headers = response.meta["e_tag"] or "", dict(response.attributes)
-        return tag, headers, await Payload.gather(self._chunks(response.stream(CHUNK_BYTES)))
 
     async def _chunks(self, stream: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
         try:

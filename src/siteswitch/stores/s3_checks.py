@@ -1,21 +1,18 @@
-"""What is wrong with a bucket, or with one of the endpoints that lead to it.
-
-The client library cannot read a bucket's settings, so those requests are signed by botocore and sent from here.
-"""
+"""What is wrong with a bucket, or with one of the endpoints that lead to it."""
 
 import asyncio
-import ssl
 from collections.abc import Iterator
-from functools import lru_cache, partial
+from functools import partial
 from urllib.parse import quote
 from xml.etree import ElementTree
 
 import aiohttp
 from yarl import URL
 
-from siteswitch.config import BlobsConfig, authority
+from siteswitch.config import BlobsConfig
 from siteswitch.protocol.cases import Problem
 from siteswitch.stores.object_names import PREFIX
+from siteswitch.stores.s3_signing import error_code, signed, tls_for
 
 RESERVED = "beacon-v1"
 """Names that begin with this are the harness's own, and hold no key's body."""
@@ -27,18 +24,8 @@ _NO_SUCH_FEATURE = (405, 501)
 _START_IT = "Start the store, create the bucket, and let the key use it. A private authority needs `ca_file`."
 
 
-@lru_cache(maxsize=4)
-def _trusting(certificate: str | None) -> ssl.SSLContext:
-    """Loading the system's authorities holds the event loop for 20 ms or more."""
-    tls = ssl.create_default_context()
-    if certificate:
-        tls.load_verify_locations(cadata=certificate)
-    return tls
-
-
 async def problems(config: BlobsConfig) -> list[Problem]:
-    tls = _trusting(authority(config.ca_file) if config.ca_file else None)
-    connector, timeout = aiohttp.TCPConnector(ssl=tls), aiohttp.ClientTimeout(_ANSWER_S)
+    connector, timeout = aiohttp.TCPConnector(ssl=tls_for(config)), aiohttp.ClientTimeout(_ANSWER_S)
     async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
         return await _Bucket(config, session).problems()
 
@@ -70,25 +57,16 @@ class _Bucket:
     async def _get(self, endpoint: str, rest: str) -> tuple[int, str]:
         """The status is 0 if there was no answer."""
         url = f"{endpoint.rstrip('/')}/{quote(self._config.bucket)}{rest}"
-        headers = await asyncio.to_thread(self._sign, url)  # The first call spends a while loading botocore.
+        headers = await asyncio.to_thread(signed, self._config, "GET", url)
         try:
             async with self._session.get(URL(url, encoded=True), headers=headers, allow_redirects=False) as answer:
                 return answer.status, await answer.text(errors="replace")
         except (aiohttp.ClientError, OSError) as error:
             return 0, str(error) or f"no answer in {_ANSWER_S:.0f} s"
 
-    def _sign(self, url: str) -> dict[str, str]:
-        from botocore import auth, awsrequest, credentials  # type: ignore[import-untyped]
-
-        config, request = self._config, awsrequest.AWSRequest("GET", url)
-        key = credentials.Credentials(config.access_key.reveal(), config.secret_key.reveal())
-        auth.S3SigV4Auth(key, "s3", config.region).add_auth(request)
-        return dict(request.headers)
-
 
 def _failure(status: int, text: str) -> str:
-    code = text.partition("<Code>")[2].partition("<")[0]
-    return f"HTTP {status} {code[:100]}".rstrip() + "." if status else f"{text.rstrip('.')}."
+    return f"HTTP {status} {error_code(text)}".rstrip() + "." if status else f"{text.rstrip('.')}."
 
 
 def _setting(status: int, text: str) -> ElementTree.Element | None:

@@ -1,0 +1,139 @@
+"""What is on record about an adopted bucket: whether its first copy was finished, and where each file last agreed.
+
+A file and its object agree when the one is copied from the other, or both are gone. Whichever side has changed since
+then may be carried to the other. If both have, or nothing is on record, only the operator can choose.
+"""
+
+from collections.abc import AsyncIterator, Collection, Sequence
+from dataclasses import dataclass
+from functools import partial
+
+from siteswitch.adoption.job import Job, Refusal, patiently
+from siteswitch.guard.originals import Originals
+from siteswitch.protocol.keys import Head, Key
+from siteswitch.protocol.originals import Original
+from siteswitch.protocol.versions import Version
+from siteswitch.runtime.tasks import together
+from siteswitch.stores.base import Bodies
+from siteswitch.stores.postgres.originals import Entry, originals_of, record_originals
+from siteswitch.stores.postgres.tables import Tables
+
+_PAGE = 1000
+_NAMED = 20
+
+
+@dataclass(frozen=True)
+class File:
+    head: Head
+    agreed: Sequence[Original]
+    """What the bucket held when the two last agreed. An object that was written back may have two ETags."""
+    changed: bool
+    """Through the guard, since then. A file with no agreement on record counts as changed."""
+
+    def agreed_on(self, etag: str) -> bool:
+        return any(original.etag == etag for original in self.agreed)
+
+
+class Files:
+    def __init__(self, job: Job, originals: Originals, kind: str) -> None:
+        self._job, self.originals, self.kind, self.bucket = job, originals, kind, originals.buckets[kind]
+        self._beacon = f"-adopted-{kind.encode().hex()}"
+
+    async def named(self, names: Sequence[str]) -> dict[str, File]:
+        heads = await patiently(partial(self._job.site.stores.heads, [(self.kind, name) for name in names]))
+        return {file.head.key[1]: file for file in await patiently(partial(self._of, heads.values()))}
+
+    async def pages(self) -> AsyncIterator[list[File]]:
+        for rows in self._job.site.stores.rows:
+            after = self.kind, ""
+            while heads := [h for h in await patiently(partial(rows.scan, after, _PAGE)) if h.key[0] == self.kind]:
+                yield await patiently(partial(self._of, heads))
+                after = heads[-1].key
+
+    async def agree(self, key: Key, version: Version, original: Original) -> None:
+        await patiently(lambda: together(self._record(site, [(key, version, original)]) for site in self._job.sites))
+
+    async def past_digests(self, key: Key) -> tuple[set[bytes], set[bytes]]:
+        """Those of the key's revisions, and those of its writes that were ever lost."""
+        history = await self._job.site.stores.shard(key).history(key)
+        lost = await self._tables(self._job.site.name, key).lost_digests(key)
+        return {revision.body.digest for revision in history if revision.body}, set(lost)
+
+    async def was_finished(self) -> bool:
+        """Any one record of it is enough. From then on the operator may empty the bucket."""
+        for site, tables in self._job.sites.items():
+            adopted = (await patiently(tables.adopted)).get(self.kind)
+            beacon = await patiently(partial(self._blobs(site).beacon, self._beacon))
+            if beacon or (adopted and adopted.whole):
+                return True
+        return False
+
+    async def record_finished(self, *, finished: bool) -> None:
+        """In each site's blob store too, since a database that is lost or restored forgets it."""
+        version = self._job.site.journal.tip.last if finished else 0
+        for site in self._job.sites:
+            await patiently(partial(self._blobs(site).set_beacon, version, self._beacon))
+
+    def may_have_been_finished(self, file: File) -> bool:
+        """Both sites' databases have gone backwards since it was copied, so every record of that may be lost."""
+        return file.head.version <= min(site.rolled_back for site in self._job.site.journal.state.sites.values())
+
+    async def _of(self, heads: Collection[Head]) -> list[File]:
+        """Either site's record counts, and is copied to a site that has lost it."""
+        sites, keys = list(self._job.sites), [head.key for head in heads]
+        records = await together(self._read(site, keys) for site in sites)
+        by_key: dict[Key, list[Entry]] = {}
+        for entry in (entry for record in records for entry in record if entry[2].source == self.bucket.source):
+            by_key.setdefault(entry[0], []).append(entry)
+        files, newest = [], []
+        for head in heads:
+            entries = [entry for entry in by_key.get(head.key, ()) if entry[1] <= head.version]
+            version = max((entry[1] for entry in entries), default=0)
+            entries = [entry for entry in entries if entry[1] == version]
+            files.append(File(head, [entry[2] for entry in entries], changed=version != head.version))
+            newest += entries[-1:]
+        for site, record in zip(sites, records, strict=True):
+            held = {entry[:2] for entry in record}
+            await self._record(site, [entry for entry in newest if entry[:2] not in held])
+        return files
+
+    async def _read(self, site: str, keys: Sequence[Key]) -> list[Entry]:
+        parts = await self._job.site.stores_of(site).by_shard(
+            keys, lambda key: key, lambda _, part: originals_of(self._tables(site, part[0]).database, part)
+        )
+        return [entry for part in parts for entry in part]
+
+    async def _record(self, site: str, entries: Sequence[Entry]) -> None:
+        await self._job.site.stores_of(site).by_shard(
+            entries,
+            lambda entry: entry[0],
+            lambda _, part: record_originals(self._tables(site, part[0][0]).database, part),
+        )
+
+    def _tables(self, site: str, key: Key) -> Tables:
+        if tables := self._job.site.stores_of(site).tables(key):
+            return tables
+        raise Refusal("Only PostgreSQL's adapter can adopt tables and buckets.")
+
+    def _blobs(self, site: str) -> Bodies:
+        return self._job.site.stores_of(site).cells[0].bodies["blobs"]
+
+
+class Troubles:
+    """The files that were left as they are, by the sentence that says why. Each has `{kind}` and `{names}` in it."""
+
+    def __init__(self, kind: str) -> None:
+        self._kind = kind
+        self.counts: dict[str, int] = {}
+        self._names: dict[str, list[str]] = {}
+
+    def note(self, why: str, name: str) -> None:
+        self.counts[why] = self.counts.get(why, 0) + 1
+        if len(names := self._names.setdefault(why, [])) < _NAMED:
+            names.append(name)
+
+    def sentences(self) -> list[str]:
+        return [
+            f"{count:,} {why.format(kind=self._kind, names=', '.join(map(repr, sorted(self._names[why]))))}"
+            for why, count in self.counts.items()
+        ]

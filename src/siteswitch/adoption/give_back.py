@@ -1,0 +1,76 @@
+"""Carries what was changed through the guard back to an adopted bucket, and leaves what was changed there."""
+
+import mimetypes
+from functools import partial
+
+from siteswitch.adoption.files import File, Files, Troubles
+from siteswitch.adoption.first_copy import ARCHIVED, CLASH
+from siteswitch.adoption.job import Job, patiently
+from siteswitch.protocol.originals import Original
+from siteswitch.runtime.tasks import each
+from siteswitch.stores.adopted_bucket import Archived, is_regular
+from siteswitch.stores.wholeness import load_body
+
+_MISSING = "files of {kind} are missing, such as {names}. Run `audit`."
+_MISNAMED = (
+    "files of {kind} have names that cannot be written to a bucket, such as {names}. Save them under other names, and "
+    "delete them."
+)
+
+
+class GiveBack:
+    def __init__(self, job: Job, files: Files, *, finished: bool) -> None:
+        self._job, self._files, self._bucket, self._finished = job, files, files.bucket, finished
+        self._tally = job.buckets[files.kind] = {"objects": 0}
+        self._troubles = Troubles(files.kind)
+
+    async def run(self) -> bool:
+        """False if it has added to the job's problems."""
+        async for page in self._files.pages():
+            await each(page, lambda file: patiently(partial(self._give_back, file)), at_once=32)
+            self._tally["objects"] += sum(bool(file.head.body) for file in page)
+            self._job.progress(f"{self._files.kind}: {self._tally['objects']:,} files compared with the bucket")
+        self._job.problems += self._troubles.sentences()
+        return not self._troubles.counts
+
+    async def _give_back(self, file: File) -> None:
+        name = file.head.key[1]
+        listed = await self._bucket.find(name)
+        if not file.changed:
+            # Old code may have replaced or deleted the object, but a bucket is emptied only after its first copy.
+            if not listed and file.head.body and (self._finished or self._files.may_have_been_finished(file)):
+                await self._write(file, is_listed=False)
+        elif not listed or file.agreed_on(listed.etag):
+            await self._write(file, is_listed=bool(listed))
+        else:
+            try:
+                await self._compare(file)
+            except Archived:
+                self._troubles.note(ARCHIVED, name)
+
+    async def _compare(self, file: File) -> None:
+        """With an object that is not the one on record. Its bytes may still show that it is one of the file's own."""
+        head = file.head
+        found = await self._bucket.read(head.key[1])
+        if found and head.body and found[1].matches(head.body):
+            await self._files.agree(head.key, head.version, found[0])  # An upload would drop its access rights.
+        elif not found or found[1].digest in set().union(*await self._files.past_digests(head.key)):
+            await self._write(file, is_listed=bool(found))
+        else:
+            self._troubles.note(CLASH, head.key[1])
+
+    async def _write(self, file: File, *, is_listed: bool) -> None:
+        head, name, source = file.head, file.head.key[1], self._bucket.source
+        if not head.body:
+            if is_listed:
+                await self._bucket.delete(name)
+            await self._files.agree(head.key, head.version, Original.absent(source))
+        elif not (is_listed or is_regular(name)):
+            self._troubles.note(_MISNAMED, name)
+        elif payload := await load_body(self._job.site.stores, (head.key, head.version), head.body):
+            guessed = {"Content-Type": mimetypes.guess_type(name)[0] or "application/octet-stream"}
+            headers = guessed if file.changed else file.agreed[0].headers
+            etag = await self._bucket.write(name, payload, headers)
+            await self._files.agree(head.key, head.version, Original(source, etag, headers))
+        else:
+            self._troubles.note(_MISSING, name)

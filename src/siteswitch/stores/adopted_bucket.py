@@ -1,0 +1,196 @@
+"""An application's own bucket, whose objects may have any name and any header.
+
+The S3 client library takes `/a` and `a/` for `a`, fails a whole listing for `a//b`, and refuses a header that is not
+ASCII. So these requests are made without it.
+"""
+
+import asyncio
+import re
+import zlib
+from collections.abc import AsyncIterator, Mapping
+from datetime import datetime
+from functools import cached_property
+from urllib.parse import quote, unquote_plus, urlencode
+from xml.etree import ElementTree
+
+import aiohttp
+from msgspec import Struct
+from yarl import URL
+
+from siteswitch.config import Config
+from siteswitch.payload import CHUNK_BYTES, Payload
+from siteswitch.protocol.originals import Original
+from siteswitch.stores.base import StoreError
+from siteswitch.stores.endpoints import Endpoints, failed
+from siteswitch.stores.s3_signing import NO_CONTENT, error_code, signed, tls_for
+
+_PAGE = 1000
+_IRREGULAR = re.compile(r"(^|/)\.{0,2}(/|\Z)|[\x00-\x1f\x7f]")
+_HEADERS = ("Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type")
+_ASCII = bytes(range(128))
+_METADATA = "x-amz-meta-"
+_PATIENCE = aiohttp.ClientTimeout(sock_connect=3, sock_read=60)
+_ERRORS = (aiohttp.ClientError, OSError)
+
+
+class Archived(Exception):
+    """The object is there, and must be restored before it can be read."""
+
+
+class Rejected(StoreError):
+    """The store has answered, and would not do it."""
+
+    def __init__(self, bucket: str, status: int, code: str) -> None:
+        super().__init__(f"{bucket}: HTTP {status} {code}".rstrip())
+        self.code = code
+
+
+class Listed(Struct, frozen=True):
+    name: str
+    """Without the prefix."""
+    etag: str
+    size: int
+    modified: float
+
+
+def is_regular(name: str) -> bool:
+    """Some stores take any other name, such as `a/`, `a//b` or `a/../b`, for that of another object."""
+    return not _IRREGULAR.search(name)
+
+
+class AdoptedBucket:
+    """It is reached with the endpoints and keys of its site's blob store."""
+
+    def __init__(self, config: Config, kind: str) -> None:
+        source = config.adopt.buckets[kind]
+        blobs = config.places[source.site].blobs
+        assert blobs
+        self._config, self._name = blobs, f"bucket {source.bucket}"
+        self._nodes = Endpoints(
+            self._name, (f"{url.rstrip('/')}/{quote(source.bucket)}" for url in blobs.endpoints), _ERRORS
+        )
+        self._prefix = f"{source.prefix.strip('/')}/".lstrip("/")
+        self.source = zlib.crc32(f"{source.bucket}/{self._prefix}".encode())
+
+    async def pages(self) -> AsyncIterator[list[Listed]]:
+        cursor: dict[str, str] = {}
+        while True:
+            page, token = await self._list("", _PAGE, cursor)
+            if page:
+                yield page
+            if not token:
+                return
+            cursor = {"continuation-token": token}
+
+    async def find(self, name: str) -> Listed | None:
+        page, _ = await self._list(name, 1, {})
+        return page[0] if page and page[0].name == name else None
+
+    async def read(self, name: str) -> tuple[Original, Payload] | None:
+        if not is_regular(name) and not await self.find(name):
+            return None
+        try:
+            response = await self._nodes.call(lambda node: self._send("GET", node + self._path(name)))
+        except Rejected as error:
+            if error.code == "NoSuchKey":  # A missing bucket, or a proxy with no route, answers 404 too.
+                return None
+            if error.code == "InvalidObjectState":
+                raise Archived from error
+            raise
+        sent = {name.decode().lower(): value.decode(errors="replace") for name, value in response.raw_headers}
+        headers = {name: sent[name.lower()] for name in _HEADERS if name.lower() in sent}
+        headers |= {name.removeprefix(_METADATA): sent[name] for name in sent if name.startswith(_METADATA)}
+        return Original(self.source, sent.get("etag", ""), headers), await self._body(response)
+
+    async def write(self, name: str, payload: Payload, headers: Mapping[str, str]) -> str:
+        """Returns the new ETag."""
+        # A store may refuse a signed header that is not ASCII.
+        sent = {name if name in _HEADERS else _METADATA + name: quote(value, _ASCII) for name, value in headers.items()}
+        return await self._change("PUT", name, payload, sent)
+
+    async def delete(self, name: str) -> None:
+        await self._change("DELETE", name, Payload(), {})
+
+    async def close(self) -> None:
+        await self._nodes.close()
+        if session := self.__dict__.pop("_session", None):
+            await session.close()
+
+    def _path(self, name: str) -> str:
+        return f"/{quote(self._prefix + name)}"
+
+    async def _list(self, start: str, most: int, cursor: dict[str, str]) -> tuple[list[Listed], str | None]:
+        """The objects whose names begin with `start`, less the empty ones that mark folders, and the next cursor."""
+        query = {"list-type": 2, "encoding-type": "url", "max-keys": most, "prefix": self._prefix + start, **cursor}
+        rest = f"?{urlencode(query, quote_via=quote)}"
+        response = await self._nodes.call(lambda node: self._send("GET", node + rest), sent_bytes=most * 400)
+        try:
+            listing = ElementTree.fromstring((await self._body(response)).read())
+        except ElementTree.ParseError as error:
+            raise failed(self._name, error) from error
+        if not listing.tag.endswith("ListBucketResult"):  # Whatever else answered, the bucket is not thereby empty.
+            raise StoreError(f"{self._name}: the answer is not a listing")
+        page = []
+        for item in listing.iterfind("{*}Contents"):
+            path, etag, size, modified = (
+                item.findtext(f"{{*}}{field}", "") for field in ("Key", "ETag", "Size", "LastModified")
+            )
+            path = unquote_plus(path) if listing.findtext("{*}EncodingType") else path
+            if int(size) or not path.endswith("/"):
+                name = path.removeprefix(self._prefix)
+                page.append(Listed(name, etag, int(size), datetime.fromisoformat(modified).timestamp()))
+        return page, listing.findtext("{*}NextContinuationToken")
+
+    async def _change(self, method: str, name: str, payload: Payload, headers: dict[str, str]) -> str:
+        async def chunks() -> AsyncIterator[bytes]:
+            for chunk in payload.chunks():
+                yield chunk
+
+        async def change(node: str) -> str:
+            sent = headers | {"Content-Length": str(payload.size)}
+            async with await self._send(method, node + self._path(name), sent, payload.digest, chunks()) as response:
+                return response.headers.get("ETag", "")
+
+        async def probe(node: str) -> None:
+            (await self._send("GET", f"{node}?list-type=2&max-keys=1")).release()
+
+        return await self._nodes.call_unbroken(change, probe, payload.size)
+
+    async def _send(
+        self,
+        method: str,
+        url: str,
+        headers: Mapping[str, str] | None = None,
+        digest: bytes = NO_CONTENT,
+        body: AsyncIterator[bytes] | None = None,
+    ) -> aiohttp.ClientResponse:
+        response = await self._session.request(
+            method,
+            URL(url, encoded=True),
+            headers=await asyncio.to_thread(signed, self._config, method, url, headers, digest),
+            data=body,
+            ssl=tls_for(self._config),
+            allow_redirects=False,
+        )
+        if response.status < 300:
+            return response
+        code = error_code(await response.text(errors="replace"))
+        if response.status >= 500:  # Another node may do better.
+            raise OSError(f"HTTP {response.status} {code}".rstrip())
+        raise Rejected(self._name, response.status, code)
+
+    async def _body(self, response: aiohttp.ClientResponse) -> Payload:
+        try:
+            async with response:
+                return await Payload.gather(response.content.iter_chunked(CHUNK_BYTES))
+        except _ERRORS as error:
+            raise failed(self._name, error) from error
+
+    @cached_property
+    def _session(self) -> aiohttp.ClientSession:
+        return aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0),
+            auto_decompress=False,
+            timeout=_PATIENCE,
+            skip_auto_headers=["Accept-Encoding", "Content-Type"],
+        )

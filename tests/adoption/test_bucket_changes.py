@@ -1,0 +1,190 @@
+"""Old code changes a bucket while the guard changes its files. Neither `adopt` nor `--remove` may undo either."""
+
+import runpy
+from pathlib import Path
+
+import boto3
+import pytest
+
+from siteswitch import guard
+from siteswitch_lab.lab import Lab
+
+
+@pytest.fixture(scope="module")
+def module_lab(tmp_path_factory):
+    with Lab.up(tmp_path_factory.mktemp("lab"), content=False, web=1) as lab:
+        runpy.run_path(str(Path(__file__).parents[2] / "examples/django_site/on_lab.py"))["_make_bucket"](lab)
+        yield lab
+
+
+class Old:
+    """The bucket, as code with no guard uses it."""
+
+    def __init__(self, blobs):
+        keys = {"aws_access_key_id": blobs.access_key.reveal(), "aws_secret_access_key": blobs.secret_key.reveal()}
+        self.s3 = boto3.client("s3", endpoint_url=blobs.endpoints[0], region_name=blobs.region, **keys)
+
+    def put(self, name, body, **headers):
+        self.s3.put_object(Bucket="uploads", Key=name, Body=body, **headers)
+
+    def delete(self, name):
+        self.s3.delete_object(Bucket="uploads", Key=name)
+
+    def get(self, name):
+        try:
+            return self.s3.get_object(Bucket="uploads", Key=name)["Body"].read()
+        except self.s3.exceptions.NoSuchKey:
+            return None
+
+
+@pytest.fixture
+def old(app):
+    """Each test begins with a bucket that is being observed, and ends with one that is not adopted."""
+    app.configure('\n[adopt]\nbuckets.media = { site = "east", bucket = "uploads" }\n')
+    old = Old(app.lab.config().places["east"].blobs)
+    old.put("untouched", b"stays")
+    app.must("adopt", "--observe")
+    yield old
+    app.adopt("--remove")
+
+
+async def served(app, name, site=None):
+    async with app.guard(site) as opened:
+        try:
+            return (await opened.get("media", name)).body.read()
+        except guard.NotFound:
+            return None
+
+
+async def through_the_guard(app, name, *bodies):
+    """None deletes."""
+    async with app.guard() as opened:
+        for body in bodies:
+            await (opened.put("media", name, body=guard.Payload(body)) if body else opened.delete("media", name))
+
+
+async def retired(app, name):
+    """Until neither site has the revision that was copied from the bucket."""
+    query = f"SELECT FROM siteswitch.revisions WHERE key = 'media\\000{name}'::bytea AND data <> ''"
+
+    async def gone():
+        return not [row for site in ("east", "west") for row in await app.rows(site, query)]
+
+    await app.until(gone, 120)
+
+
+async def test_backing_out_leaves_what_old_code_did_to_files_that_were_only_read(app, old):
+    for name in ("contract", "passport"):
+        old.put(name, b"draft")
+        assert await served(app, name) == b"draft"
+    old.put("contract", b"signed")
+    old.delete("passport")
+    app.must("adopt", "--remove")
+    assert (old.get("contract"), old.get("passport")) == (b"signed", None)
+
+
+async def test_a_file_that_old_code_deletes_and_uploads_again_is_copied(app, old):
+    old.put("avatar", b"first")
+    assert await served(app, "avatar") == b"first"
+    old.delete("avatar")
+    old.put("x" * 300, b"keeps the first copy from finishing")
+    app.must("adopt", outcome="needs_attention")
+    assert await served(app, "avatar") is None
+    old.put("avatar", b"second")
+    old.delete("x" * 300)
+    app.must("adopt")
+    assert await served(app, "avatar", app.standby) == b"second"
+
+
+@pytest.mark.parametrize("finished", [False, True], ids=["during the first copy", "after it"])
+async def test_files_that_both_wrote_are_all_named_and_left_alone(app, old, finished):
+    changes = {f"deleted {finished}": [None], f"busy {finished}": [b"1", b"2", b"3", b"4"]}
+    for name in changes:
+        old.put(name, b"original")
+    if finished:
+        app.must("adopt")
+    for name, bodies in changes.items():
+        await through_the_guard(app, name, *bodies)
+        old.put(name, b"from old code")
+    await retired(app, f"deleted {finished}")
+    for arguments in ((), ("--remove",)):
+        [problem] = app.must("adopt", *arguments, outcome="needs_attention")["problems"]
+        assert problem.startswith("2 files of media were written both")
+        for name, bodies in changes.items():
+            assert repr(name) in problem
+            assert (await served(app, name), old.get(name)) == (bodies[-1], b"from old code")
+    for name in changes:
+        old.delete(name)
+    app.must("adopt")
+    app.must("adopt", "--remove")
+    assert [old.get(name) for name in changes] == [None, b"4"]
+
+
+async def test_a_file_that_the_guard_deletes_as_it_is_being_compared_is_no_clash(app, old, monkeypatch):
+    """The delete retires every revision that could vouch for the object, between the look at the head and the next."""
+    from siteswitch.adoption import command
+    from siteswitch.stores.sharded import Stores
+
+    old.put("busy", b"original")
+    await through_the_guard(app, "busy", b"replaced")
+    heads, waiting = Stores.heads, [("media", "busy")]
+
+    async def then_delete(stores, keys):
+        found = await heads(stores, keys)
+        if waiting and waiting[0] in found:
+            waiting.clear()
+            await through_the_guard(app, "busy", None)
+            await retired(app, "busy")
+        return found
+
+    monkeypatch.setattr(Stores, "heads", then_delete)
+    async with command.open_job(guard.load_config(app.path), print) as job:
+        await command.adopt(job, overwrite_standby=False)
+    assert not waiting
+    assert job.problems == []
+
+
+async def test_one_database_that_has_lost_the_etags_gets_them_from_the_other(app, old):
+    old.put("forgotten", b"original")
+    await through_the_guard(app, "forgotten", None)
+    await retired(app, "forgotten")
+    app.must("adopt")
+    for site in ("east", "west"):
+        await app.sql(site, "DELETE FROM siteswitch.originals")
+        app.must("adopt")
+    app.must("adopt", "--remove")
+    assert old.get("forgotten") is None
+
+
+async def test_a_second_adoption_follows_what_was_done_in_the_bucket_since_the_first(app, old):
+    old.put("logo", b"first logo")
+    app.must("adopt")
+    await through_the_guard(app, "upload", b"private")
+    await through_the_guard(app, "logo", None)
+    app.must("adopt", "--remove")
+    assert (old.get("upload"), old.get("logo")) == (b"private", None)
+    old.delete("upload")
+    old.put("logo", b"second logo")
+    app.must("adopt")
+    for site in ("east", "west"):
+        assert [await served(app, name, site) for name in ("upload", "logo")] == [None, b"second logo"]
+
+
+async def test_a_file_that_was_copied_without_its_headers_gets_them(app, old):
+    """As release 0.3.0 copied it: an ordinary write of the same bytes."""
+    app.must("adopt")
+    await through_the_guard(app, "packed", b"gzipped bytes")
+    old.put("packed", b"gzipped bytes", ContentType="text/css", ContentEncoding="gzip")
+    app.must("adopt")
+    async with app.guard(app.standby) as opened:
+        assert (await opened.get("media", "packed")).headers == {"Content-Type": "text/css", "Content-Encoding": "gzip"}
+
+
+async def test_adopt_needs_no_bucket_once_its_first_copy_is_finished(app, old):
+    app.must("adopt")
+    adopted = app.path.read_text()
+    app.path.write_text(adopted.replace('bucket = "uploads"', 'bucket = "removed"'))
+    result = app.adopt()
+    app.path.write_text(adopted)
+    assert result["outcome"] == "done", result
+    assert await served(app, "untouched") == b"stays"
