@@ -78,8 +78,8 @@ class Controller:
                 return await self._roll.check_in(call), self._survey.local
             case Guards():
                 return await self._guards(call)
-            case Start(id_, order, who, only_copy):
-                return await self._start_here(id_, order, who, only_copy)
+            case Start(id_, order, who, only_copy, part_of):
+                return await self._start_here(id_, order, who, only_copy, part_of)
             case Watch(id_, revision, wait_s):
                 return await self._watch_here(id_, revision, wait_s)
             case Changes(cursor):
@@ -121,8 +121,8 @@ class Controller:
             return self._site.config.peer_of(writer) if isinstance(order, cases.Abort) else writer
         return self.site
 
-    async def _start_here(self, id_: str, order: AnyOrder, who: str, only_copy: bool) -> Operation:
-        run = self._runs.get(id_) or self._launch(self._new_run(id_, order, who))
+    async def _start_here(self, id_: str, order: AnyOrder, who: str, only_copy: bool, part_of: str = "") -> Operation:
+        run = self._runs.get(id_) or self._launch(self._new_run(id_, order, who, part_of))
         await run.changed.until(lambda: run.holder or run.operation.outcome, _CLAIM_S + 1)
         if run.holder and not run.claimed:
             return run.holder
@@ -161,8 +161,9 @@ class Controller:
     def _claimed(self, id_: str) -> Run | None:
         return run if (run := self._runs.get(id_)) and run.claimed else None
 
-    def _new_run(self, id_: str, order: AnyOrder, who: str) -> Run:
-        return Run(self._site, Operation(id_, order, who, time.time(), self._name), self._colleagues)
+    def _new_run(self, id_: str, order: AnyOrder, who: str, part_of: str = "") -> Run:
+        resume = {"part_of": part_of} if part_of else {}
+        return Run(self._site, Operation(id_, order, who, time.time(), self._name, resume=resume), self._colleagues)
 
     def _launch(self, run: Run) -> Run:
         for id_ in [id_ for id_, other in self._runs.items() if other.operation.outcome][:-_RUNS_KEPT]:

@@ -5,6 +5,7 @@ import contextlib
 import logging
 
 from siteswitch.operations import conflicts, lost_target, turns
+from siteswitch.operations.abort import abort
 from siteswitch.operations.audit import audit
 from siteswitch.operations.backups import lost_journal
 from siteswitch.operations.failover import failover
@@ -12,7 +13,7 @@ from siteswitch.operations.reconcile import reconcile
 from siteswitch.operations.rejoin import rejoin
 from siteswitch.operations.run import Ended, Run
 from siteswitch.operations.status import Observer
-from siteswitch.operations.switch import abort, switch
+from siteswitch.operations.switch import switch
 from siteswitch.protocol import cases
 from siteswitch.runtime.faults import FAULTS, in_plain_words
 

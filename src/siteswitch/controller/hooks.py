@@ -26,9 +26,12 @@ _PIPE_BYTES = 1 << 20
 
 async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
     order = run.operation.order
-    if order.dry_run:
+    # A way back lies between the hooks of the switch that it undoes, and writes are down until it ends.
+    if order.dry_run or run.operation.part_of:
         return await perform(run)
-    failures = await _fire(run, ("before",), None)
+    if not run.operation.begun:
+        await _fire(run, ("before",), None)
+    failures = _failures(run, ("before",))
     # Nothing that is broken may stand in the way of an emergency.
     if failures and not run.operation.begun and not isinstance(order, cases.Failover | cases.Abort):
         ending = Ended("refused", " ".join(failures), "Mend the hook, then run the same command again.")
@@ -36,12 +39,14 @@ async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
     else:
         ending = await perform(run)
     run.close_step()
-    failures += await _fire(run, ("after", "abort") if ending.outcome == "aborted" else ("after",), ending)
+    moments: tuple[Moment, ...] = ("after", "abort") if ending.outcome == "aborted" else ("after",)
+    await _fire(run, moments, ending)
+    failures += _failures(run, moments)
     return Ended(ending.outcome, " ".join([ending.happened, *failures]), ending.next_step)
 
 
-async def _fire(run: Run, moments: tuple[Moment, ...], ending: Ended | None) -> list[str]:
-    """Run the hooks that are due, all at once, and describe those that failed. A takeover repeats only unended ones."""
+async def _fire(run: Run, moments: tuple[Moment, ...], ending: Ended | None) -> None:
+    """Run the hooks that are due, all at once. A takeover repeats only unended ones."""
     operation = run.operation
     operation.hooks = [result for result in operation.hooks if result.succeeded is not None]
     ended = {(result.name, result.when) for result in operation.hooks}
@@ -53,7 +58,10 @@ async def _fire(run: Run, moments: tuple[Moment, ...], ending: Ended | None) -> 
                     operation.hooks.append(result := HookResult(name, when))
                     group.create_task(_call(hook, _event(run, when, ending), result))
                     run.touch()
-    failed = [result for result in operation.hooks if result.when in moments and not result.succeeded]
+
+
+def _failures(run: Run, moments: tuple[Moment, ...]) -> list[str]:
+    failed = [result for result in run.operation.hooks if result.when in moments and not result.succeeded]
     return [f"The {result.when} hook {result.name} failed ({result.detail})." for result in failed]
 
 

@@ -8,7 +8,7 @@ from functools import partial
 
 from siteswitch.operations import trial
 from siteswitch.operations.backups import lost_journal
-from siteswitch.operations.moves import OPEN_S, await_scribe, expect_epoch, follow
+from siteswitch.operations.moves import OPEN_S, await_scribe, expect_epoch, follow, start_over_if_unbegun
 from siteswitch.operations.report import LATE, Reporting, await_report
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status import Observer
@@ -65,6 +65,7 @@ async def _fail_over(
     run: Run, order: cases.Failover, observer: Observer, report: Callable[[], Awaitable[Ended]]
 ) -> Ended:
     site, operation = run.site, run.operation
+    await start_over_if_unbegun(run)
     if not run.resumed:
         run.step(cases.CHECK)
         site.tasks.spawn(watch.look_at_all(site))  # The stores connect while the keepers answer.
@@ -118,7 +119,8 @@ async def _report(run: Run, reporting: Reporting, written: asyncio.Task[str | No
         return _overtaken()
     if state.operation != operation.id:
         return await _already_the_writer(run, state)
-    operation.resume["report"], operation.stores_verified = operation.id, bool(operation.stores_verified)
+    _note_report(operation, state)
+    operation.stores_verified = bool(operation.stores_verified)
     run.step(_REPORT)
     began = clock.now()
     while not (await asyncio.wait([written], timeout=0.25))[0]:
@@ -143,6 +145,13 @@ async def _report(run: Run, reporting: Reporting, written: asyncio.Task[str | No
     return Ended("done", f"Writes have moved. The report is complete, and lists {counted(lines, 'key')}.", next_step)
 
 
+def _note_report(failover: cases.Operation, state: State) -> None:
+    """It comes after whatever the old site began, which this one may not have heard of when it was ordered."""
+    if "report" not in failover.resume:
+        failover.resume["report"] = failover.id
+        failover.move_to(max(failover.position, state.opened))
+
+
 def _overtaken() -> Ended:
     overtaken = "A later failover has overtaken this one, and its report covers both."
     return Ended("needs_attention", overtaken, "Read `report`.")
@@ -162,7 +171,8 @@ async def _answer_early(run: Run, reporting: Reporting) -> Ended:
     if operation.complete is not None:
         return Ended("needs_attention", "Writes have moved, but the failover has run out of time.", "Run `check`.")
     operation.leave_unchecked(reporting.unchecked)
-    operation.resume |= {"report": operation.id, LATE: "yes", "doubt": "it is not finished"}
+    _note_report(operation, state)
+    operation.resume |= {LATE: "yes", "doubt": "it is not finished"}
     operation.complete = operation.stores_verified = False
     obstacles = await reporting.obstacles()
     with contextlib.suppress(*FAULTS):

@@ -26,7 +26,7 @@ async def has_aborted(site: Site, switch: Operation) -> bool:
     state = await await_scribe(site, _ASK_S)
     if not state or state.writer != site.name or checked.is_overtaken(state):
         return False
-    if not (checked.is_sealed(state) or ((w := words.get(state.scribe)) and w.outcome)):
+    if not checked.is_barred(state, words):
         return False
     pauses = [word.pause_s for word in words.values() if word and word.pause_s is not None]
     switch.write_pause_seconds = max(pauses, default=0 if state.epoch == checked.epoch else None)

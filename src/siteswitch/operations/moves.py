@@ -1,8 +1,8 @@
 """What a switch and a failover share.
 
 The controller checks, hands the move to a scribe, and follows it. The scribes finish or abort it by themselves, so the
-controller may die at any point. One that takes the operation over only follows: it never starts a move afresh, since
-the operator may have changed their mind long ago.
+controller may die at any point. One that takes the operation over follows the move, or starts it if nobody has and the
+order still holds.
 """
 
 import asyncio
@@ -16,6 +16,7 @@ from siteswitch.protocol import cases
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.moves import Inquire, Progress
+from siteswitch.protocol.versions import epoch_of
 from siteswitch.runtime import clock
 from siteswitch.site import Site
 
@@ -27,6 +28,25 @@ OPEN_S = 240.0
 def expect_epoch(state: State, expected: int | None) -> None:
     if expected not in (None, state.epoch):
         raise Ended("refused", f"The epoch is {state.epoch}, not {expected}.", "See `status` before you decide again.")
+
+
+async def start_over_if_unbegun(run: Run) -> None:
+    """Lets a move that was taken over go on as a new one, if no scribe has had it. Refuses it if it has lapsed."""
+    site, operation = run.site, run.operation
+    if not run.resumed or operation.begun:
+        return
+    if checked := "after" in operation.resume:
+        if isinstance(operation.order, cases.Switch):
+            return  # `abort` may have ended it at a scribe that has since restarted. It aborts, which loses nothing.
+        scribes = list(site.config.places[site.name].scribes)
+        told = await site.journal.ask(Inquire(operation.id), _SCRIBE_SILENT_S, nodes=scribes)
+        if len(told) < len(scribes) or any(told.values()):
+            return
+    if await run.unattended_s() is not None and site.journal.state.epoch == epoch_of(operation.position):
+        run.resumed = False
+    elif not checked:
+        why = "Its controller stopped before it began. Since then a new epoch has opened, or five minutes have passed."
+        raise Ended("refused", why, "See `status` before you decide again.")
 
 
 async def _choose_scribe(run: Run) -> str | None:

@@ -5,10 +5,10 @@ from functools import partial
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations import trial
-from siteswitch.operations.moves import MAX_PAUSE_S, await_scribe, expect_epoch, follow
-from siteswitch.operations.run import Ended, Run, counted, notable
+from siteswitch.operations.moves import MAX_PAUSE_S, await_scribe, expect_epoch, follow, start_over_if_unbegun
+from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status import Observer
-from siteswitch.operations.turns import wait_for_moves_away
+from siteswitch.operations.turns import await_switch_here, wait_for_moves_away
 from siteswitch.protocol import cases
 from siteswitch.protocol.journal import DURABLE, State, Store
 from siteswitch.protocol.messages.controllers import Sync
@@ -19,6 +19,8 @@ from siteswitch.runtime.retry import persist
 
 
 async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
+    await start_over_if_unbegun(run)
+    unattended_s = await run.unattended_s() if run.resumed else 0
     if not run.resumed and (ended := await _check(run, order, observer)):
         return ended
     checked = Checked.of(run.operation)
@@ -26,7 +28,20 @@ async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
     # The scribe drains, has the old site fenced, drains the rest and opens the new epoch: see `scribe/handoff.py`.
     progress = await follow(run, partial(Inherit, run.operation.id, order), order.drain_timeout_s + order.max_pause_s)
     ended = await _how_it_ended(run, progress, checked)
-    return await trial.after_switch(run, order, observer.survey, ended)
+    if ended.outcome == "done" and not run.operation.part_of and (ending := await _as_the_first(run, observer)):
+        return ending
+    return await trial.after_switch(run, order, observer.survey, ended, unattended_s)
+
+
+async def _as_the_first(run: Run, observer: Observer) -> Ended | None:
+    """If another switch has moved the writes here and did not end well, neither does this one."""
+    first = await await_switch_here(run)
+    if not first or first.outcome in (None, "done"):
+        return None
+    if (await run.state()).writer != run.site.name:
+        happened = f"Switch {first.id} came first, and the writes have gone back."
+        return Ended("aborted", happened, "`history` says why.")
+    return await trial.after_stuck_switch(run, observer.survey, first.id)
 
 
 async def _check(run: Run, order: cases.Switch, observer: Observer) -> Ended | None:
@@ -40,7 +55,7 @@ async def _check(run: Run, order: cases.Switch, observer: Observer) -> Ended | N
         state = await _state_or_refuse(run, order)
     if state.writer == site.name:
         operation.write_pause_seconds = 0
-        return Ended("done", f"{site.name} already writes.")
+        return await _as_the_first(run, observer) or Ended("done", f"{site.name} already writes.")
     warnings = await trial.before_switch(run, state, observer.survey)
     if order.dry_run:
         predicted = await _predict_pause(run, order, observer)
@@ -117,24 +132,6 @@ async def _bar(run: Run, deadline: float) -> dict[str, Progress]:
         if all(word.outcome for word in old.values()) or clock.now() > deadline:
             return {name: word for name, word in old.items() if word.outcome}
         await asyncio.sleep(0.05)
-
-
-async def abort(run: Run) -> Ended:
-    run.step("end the drain")
-    for operation in await notable(run.site):
-        waiting = operation.steps and operation.steps[-1].name == cases.TURN
-        if isinstance(operation.order, cases.Switch) and operation.outcome is None and not waiting:
-            call = Inquire(operation.id, cancel=not run.operation.order.dry_run)
-            scribes = list(run.site.config.places[operation.order.to].scribes)
-            replies = await run.site.journal.ask(call, 1.5, nodes=scribes)
-            moved = run.site.journal.state.operation == operation.id
-            if moved or any(progress and cases.FENCE in progress.steps for progress in replies.values()):
-                return Ended("refused", "The switch has fenced, and will finish or abort by itself.")
-            if not replies:
-                why = f"No scribe at {operation.order.to} answers, so switch {operation.id} may go on."
-                return Ended("unknown", why, "Ask `status`.")
-            return Ended("done", f"Switch {operation.id} is being aborted, before any fence.")
-    return Ended("done", "No switch is draining.")
 
 
 async def _state_or_refuse(run: Run, order: cases.Switch) -> State:

@@ -18,6 +18,7 @@ from siteswitch.protocol.cases import Operation, Problem
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.controllers import Start, Watch
 from siteswitch.protocol.messages.moves import Inquire
+from siteswitch.protocol.moves import way_back_of
 from siteswitch.protocol.trust import recorded_through
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
@@ -30,7 +31,6 @@ _FIRST_WRITE_S = 10.0
 _SETTLING_S = 3.0
 """A store or a guard that has just been started gets this long."""
 _AGAIN_S = 0.25
-_BACK = "-back"
 
 
 async def before_switch(run: Run, state: State, survey: Survey) -> str:
@@ -60,40 +60,58 @@ async def before_switch(run: Run, state: State, survey: Survey) -> str:
     return f" Also note: {readiness.summary(verdict.warnings)}" if verdict.warnings else ""
 
 
-async def after_switch(run: Run, order: cases.Switch, survey: Survey, ended: Ended) -> Ended:
-    """How the switch ends, given how the move of the epoch did."""
-    site, operation = run.site, run.operation
-    if any(step.name == RETURN for step in operation.steps):
-        return await _way_back(run, None, operation.resume.get("failure", ""))
-    if ended.outcome != "done" or not _moved_by(run):
-        return ended
-    run.step(TRY)
-    left_s, began = min(order.max_pause_s, MAX_PAUSE_S) - (operation.write_pause_seconds or 0), clock.now()
-    problems = await _first_writes(run, survey, max(_SETTLING_S, min(_FIRST_WRITE_S, left_s / 2)))
-    if not problems:
-        return ended
-    failure = f"{site.name} took over, but cannot take every kind of write. {readiness.summary(problems)}"
-    left_s -= clock.now() - began
-    # One that is taken over late must not start a move that the operator may no longer want.
-    if run.resumed or operation.id.endswith(_BACK) or left_s < 1:
+async def after_switch(
+    run: Run, order: cases.Switch, survey: Survey, ended: Ended, unattended_s: float | None
+) -> Ended:
+    """How the switch ends, given how the move of the epoch did, and `Run.unattended_s` if it was taken over."""
+    site, operation, began = run.site, run.operation, clock.now()
+    left_s = min(order.max_pause_s, MAX_PAUSE_S) - (operation.write_pause_seconds or 0)
+    earlier_s = sum(step.seconds for step in operation.steps if step.name in (TRY, RETURN))
+    if not (returning := any(step.name == RETURN for step in operation.steps)):
+        if ended.outcome != "done" or not _moved_by(run, operation.id):
+            return ended
+        run.step(TRY)
+        patience_s = max(_SETTLING_S, min(_FIRST_WRITE_S, left_s / 2))
+        if not (problems := await _first_writes(run, survey, operation.id, patience_s)):
+            return ended
+        operation.resume["failure"] = _failure(run, problems)
+    failure, back = operation.resume.get("failure", ""), None
+    left_s -= earlier_s + clock.now() - began
+    if unattended_s is not None and not operation.part_of and left_s >= 1 and _moved_by(run, operation.id):
+        back = cases.Switch(site.peer_name, left_s / 2, left_s / 2, why=f"The way back from switch {operation.id}.")
+    elif not returning:
         return _stuck(run, failure)
     run.step(RETURN)
-    operation.resume["failure"] = failure
     with contextlib.suppress(*FAULTS):
         await asyncio.wait_for(run.save(), 1)
-    back = cases.Switch(site.peer_name, left_s / 2, left_s / 2, why=f"The way back from switch {operation.id}.")
     ending = await _way_back(run, back, failure)
-    operation.write_pause_seconds = (operation.write_pause_seconds or 0) + clock.now() - began
+    paused_s = earlier_s + (unattended_s or 0) + clock.now() - began
+    operation.write_pause_seconds = (operation.write_pause_seconds or 0) + paused_s
     return ending
+
+
+async def after_stuck_switch(run: Run, survey: Survey, switch: str) -> Ended | None:
+    """For an order that repeats one which left the writes here, though they failed. None if that has been mended."""
+    if run.operation.order.dry_run:
+        problems = (await survey.try_site(run.site.name)).problems
+    else:
+        run.step(TRY)
+        problems = await _first_writes(run, survey, switch, _FIRST_WRITE_S)
+    return _stuck(run, _failure(run, problems)) if problems else None
+
+
+def _failure(run: Run, problems: list[Problem]) -> str:
+    return f"{run.site.name} took over, but cannot take every kind of write. {readiness.summary(problems)}"
 
 
 async def _way_back(run: Run, order: cases.Switch | None, failure: str) -> Ended:
     """Starts the switch back if there is an `order` for it, and follows it."""
-    site, id_ = run.site, run.operation.id[:58] + _BACK
+    site, operation = run.site, run.operation
+    id_ = way_back_of(operation.id)
 
     async def follow() -> Operation | None:
         if order:
-            await run.colleagues.call_peer(Start(id_, order, run.operation.who), 7.0)
+            await run.colleagues.call_peer(Start(id_, order, operation.who, part_of=operation.id), 7.0)
         back = await run.colleagues.call_peer(Watch(id_, 0, 0), 3.0)
         while back and back.outcome is None:
             back = await run.colleagues.call_peer(Watch(id_, back.revision, 1.0), 3.0)
@@ -107,7 +125,7 @@ async def _way_back(run: Run, order: cases.Switch | None, failure: str) -> Ended
     if site.journal.state.operation == id_:
         happened = f"The switch was aborted: {failure} So writes have been switched back, and none was lost."
         return Ended("aborted", happened, "Mend that, then run the same command again.")
-    if not _moved_by(run):
+    if not _moved_by(run, operation.id):
         return Ended("unknown", f"{failure} A later move has overtaken the switch.", "See `history`.")
     return _stuck(run, f"{failure} " + (f"Switching back failed: {back.reason}" if back else "Switching back failed."))
 
@@ -139,18 +157,20 @@ async def warning(run: Run, survey: Survey) -> str:
 
 
 async def after_failover(run: Run, survey: Survey, reporting: Awaitable[Ended]) -> Ended:
-    """The site is tried while the report is written."""
+    """The site is tried while the report is written. A repeated failover tries it too, and so ends as the first did."""
     site = run.site
 
     async def problems() -> list[Problem]:
         if not await site.journal.changed.until(lambda: site.journal.state.promoted, OPEN_S):
             return []
-        return await _first_writes(run, survey, _FIRST_WRITE_S) or await survey.hindrances(site.name)
+        move = site.journal.state.operation
+        return await _first_writes(run, survey, move, _FIRST_WRITE_S) or await survey.hindrances(site.name)
 
     trying = site.tasks.spawn(problems())
     try:
         ended = await reporting
-        if not (_moved_by(run) and site.journal.state.promoted):
+        move = run.operation.resume.get("same_as", run.operation.id)
+        if not (_moved_by(run, move) and site.journal.state.promoted):
             return ended
         run.step(TRY)
         found = await trying
@@ -162,19 +182,19 @@ async def after_failover(run: Run, survey: Survey, reporting: Awaitable[Ended]) 
     return Ended("needs_attention", happened, f"{found[0].fix} {ended.next_step}".strip())
 
 
-def _moved_by(run: Run) -> bool:
+def _moved_by(run: Run, move: str) -> bool:
     state = run.site.journal.state
-    return state.writer == run.site.name and state.operation == run.operation.id
+    return state.writer == run.site.name and state.operation == move
 
 
-async def _first_writes(run: Run, survey: Survey, patience_s: float) -> list[Problem]:
+async def _first_writes(run: Run, survey: Survey, move: str, patience_s: float) -> list[Problem]:
     """Why some cell has not taken a write of each kind in that time. Nothing, if a later move has come first."""
     problems = [readiness.unchecked(run.site.name, f"no write has ended in {patience_s:.0f} s")]
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(patience_s):
-            while (problems := (await survey.ask(run.site.name, "write")).problems) and _moved_by(run):
+            while (problems := (await survey.ask(run.site.name, "write")).problems) and _moved_by(run, move):
                 await asyncio.sleep(_AGAIN_S)
-    if problems and _moved_by(run):
+    if problems and _moved_by(run, move):
         # A write that hangs names no store, which the auditors' own trials do.
         return [
             found for found in (await survey.verdict(run.site.name)).problems if found.severity == "outage"

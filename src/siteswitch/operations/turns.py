@@ -33,12 +33,25 @@ async def wait_for_moves_away(run: Run, order: cases.Switch) -> bool:
     return waited
 
 
+async def await_switch_here(run: Run) -> cases.Operation | None:
+    """The other switch that has moved the writes here, once it has ended. Until then it may still take them back."""
+    site, state = run.site, run.site.journal.state
+    if state.writer != site.name or state.operation == run.operation.id:
+        return None
+    while (first := await site.stores.casebook.operation(state.operation)) and isinstance(first.order, cases.Switch):
+        if first.outcome or run.operation.order.dry_run:
+            return first
+        run.step(cases.TURN)
+        await asyncio.sleep(0.1)
+    return None
+
+
 async def join_earlier_rejoin(run: Run, order: cases.Rejoin) -> Ended | None:
     """How it ended, if one was running and has left nothing to do."""
     site, mine = run.site, run.operation
     here = site.config.places[site.name].controllers
     for first in [] if order.dry_run else reversed(await notable(site)):
-        earlier = (first.started, first.id) < (mine.started, mine.id) and first.controller in here
+        earlier = first.rank < mine.rank and first.controller in here
         if earlier and isinstance(first.order, cases.Rejoin) and first.order.site == order.site and not first.outcome:
             run.step(cases.TURN)
             while (record := await site.stores.casebook.operation(first.id)) and not record.outcome:

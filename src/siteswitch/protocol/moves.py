@@ -4,12 +4,14 @@ Every writer pays for the pause, and only the operator for the wait. So it waits
 and accepts a longer pause only as its drain timeout nears.
 """
 
+import hashlib
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 
 from siteswitch.protocol.cases import Operation
 from siteswitch.protocol.journal import State
+from siteswitch.protocol.messages.moves import Progress
 from siteswitch.protocol.messages.transfers import Copied, Left
 
 SHORT_S = 1.0
@@ -48,6 +50,18 @@ class Checked:
 
     def is_sealed(self, state: State) -> bool:
         return self.epoch is not None and state.epoch > self.epoch
+
+    def is_barred(self, state: State, words: Mapping[str, Progress | None]) -> bool:
+        """Whether nothing more will be handed over to it, given a state in which the old site is still writing.
+
+        `words` are the scribes' earlier answers when told to end it. One that restarts forgets, but opens a new epoch.
+        """
+        return self.is_sealed(state) or bool((word := words.get(state.scribe)) and word.outcome)
+
+
+def way_back_of(switch: str) -> str:
+    """The id of a switch's way back. Releases up to 0.4.0 know a way back by its ending."""
+    return f"{switch[:40]}-{hashlib.sha256(switch.encode()).hexdigest()[:12]}-back"
 
 
 def is_backlog_small(versions_behind: int, left: Mapping[Copied, Left], *, patient: bool) -> bool:

@@ -11,6 +11,7 @@ from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.keys import Key, Write
 from siteswitch.protocol.lost_writes import NO_SIGN
+from siteswitch.protocol.moves import way_back_of
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch_lab.simulation import application
 from siteswitch_lab.simulation.clients import Attempt, Change, Read, Record
@@ -175,7 +176,7 @@ class Promises:
         if not operation:
             return
         # A switch that has gone back by a switch of its own is aborted, though it moved the writer for a while.
-        went_back = operation.outcome == "aborted" and f"{operation.id}-back" in self._world.moves()
+        went_back = operation.outcome == "aborted" and way_back_of(operation.id) in self._world.moves()
         unmoved = order.dry_run or (operation.outcome in ("refused", "aborted") and not went_back)
         if operation.id in self._world.moved_by and unmoved:
             yield "outcomes_are_true", f"{operation.id} moved the writer, yet said: {operation.reason}"

@@ -9,6 +9,8 @@ class Start(Call[Operation]):
     order: AnyOrder
     who: str
     only_copy: bool = False
+    part_of: str = ""
+    """For a way back, the switch that it undoes."""
 
 
 class Watch(Call[Operation | None]):
