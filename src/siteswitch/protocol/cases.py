@@ -39,14 +39,24 @@ class Finding(Struct, frozen=True, array_like=True, gc=False):
     stranded: Version = 0
     """For a conflict, the write that waits. It is older than `version` if that one never committed."""
     reopened: int = 0
-    """How often this version was found damaged again after a repair."""
+    """How often this version was found damaged again after a repair, or its conflict claimed or let go."""
     written_at: int = 0
     action: Action | None = None
     """When the write was made, in Unix time, and what it did to the key. Only the journal knows, so audits do not."""
+    claim: str = ""
+    """For a conflict, the operation that is settling it."""
+
+    @property
+    def identity(self) -> tuple[Key, str, Version]:
+        return self.key, self.operation, self.version
+
+    @property
+    def is_loss(self) -> bool:
+        return self.finding in LOST
 
     @property
     def rank(self) -> tuple[Version, int]:
-        """A line only moves forward: to a newer version, or by one of the transitions in findings.py."""
+        """A finding only moves forward, by one of the transitions in findings.py."""
         return self.version, 3 * self.reopened + {"open": 0, "conflict": 1}.get(self.state, 2)
 
 
