@@ -229,7 +229,7 @@ async def test_the_standby_s_cache_serves_no_deleted_row(app, django_site, brows
     app.lab.unstall("rows")
 
 
-async def test_a_delete_voids_a_cached_number_but_not_a_counter(app, django_site, browser):
+async def test_a_delete_voids_a_cached_number_and_a_counter_but_not_a_tally(app, django_site, browser):
     await browser.edit("east", "Counted", "text")
     code = """if True:
         from django.core.cache import cache
@@ -237,11 +237,12 @@ async def test_a_delete_voids_a_cached_number_but_not_a_counter(app, django_site
         with reading():
             cache.set("number", len(Page.objects.get(title="Counted").text))
             cache.add("counter", 5, 600)
+            cache.add("tally", 0, 600)
             print(cache.get("number") is not None, cache.incr("counter"), cache.decr("counter", 2))
         Page.objects.filter(title="Counted").delete()
         with reading():
-            print(cache.get("number"), cache.incr("counter"))"""
-    assert django_site.shell("east", code).split() == ["True", "6", "4", "None", "5"]
+            print(cache.get("number"), cache.get("counter"), cache.incr("tally"))"""
+    assert django_site.shell("east", code).split() == ["True", "6", "4", "None", "None", "1"]
 
 
 @pytest.mark.parametrize(

@@ -2,73 +2,147 @@
 
 import contextlib
 import functools
-import sys
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any
 
-import redis
-from django.core.signals import got_request_exception
-from django.db import OperationalError
-from django.dispatch import receiver
-from django.http import HttpRequest, HttpResponse, HttpResponseBase
+from django.core.handlers import exception
+from django.db import transaction
+from django.http import HttpRequest, HttpResponse, HttpResponseBase, StreamingHttpResponse
 from django.urls import NoReverseMatch, get_script_prefix, get_urlconf, reverse
 from django.utils.cache import add_never_cache_headers
 from django.utils.translation import get_language
 
+from siteswitch.django import hooks
+from siteswitch.django.outcome import Outcome
 from siteswitch.django.requests import RequestTransaction
-from siteswitch.django.scope import Scope, current, guard, reading
-from siteswitch.guard import ConditionFailed, GuardError, InvalidRequest, NotFound, Overtaken, Unavailable, WrongSite
+from siteswitch.django.scope import Scope, current, guard, serving, within
+from siteswitch.guard import (
+    ConditionFailed,
+    GuardError,
+    InvalidRequest,
+    NotFound,
+    OutcomeUnknown,
+    Overtaken,
+    Unavailable,
+    WrongSite,
+)
 
-_SAFE_METHODS = ("GET", "HEAD", "OPTIONS", "TRACE")
 _ADMIN_HOMES = ("admin:index", "wagtailadmin_home")
-_TRANSACTION = "siteswitch.transaction"
-_STORE_AWAY = "This site's database or cache does not answer."
 _STATUSES = {WrongSite: 307, InvalidRequest: 400, NotFound: 404, Overtaken: 409, ConditionFailed: 412, Unavailable: 503}
 
 
 class GuardMiddleware:
     def __init__(self, get_response: Callable[[HttpRequest], HttpResponseBase]) -> None:
+        hooks.install()
         self._get_response = get_response
 
     def __call__(self, request: HttpRequest) -> HttpResponseBase:
+        before = current().outcome
+        whole = RequestTransaction(request, Outcome(before.committed, before.unknown))
         try:
             if request.path_info in ("/writable", "/readable"):
                 guard().expect_read()
                 problems = guard().problems("read" if request.path_info == "/readable" else "write")
                 return HttpResponse(" ".join(problems), "text/plain; charset=utf-8", 503 if problems else 200)
-            if request.method not in _SAFE_METHODS:
+            if not whole.is_safe:
                 guard().expect_write()
-            with reading() as scope:
-                return self._respond(request, scope)
+            with serving(whole) as scope, contextlib.closing(whole):
+                response = _conclude(request, whole, self._get_response(request))
         except GuardError as error:
-            return _answer(request, error, committed=False)
-
-    def _respond(self, request: HttpRequest, scope: Scope) -> HttpResponseBase:
-        try:
-            with RequestTransaction() as whole:
-                request.META[_TRANSACTION] = whole
-                response = self._get_response(request)
-                if response.status_code == 500:
-                    whole.roll_back()
-        except GuardError as error:
-            return _answer(request, error, committed=scope.committed)
-        except OperationalError:
-            if request.method not in _SAFE_METHODS:
-                raise
-            return _answer(request, Unavailable(_STORE_AWAY), committed=scope.committed)
-        if scope.error and response.status_code == 500:
-            return _answer(request, scope.error, committed=scope.committed)
+            return _answer(request, error, whole.outcome)
         if not scope.cacheable:
             add_never_cache_headers(response)
+        if isinstance(response, StreamingHttpResponse) and not getattr(response, "file_to_stream", None):
+            stream = _stream_async if response.is_async else _stream
+            response.streaming_content = stream(response.streaming_content, scope)  # type: ignore[arg-type]
         return response
 
     def process_view(self, request: HttpRequest, view: Callable[..., Any], *_: object) -> None:
         current().lists_files = getattr(view, "lists_files", False) or _is_admin(request)
-        request.META[_TRANSACTION].begin(view)
 
     def process_exception(self, request: HttpRequest, error: Exception) -> HttpResponse | None:
-        request.META[_TRANSACTION].roll_back()
-        return _answer(request, error, committed=current().committed) if isinstance(error, GuardError) else None
+        """So that Django does not report it as a bug. `_conclude` has the last word."""
+        return _answer(request, error, current().outcome) if isinstance(error, GuardError) else None
+
+
+def _conclude(request: HttpRequest, whole: RequestTransaction, response: HttpResponseBase) -> HttpResponseBase:
+    """Ends the request's transaction, and makes the answer say what became of it."""
+    first = response
+    whole.settle_exceptions()
+    error = _objection(whole, response.status_code)
+    if not error and not (whole.raised and response.status_code >= 400):
+        try:
+            if whole.dropped and response.status_code < 400:
+                raise transaction.TransactionManagementError("An exception after the view has undone its writes.")
+            whole.commit()
+        except GuardError as failure:
+            error = failure
+        except Exception as failure:
+            whole.rolled_back = True
+            response = exception.response_for_exception(request, failure)
+        error = error or _objection(whole, response.status_code, ended=True)
+    whole.roll_back()
+    if error or (response.status_code >= 400 and (whole.raised or whole.rolled_back)):
+        error = _take_back(whole, entries=bool(error or whole.raised or whole.undid_writes)) or error
+    if error and _says(answer := _answer(request, error, whole.outcome)) != _says(response):
+        response = answer
+    if response is not first:
+        response._resource_closers += first._resource_closers  # type: ignore[attr-defined]
+    return response
+
+
+def _says(response: HttpResponseBase) -> tuple[int, str | None]:
+    return response.status_code, response.get("Location")
+
+
+def _objection(whole: RequestTransaction, status: int, *, ended: bool = False) -> GuardError | None:
+    """The error that must be answered instead, if this status would not tell the truth."""
+    outcome, refuses = whole.outcome, status in (307, 503) or 400 <= status < 500
+    if outcome.unknown and (refuses or status == 500):
+        return outcome.unknown
+    if status == 500:
+        return outcome.error
+    if error := whole.raised:
+        is_own_page = refuses if status >= 400 else whole.is_safe and not outcome.failed_write
+        return None if is_own_page and not outcome.took_effect and not isinstance(error, WrongSite) else error
+    if whole.is_safe or not ended:
+        return None
+    if refuses and outcome.committed and whole.broke_late:
+        return OutcomeUnknown("The work after its commit failed.")
+    return outcome.error if status < 400 and outcome.failed_write and not (outcome.committed or outcome.files) else None
+
+
+def _take_back(whole: RequestTransaction, *, entries: bool) -> GuardError | None:
+    """What a failed request has put outside the database. Returns an error if a file has to stay."""
+    outcome = whole.outcome
+    for take_out in outcome.entries if entries else ():
+        take_out(not outcome.took_effect)
+    try:
+        while outcome.files:
+            outcome.files.pop()()
+    except GuardError as error:
+        outcome.note(OutcomeUnknown(f"No row was committed, but a file that the request saved may stay. {error}"))
+        return outcome.unknown
+    return None
+
+
+def _stream(chunks: Iterator[bytes], scope: Scope) -> Iterator[bytes]:
+    """What it caches depends on what the view had read. The request has ended, so each of its own reads is checked."""
+    while True:
+        with within(scope):
+            chunk = next(chunks, None)
+        if chunk is None:
+            return
+        yield chunk
+
+
+async def _stream_async(chunks: AsyncIterator[bytes], scope: Scope) -> AsyncIterator[bytes]:
+    while True:
+        with within(scope):
+            chunk = await anext(chunks, None)
+        if chunk is None:
+            return
+        yield chunk
 
 
 def _is_admin(request: HttpRequest) -> bool:
@@ -85,20 +159,13 @@ def _admin_paths(urlconf: Any, *_what_else_reverse_uses: object) -> tuple[str, .
     return tuple(path for path in paths if path != get_script_prefix())
 
 
-@receiver(got_request_exception)
-def _note_outage(request: HttpRequest | None = None, **_: object) -> None:
-    """A store that goes away during a read makes it unavailable. After a write, the outcome stays unknown."""
-    away = isinstance(sys.exception(), (OperationalError, redis.ConnectionError, redis.TimeoutError))
-    if away and request and request.method in _SAFE_METHODS:
-        current().error = Unavailable(_STORE_AWAY)
-
-
-def _answer(request: HttpRequest, error: GuardError, *, committed: bool) -> HttpResponse:
-    """Only a request that has committed nothing may be called refused, or be sent again to the other site."""
-    refusals = (status for kind, status in _STATUSES.items() if isinstance(error, kind) and not committed)
-    text = f"Part of this request took effect. {error}" if committed else str(error)
+def _answer(request: HttpRequest, error: GuardError, outcome: Outcome) -> HttpResponse:
+    """Only a request that has certainly committed nothing may be called refused, or be sent again to the other site."""
+    error = outcome.unknown or error
+    refusals = (status for kind, status in _STATUSES.items() if isinstance(error, kind) and not outcome.took_effect)
+    text = f"Part of this request took effect. {error}" if outcome.committed else str(error)
     response = HttpResponse(text, status=next(refusals, 504), content_type="text/plain; charset=utf-8")
     response["Cache-Control"] = "no-store"
-    if isinstance(error, WrongSite) and not committed:
+    if isinstance(error, WrongSite) and not outcome.took_effect:
         response["Location"] = error.url.rstrip("/") + request.get_full_path()
     return response

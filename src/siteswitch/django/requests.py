@@ -1,24 +1,109 @@
-"""Makes each request one transaction, so that it crosses the link once, and takes effect whole or not at all."""
+"""Makes each request one transaction, so that it crosses the link once, and takes effect whole or not at all.
 
+The view runs in `atomic`, as under `ATOMIC_REQUESTS`. Its commit is held back until the other middleware has run, so it
+includes a session that is saved there.
+"""
+
+import secrets
+import threading
 from collections.abc import Callable
 from contextlib import ExitStack
 from typing import Any
 
+import redis
 from django.conf import settings
-from django.db import connections, transaction
+from django.db import OperationalError, connections, transaction
+from django.http import HttpRequest
 
+from siteswitch.django.outcome import Outcome
 from siteswitch.django.postgresql.base import DatabaseWrapper
+from siteswitch.django.scope import guard
+from siteswitch.guard import GuardError, Unavailable
+
+_SAFE_METHODS = ("GET", "HEAD", "OPTIONS", "TRACE")
+_OUTAGES = (OperationalError, redis.ConnectionError, redis.TimeoutError)
 
 
-class RequestTransaction(ExitStack):
-    """It begins with the view and ends after the other middleware, so it includes a session that is saved there."""
+class RequestTransaction:
+    def __init__(self, request: HttpRequest, outcome: Outcome) -> None:
+        self.outcome, self.is_safe = outcome, request.method in _SAFE_METHODS
+        self.raised: GuardError | None = None
+        """An error of the guard that the view, or a middleware, did not catch."""
+        self.rolled_back = False
+        """The view's work is undone."""
+        self.broke_late = False
+        """Something raised after the view had returned."""
+        self.dropped = False
+        """That has undone writes which the view took for done."""
+        self._returned, self._thread, self._sequel = False, threading.current_thread(), ""
+        self._connections = [
+            one for one in connections.all() if isinstance(one, DatabaseWrapper) and one.settings_dict["AUTOCOMMIT"]
+        ]
+        self._rollbacks = sum(one.rollbacks for one in self._connections)
 
-    def begin(self, view: Callable[..., Any]) -> None:
-        exempt = getattr(view, "_non_atomic_requests", ())
-        for alias in connections if getattr(settings, "SITESWITCH_ATOMIC_REQUESTS", True) else ():
-            if isinstance(connections[alias], DatabaseWrapper) and alias not in exempt:
-                self.enter_context(transaction.atomic(alias))
+    @property
+    def undid_writes(self) -> bool:
+        return sum(one.rollbacks for one in self._connections) > self._rollbacks
+
+    def run_view(self, view: Callable[[], Any], exempt: set[str]) -> Any:
+        imposed = getattr(settings, "SITESWITCH_ATOMIC_REQUESTS", True)
+        covered = [one for one in self._connections if one.alias not in exempt]
+        with ExitStack() as blocks:
+            for connection in covered if imposed else ():
+                connection.holds = True
+                if not connection.settings_dict["ATOMIC_REQUESTS"]:
+                    blocks.enter_context(transaction.atomic(connection.alias))
+            self.rolled_back = any(one.in_atomic_block for one in covered)  # Unless the view returns.
+            response = view()
+            for connection in covered:
+                if connection.in_atomic_block and connection.drops_writes:
+                    connection.needs_rollback = True
+                    if getattr(response, "status_code", 500) < 400:
+                        raise transaction.TransactionManagementError(
+                            "The view caught a database error, or closed its connection, so its writes are undone."
+                        )
+            self.rolled_back = any(one.needs_rollback for one in covered)
+        self._returned = True
+        return response
+
+    def note_exception(self, error: BaseException) -> None:
+        """Whichever middleware goes on to answer for it."""
+        if isinstance(error, _OUTAGES) and self.is_safe:  # After a write, the outcome stays unknown.
+            self.outcome.note(Unavailable("This site's database or cache does not answer."))
+        if isinstance(error, GuardError):
+            self.raised = error
+            self.outcome.note(error)
+            for connection in self._connections:  # A refusal must leave nothing, so later writes wait for the answer.
+                connection.holds = True
+        if self._returned and not self.broke_late:
+            self.broke_late = True
+            if threading.current_thread() is self._thread:
+                self.settle_exceptions()
+
+    def settle_exceptions(self) -> None:
+        """Under ASGI they may have been noted in a thread that cannot use the connections."""
+        if self.broke_late and self._returned:
+            self._returned = False
+            self.roll_back()
 
     def roll_back(self) -> None:
-        error = RuntimeError("the request failed")
-        self.__exit__(type(error), error, None)
+        if any([connection.discard() for connection in self._connections]):  # noqa: C419 - each must be called
+            self.dropped = self.rolled_back = True
+
+    def commit(self) -> None:
+        for connection in self._connections:
+            connection.release()
+
+    def hold_off_switch(self) -> None:
+        """Before a file is saved, so that it can still be removed if a planned switch refuses the commit."""
+        if not self._sequel and not self.outcome.took_effect:
+            name = secrets.token_hex(8)
+            guard().run(lambda opened: opened.transactions.begin_sequel(name))
+            self._sequel = name
+
+    def close(self) -> None:
+        self.roll_back()
+        for connection in self._connections:
+            connection.holds = False
+        if self._sequel:
+            guard().end_sequel(self._sequel)

@@ -1,24 +1,51 @@
-"""The process's guard, and what the running request or job has read and written."""
+"""The process's guard, and what the running request or job has read and written.
+
+Nothing says for whom a thread of a pool works. So what is read or written outside a request counts for every scope.
+"""
 
 import functools
 import hashlib
-from collections.abc import Callable, Iterator
+import threading
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
+from weakref import WeakValueDictionary
 
 from django.conf import settings
 from django.core.exceptions import ImproperlyConfigured
+from django.core.signals import request_started
 
+from siteswitch.django.outcome import Outcome
 from siteswitch.django.sources import kinds_read
-from siteswitch.guard import GuardError, SyncGuard, View, connect_sync, load_config
+from siteswitch.guard import GuardError, OutcomeUnknown, Receipt, SyncGuard, Unavailable, View, WrongSite, load_config
+
+if TYPE_CHECKING:
+    from siteswitch.django.requests import RequestTransaction
 
 T = TypeVar("T")
 F = TypeVar("F", bound=Callable[..., object])
 
-_EVERYTHING, _UNCACHEABLE = "*", "!"
+_EVERYTHING, _OUTDATED = "*", "?"
+VOID = "!"
+"""A source that no token ever matches."""
+
+
+class _NotedGuard(SyncGuard):
+    """An application's own writes of keys count towards its request's answer too."""
+
+    def put(self, *args: Any, **kwargs: Any) -> Receipt:
+        return self._write(functools.partial(super().put, *args, **kwargs))
+
+    def delete(self, *args: Any, **kwargs: Any) -> Receipt:
+        return self._write(functools.partial(super().delete, *args, **kwargs))
+
+    def _write(self, call: Callable[[], Receipt]) -> Receipt:
+        receipt = current().writing(call)
+        current().note_commit()
+        return receipt
 
 
 @functools.cache
@@ -27,47 +54,93 @@ def guard() -> SyncGuard:
         path, site = Path(settings.SITESWITCH_CONFIG), settings.SITESWITCH_SITE
     except AttributeError as error:
         raise ImproperlyConfigured("Set SITESWITCH_CONFIG and SITESWITCH_SITE.") from error
-    return connect_sync(load_config(path), site)
+    (config := load_config(path)).site(site)
+    return _NotedGuard(config, site)
 
 
-@dataclass
+_live: WeakValueDictionary[int, "Scope"] = WeakValueDictionary()
+_has_served = threading.Event()
+
+
+def _scopes() -> list["Scope"]:
+    return [scope for reference in _live.valuerefs() if (scope := reference())]
+
+
+@dataclass(eq=False)
 class Scope:
     pinned: View | None = None
     """A request is checked once, as it begins. Outside one, each read is."""
     sources: dict[str, str] = field(default_factory=dict)
-    """Each kind that has been read, with its token from before the first such read."""
-    committed: bool = False
-    error: GuardError | None = None
+    """Each kind that has been read, with its token from before the first such read. Other threads add to it."""
+    outcome: Outcome = field(default_factory=Outcome)
+    request: "RequestTransaction | None" = None
     lists_files: bool = False
     """A missing file makes only its own URL unavailable, and not this request."""
 
-    def view(self) -> View:
-        return self.pinned or self.noting(guard().expect_read)
+    def __post_init__(self) -> None:
+        _live[id(self)] = self
 
-    def noting(self, call: Callable[[], T]) -> T:
-        """Django turns an error that a middleware raises into a 500 before ours can see it."""
+    def view(self) -> View:
+        try:
+            return self.pinned or guard().expect_read()
+        except GuardError as error:
+            self.outcome.note(error)
+            raise
+
+    def writing(self, call: Callable[[], T]) -> T:
         try:
             return call()
-        except GuardError as error:
-            self.error = error
+        except (OutcomeUnknown, Unavailable, WrongSite) as error:
+            self.note_failed_write(error)
             raise
+
+    def note_failed_write(self, error: GuardError) -> None:
+        self.outcome.failed_write = True
+        for outcome in self._outcomes() if isinstance(error, OutcomeUnknown) else [self.outcome]:
+            outcome.note(error)
+
+    def note_commit(self) -> None:
+        for outcome in self._outcomes():
+            outcome.note_commit()
+
+    def _outcomes(self) -> list[Outcome]:
+        others = [] if self.request else _scopes()
+        return [self.outcome, *(one.outcome for one in others if (request := one.request) and not request.is_safe)]
 
     def read(self, *kinds: str) -> None:
         view = self.view()
-        self.sources = {kind: token_of(view, kind) for kind in kinds} | self.sources
-
-    def forbid_caching(self) -> None:
-        """No token is ever this one, so whatever is cached from here on is void."""
-        self.sources = self.sources | {_UNCACHEABLE: "never"}
-
-    @property
-    def cacheable(self) -> bool:
-        return _UNCACHEABLE not in self.sources
+        self.depend_on({kind: token_of(view, kind) for kind in kinds})
 
     def read_sql(self, sql: str) -> None:
         view = self.view()
-        kinds = kinds_read(sql, view.tokens) or [_EVERYTHING]
-        self.sources = {kind: token_of(view, kind) for kind in kinds} | self.sources
+        self.depend_on({kind: token_of(view, kind) for kind in kinds_read(sql, view.tokens) or [_EVERYTHING]})
+
+    def depend_on(self, sources: Mapping[str, str]) -> None:
+        for scope in [self] if self.request else _scopes():
+            _merge(scope.sources, sources)
+
+    def entry_sources(self) -> dict[str, str]:
+        """Outside a request, the value may have come from one. Then it depends on every table, from when that began."""
+        sources = self.sources.copy()
+        if not self.request and _has_served.is_set():
+            views = [self.view(), *(view for scope in _scopes() if scope.request and (view := scope.pinned))]
+            for token in {token_of(view, _EVERYTHING) for view in views}:
+                _merge(sources, {_EVERYTHING: token})
+        return sources
+
+    def forbid_caching(self) -> None:
+        self.sources[VOID] = "never"
+
+    @property
+    def cacheable(self) -> bool:
+        return VOID not in self.sources
+
+
+def _merge(sources: dict[str, str], more: Mapping[str, str]) -> None:
+    """Of two tokens for one kind, one is out of date."""
+    for kind, token in more.items():
+        if sources.setdefault(kind, token) != token:
+            sources[_OUTDATED] = "never"
 
 
 def token_of(view: View, kind: str) -> str:
@@ -76,29 +149,60 @@ def token_of(view: View, kind: str) -> str:
     return view.tokens.get(kind, "")
 
 
+class _Thread(threading.local):
+    def __init__(self) -> None:
+        self.scope = Scope()
+
+
+_thread = _Thread()
 _scope: ContextVar[Scope] = ContextVar("siteswitch")
 
 
 def current() -> Scope:
-    if (scope := _scope.get(None)) is None:
-        _scope.set(scope := Scope())
-    return scope
+    return _scope.get(None) or _thread.scope
 
 
-def end_job() -> None:
+def end_job(**_: object) -> None:
     """Outside `reading`, nothing else says that what has been read will not be cached any more."""
-    if not (scope := current()).pinned:
-        scope.sources = {}
+    if _scope.get(None) is None:
+        _thread.scope = Scope()
+
+
+request_started.connect(end_job)
 
 
 @contextmanager
-def reading() -> Iterator[Scope]:
-    """One request or job. Raises `Unavailable` unless this site may serve reads now."""
-    reset = _scope.set(scope := Scope(guard().expect_read()))
+def within(scope: Scope) -> Iterator[Scope]:
+    """What is read in it can be carried out of it, so it counts for the scope around it too."""
+    outer, reset = current(), _scope.set(scope)
     try:
         yield scope
     finally:
         _scope.reset(reset)
+        _merge(outer.sources, scope.sources.copy())
+
+
+@contextmanager
+def reading() -> Iterator[Scope]:
+    """One job. Raises `Unavailable` unless this site may serve reads now."""
+    outer, scope = _scope.get(None), Scope(guard().expect_read())
+    if outer:
+        scope.sources, scope.outcome, scope.request = outer.sources, outer.outcome, outer.request
+        scope.lists_files = outer.lists_files
+    with within(scope):
+        yield scope
+
+
+@contextmanager
+def serving(request: "RequestTransaction") -> Iterator[Scope]:
+    """One request. It includes what a middleware before ours has done."""
+    _has_served.set()
+    scope = Scope(guard().expect_read(), current().sources.copy(), request.outcome, request)
+    try:
+        with within(scope):
+            yield scope
+    finally:
+        scope.pinned = scope.request = None
 
 
 def lists_files(view: F) -> F:

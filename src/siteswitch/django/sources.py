@@ -82,4 +82,6 @@ def _named(sql: str) -> frozenset[str]:
 def kinds_read(sql: str, adopted: Collection[str]) -> frozenset[str] | None:
     """None if it may have read anything."""
     kinds = _named(sql)
-    return kinds if kinds and all(kind in adopted for kind in kinds) else None
+    # `search_path` may have been set where nobody saw it, so a name that another schema has too is not believed.
+    elsewhere = {TABLE + kind.partition(".")[2] for kind in adopted if "." in kind}
+    return kinds if kinds and all(kind in adopted and kind not in elsewhere for kind in kinds) else None

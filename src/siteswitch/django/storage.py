@@ -4,22 +4,39 @@ import contextlib
 import io
 import mimetypes
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from functools import partial
 from gzip import GzipFile
 from typing import Any
 
 from django.core import signing
 from django.core.files import File, storage
-from django.db import connections, transaction
+from django.db import transaction
 from django.http import FileResponse, Http404, HttpRequest
 from django.urls import reverse
 from django.utils.deconstruct import deconstructible
 from django.utils.http import urlencode
 
-from siteswitch.django.postgresql.base import DatabaseWrapper
+from siteswitch.django.postgresql.base import open_transaction
+from siteswitch.django.postgresql.holding import Effect
 from siteswitch.django.scope import current, guard
-from siteswitch.guard import Condition, ConditionFailed, InvalidRequest, Missing, NotFound, Overtaken, Payload
+from siteswitch.guard import (
+    Condition,
+    ConditionFailed,
+    InvalidRequest,
+    Key,
+    Missing,
+    NotFound,
+    Overtaken,
+    Payload,
+    SyncGuard,
+)
 from siteswitch.payload import CHUNK_BYTES
+from siteswitch.protocol.journal import Fate
+from siteswitch.protocol.versions import Version
+
+_ABSENT = Condition(exists=False)
 
 
 def _spool(chunks: Iterable[bytes]) -> Any:
@@ -39,6 +56,36 @@ def _missing(why: str) -> Missing:
         return Missing(why)
     scope.forbid_caching()
     return _Unreadable(why)
+
+
+def _remove(delete: Callable[..., object], kind: str, name: str, version: Version) -> None:
+    """Only that version. Whatever has the name by now is somebody else's."""
+    with contextlib.suppress(NotFound, ConditionFailed):
+        delete(kind, name, condition=Condition(one_of=(version,)))
+
+
+@dataclass
+class _Change(Effect):
+    """A file that a transaction has deleted, and the one that it has since saved under that name, if any."""
+
+    key: Key
+    version: Version
+    body: Payload | None = None
+    writes = True
+
+    def read(self) -> Payload:
+        if self.body is None:
+            raise FileNotFoundError(self.key[1])
+        return self.body
+
+    def settle(self, fate: Fate) -> None:
+        if fate == Fate.COMMITTED and self.body is None:
+            _remove(guard().delete, *self.key, self.version)
+        elif fate == Fate.COMMITTED:
+            try:
+                guard().put(*self.key, body=self.body, condition=Condition(one_of=(self.version,)))
+            except (ConditionFailed, Overtaken):  # Somebody else has deleted it, or has taken its name.
+                guard().put(*self.key, body=self.body, condition=_ABSENT)
 
 
 @deconstructible(path="siteswitch.django.storage.Storage")
@@ -77,30 +124,49 @@ class Storage(storage.Storage):
 
     def fetch(self, name: str) -> tuple[Any, dict[str, str]]:
         """The stored bytes, and the headers that they had in an adopted bucket."""
+        if change := self._change(name):
+            return _spool(change.read().chunks()), {}
         with self._reading(name):
             found = guard().get(self.kind, name)
         return _spool((found.body or Payload()).chunks()), found.headers or {}
 
+    def _change(self, name: str) -> _Change | None:
+        """The transaction that has deleted or replaced a file sees that at once."""
+        change = connection.effect((self.kind, name)) if (connection := open_transaction()) else None
+        return change if isinstance(change, _Change) else None
+
     def _save(self, name: str, content: "File[Any]") -> str:
         body = Payload.collect(chunk.encode() if isinstance(chunk, str) else chunk for chunk in content.chunks())
+        if (change := self._change(name)) and change.body is None and (connection := open_transaction()):
+            connection.effects.append(_Change(change.key, change.version, body))
+            return name
+        scope = current()
+        if scope.request:
+            scope.writing(scope.request.hold_off_switch)
         while True:
+            put = partial(SyncGuard.put, guard(), self.kind, name, body=body, condition=_ABSENT)
             try:
-                current().noting(lambda: guard().put(self.kind, name, body=body, condition=Condition(exists=False)))  # noqa: B023
+                version = scope.writing(put).version
             except (ConditionFailed, Overtaken):
                 name = self.get_available_name(name, max_length=len(name) + 8)
-            else:
-                return name
+                continue
+            if scope.request:
+                scope.outcome.files.append(
+                    partial(_remove, partial(SyncGuard.delete, guard()), self.kind, name, version)
+                )
+            return name
 
     def delete(self, name: str) -> None:
         """In a transaction, it waits for the commit: until then the rows may still name the file."""
-        guarded = (one for one in connections.all(initialized_only=True) if isinstance(one, DatabaseWrapper))
-        if connection := next((one for one in guarded if one.in_atomic_block), None):
-            connection.on_commit(lambda: self.delete(name))
-            return
-        scope = current()
-        with contextlib.suppress(NotFound):
-            guard().delete(self.kind, name)
-            scope.committed = True
+        if not (connection := open_transaction()):
+            with contextlib.suppress(NotFound):
+                guard().delete(self.kind, name)
+        elif change := self._change(name):
+            connection.effects.append(_Change(change.key, change.version))
+        elif version := current().writing(
+            lambda: guard().run(lambda opened: opened.version_to_change(self.kind, name))
+        ):
+            connection.effects.append(_Change((self.kind, name), version))
 
     def exists(self, name: str) -> bool:
         try:
@@ -112,6 +178,8 @@ class Storage(storage.Storage):
         return True
 
     def size(self, name: str) -> int:
+        if change := self._change(name):
+            return change.read().size
         with self._reading(name):
             return guard().size(self.kind, name)
 

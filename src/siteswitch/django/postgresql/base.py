@@ -6,18 +6,24 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, Self
 
-from django.db import ProgrammingError, transaction
+from django.db import ProgrammingError, connections, transaction
 from django.db.backends import utils
-from django.db.backends.postgresql import base, schema
+from django.db.backends.postgresql import schema
 from django.db.models.signals import pre_migrate
 from psycopg.pq import TransactionStatus
 
 from siteswitch.django.migrating import adapt_plan
+from siteswitch.django.postgresql.holding import HoldingWrapper
 from siteswitch.django.scope import current, end_job, guard
-from siteswitch.guard import Unavailable, WrongSite
+from siteswitch.guard import GuardError, OutcomeUnknown, Unavailable, WrongSite
+from siteswitch.protocol.journal import Fate
 
 _WRITE = re.compile(r"(?:\s|--[^\n]*|/\*.*?\*/)*+(INSERT|UPDATE|DELETE|MERGE|WITH)\b", re.IGNORECASE | re.DOTALL)
 _CONTROL = re.compile(r"\s*(SAVEPOINT|RELEASE|ROLLBACK|SET)\b", re.IGNORECASE)
+_NO_CHANGE = re.compile(r"(SELECT|SHOW|SET|RESET|SAVEPOINT|RELEASE|ROLLBACK|FETCH|DECLARE|EXPLAIN|LOCK)\b|.* 0$|$")
+"""What the database says of a statement that it has run."""
+_INNER_WRITE = re.compile(r"\(\s*(INSERT|UPDATE|DELETE|MERGE)\b", re.IGNORECASE)
+_MOVES_PATH = re.compile(r"search_path|\bSCHEMA\s+'|\bSET\s+(\w+\s+)?ROLE\b|\bTEMP(ORARY)?\s", re.IGNORECASE)
 _BYPASS = "siteswitch refuses this change"
 _HAS_ADOPTED = """SELECT to_regproc('siteswitch_tables.take_writers_rows') IS NOT NULL
                      AND EXISTS (SELECT FROM pg_trigger WHERE tgname = 'siteswitch_insert')"""
@@ -67,18 +73,26 @@ class _SchemaEditor(schema.DatabaseSchemaEditor):
             self.connection.follows_writer = False
 
 
-class DatabaseWrapper(base.DatabaseWrapper):
+class DatabaseWrapper(HoldingWrapper):
     SchemaEditorClass = _SchemaEditor
     last_version = 0
     """What the latest commit on this connection returned."""
     migrates_standby = follows_writer = False
     """Whether `migrate` found this site to be the standby, and whether one of its migrations is running."""
     _migrating = _in_sequel = False
+    _in_public = False
+    """A bare name on this connection means a table of the schema `public`."""
     _sequel = ""
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self.execute_wrappers.append(self._execute)
+
+    def init_connection_state(self) -> None:
+        super().init_connection_state()
+        self._in_public = self._send("SELECT current_schemas(false) = '{public}'").fetchone()[0]
+        if not self.autocommit:
+            self.connection.commit()
 
     def prepare_database(self) -> None:
         """Only `migrate` calls this. It must run at a site that cannot serve reads until it has run."""
@@ -106,18 +120,23 @@ class DatabaseWrapper(base.DatabaseWrapper):
 
     def _execute(self, execute: Callable[..., Any], sql: Any, params: Any, many: bool, context: Any) -> Any:
         text = sql if isinstance(sql, str) else sql.as_string(self.connection)
+        self._in_public = self._in_public and not _MOVES_PATH.search(text)
         if not self._migrating and not _CONTROL.match(text):
-            current().read_sql(text)
+            current().read_sql(text if self._in_public else "")
 
         def run() -> Any:
             begins = self.follows_writer and self.connection.info.transaction_status == TransactionStatus.IDLE
             if begins and not self.autocommit:  # For its lock, which must come before any table's.
                 self.connection.execute("SELECT siteswitch_tables.take_writers_rows(false)")
-            return execute(sql, params, many, context)
+            result = execute(sql, params, many, context)
+            if not self.autocommit and not self.wrote:
+                said = context["cursor"].statusmessage or ""
+                self.wrote = many or not _NO_CHANGE.match(said) or bool(_INNER_WRITE.search(text))
+            return result
 
         if not self.autocommit:
             return run()
-        if not (many or _WRITE.match(text)):
+        if not (many or self.held or _WRITE.match(text)):
             try:
                 return run()
             except ProgrammingError as error:
@@ -127,24 +146,28 @@ class DatabaseWrapper(base.DatabaseWrapper):
         with transaction.atomic(using=self.alias):
             return run()
 
-    def _commit(self) -> None:
-        if self.connection is None:
-            return
+    def commit_now(self) -> None:
         scope = current()
         if self.follows_writer and self.connection.info.transaction_status == TransactionStatus.INTRANS:
             self.take_writers_rows(arrived_too=False)
         # What `on_commit` has queued may write too, and a switch must not come between.
-        sequel = secrets.token_hex(8) if self.run_on_commit and not self._in_sequel else ""
+        follows = self.run_on_commit or any(effect.writes for effect in self.effects)
+        sequel = secrets.token_hex(8) if follows and not self._in_sequel else ""
         self._sequel = sequel or self._sequel
         commit = partial(guard().commit, self.connection, migration=self._migrating, sequel=sequel)
         try:
             with self.wrap_database_errors:
-                self.last_version = scope.noting(commit)
-        except BaseException:
+                self.last_version = scope.writing(commit)
+        except BaseException as error:
+            # A table that is not adopted is committed by the database alone, which may not have answered.
+            if unanswered := self.wrote and self.connection.closed and not isinstance(error, GuardError):
+                scope.note_failed_write(OutcomeUnknown("The database did not say whether it committed."))
+            self.end(Fate.UNKNOWN if unanswered or isinstance(error, OutcomeUnknown) else Fate.REFUSED)
             self.run_on_commit = []  # Django clears them only after its own errors.
             self.run_and_clear_commit_hooks()
             raise
-        scope.committed |= bool(self.last_version)
+        if self.last_version or self.wrote:
+            scope.note_commit()
 
     def run_and_clear_commit_hooks(self) -> None:
         nested, self._in_sequel = self._in_sequel, True
@@ -155,3 +178,9 @@ class DatabaseWrapper(base.DatabaseWrapper):
             if self._sequel and not nested:
                 guard().end_sequel(self._sequel)
                 self._sequel = ""
+
+
+def open_transaction() -> DatabaseWrapper | None:
+    """This thread's connection that is in one. One that has written comes first."""
+    guarded = (one for one in connections.all(initialized_only=True) if isinstance(one, DatabaseWrapper))
+    return max((one for one in guarded if one.in_transaction), key=lambda one: one.wrote, default=None)

@@ -1,0 +1,53 @@
+"""Wraps three functions of Django's request handler.
+
+No middleware can put a block around the view alone, or see an exception that another has answered for. Outside a
+request that passes through `GuardMiddleware`, the wrappers do nothing.
+"""
+
+import functools
+from collections.abc import Callable
+from typing import Any
+
+from asgiref.sync import async_to_sync, iscoroutinefunction
+from django.core.handlers import exception
+from django.core.handlers.base import BaseHandler
+
+from siteswitch.django.scope import current
+
+
+def _around_view(make_view_atomic: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(make_view_atomic)
+    def make(handler: BaseHandler, view: Callable[..., Any]) -> Any:
+        if not (whole := current().request):
+            return make_view_atomic(handler, view)
+        # A connection belongs to one thread, to which an async view's queries then return.
+        blocking = async_to_sync(view) if iscoroutinefunction(view) else view
+        exempt: set[str] = getattr(view, "_non_atomic_requests", set())
+
+        def run(*args: Any, **kwargs: Any) -> Any:
+            return whole.run_view(functools.partial(blocking, *args, **kwargs), exempt)
+
+        run._non_atomic_requests = exempt  # type: ignore[attr-defined]
+        return make_view_atomic(handler, run)
+
+    return make
+
+
+def _noting(handle: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(handle)
+    def note(*args: Any) -> Any:
+        if whole := current().request:
+            whole.note_exception(next(one for one in args if isinstance(one, BaseException)))
+        return handle(*args)
+
+    return note
+
+
+@functools.cache
+def install() -> None:
+    for owner, name, wrap in (
+        (BaseHandler, "make_view_atomic", _around_view),
+        (BaseHandler, "process_exception_by_middleware", _noting),
+        (exception, "response_for_exception", _noting),
+    ):
+        setattr(owner, name, wrap(getattr(owner, name)))

@@ -1,0 +1,36 @@
+"""What has become of a request's writes so far. Its answer is decided from this, whoever caught which exception."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from siteswitch.guard import GuardError, OutcomeUnknown
+
+
+@dataclass
+class Outcome:
+    committed: bool = False
+    """Something has certainly taken effect."""
+    unknown: OutcomeUnknown | None = None
+    """Something may have. No later refusal changes that."""
+    error: GuardError | None = None
+    """The latest error of the guard."""
+    failed_write: bool = False
+    """A write has ended in one."""
+    files: list[Callable[[], None]] = field(default_factory=list)
+    """Each removes a file that was saved since the last commit, and that no row can name yet."""
+    entries: list[Callable[[bool], None]] = field(default_factory=list)
+    """Each takes an entry out of the cache. It is told whether the request was refused whole."""
+
+    @property
+    def took_effect(self) -> bool:
+        return self.committed or self.unknown is not None
+
+    def note_commit(self) -> None:
+        self.committed = True
+        self.files.clear()
+
+    def note(self, error: GuardError) -> None:
+        self.error = error
+        if isinstance(error, OutcomeUnknown):
+            self.unknown = error
+            self.files.clear()

@@ -1,0 +1,217 @@
+"""A connection that knows what its transaction has done, and can hold its commit back until a request ends.
+
+While a commit is held back, Django believes that it has happened, and the middleware that runs after the view finds the
+connection as it would under `ATOMIC_REQUESTS`. Each transaction that it makes is then a savepoint in the held one.
+"""
+
+from collections.abc import Callable, Hashable
+from typing import Any
+
+from django.db import transaction
+from django.db.backends.postgresql import base
+from psycopg.pq import TransactionStatus
+
+from siteswitch.protocol.journal import Fate
+
+_STEP = "siteswitch_step"
+
+
+class Effect:
+    """Something outside the database that waits for the transaction's fate. A later one of its key replaces it."""
+
+    key: Hashable
+    writes = False
+    """Whether it writes through the guard, so that a planned switch must wait for it."""
+
+    def settle(self, fate: Fate) -> None:
+        raise NotImplementedError
+
+
+class HoldingWrapper(base.DatabaseWrapper):
+    holds = False
+    """A request wants the next commit held back."""
+    held = False
+    wrote = False
+    """A statement of the open transaction has changed something."""
+    rollbacks = 0
+    """How many transactions that had written have been undone."""
+    _lost = _abandoned = False
+
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self.effects: list[Effect] = []
+        self._held_hooks: list[Any] = []
+        self._marks: dict[str, tuple[int, bool]] = {}
+
+    @property
+    def in_transaction(self) -> bool:
+        return self.connection is not None and (self.held or not self.autocommit)
+
+    @property
+    def drops_writes(self) -> bool:
+        """An error was caught, so the block will end in a rollback of writes that nobody has given up."""
+        failed = self.needs_rollback or self._status() == TransactionStatus.INERROR
+        return failed and self.wrote and not self._abandoned
+
+    def effect(self, key: Hashable) -> Effect | None:
+        return next((effect for effect in reversed(self.effects) if effect.key == key), None)
+
+    def commit_now(self) -> None:
+        raise NotImplementedError
+
+    def release(self) -> None:
+        """Makes the commit that was held back, and runs its hooks."""
+        lost, self.holds, self._lost = self._lost, False, False
+        if lost or (self.held and not self.autocommit):
+            self.discard()
+            raise transaction.TransactionManagementError("The request's transaction was broken off, and is undone.")
+        if self.held:
+            self.held, self.autocommit = False, False
+            self.run_on_commit, self._held_hooks = self._held_hooks, []
+            try:
+                self.commit()
+            finally:
+                if self._status() == TransactionStatus.IDLE:
+                    self.set_autocommit(True)
+                else:
+                    self.close()
+
+    def discard(self) -> bool:
+        """Undoes what was held back. Returns whether there was any."""
+        if held := self.held:
+            self.held = False
+            try:
+                self.rollback()
+                self.set_autocommit(True)
+            except Exception:
+                self.close()
+        lost, self._lost = self._lost, False
+        return held or lost
+
+    def commit(self) -> None:
+        super().commit()
+        if not self.held:
+            self.end(Fate.COMMITTED)
+
+    def end(self, fate: Fate) -> None:
+        effects, self.effects, self._marks, self._held_hooks = self.effects, [], {}, []
+        self._lost |= self.held
+        self.rollbacks += self.wrote and fate == Fate.REFUSED
+        self.wrote = self.held = self._abandoned = False
+        _settle(list({effect.key: effect for effect in effects}.values()), fate)
+
+    def _status(self) -> TransactionStatus | None:
+        return self.connection and self.connection.info.transaction_status  # type: ignore[no-any-return]
+
+    def _send(self, sql: str) -> Any:
+        with self.wrap_database_errors:
+            return self.connection.execute(sql, prepare=False)
+
+    def _set_autocommit(self, autocommit: bool) -> None:
+        if not self.held:
+            super()._set_autocommit(autocommit)  # type: ignore[misc]
+        elif self.autocommit and not autocommit:
+            self._begin_step()
+        elif autocommit and _STEP in self._marks:
+            del self._marks[_STEP]
+            self._send(f"RELEASE {_STEP}")
+
+    def _begin_step(self) -> None:
+        self._send(f"RELEASE {_STEP}; " * (_STEP in self._marks) + f"SAVEPOINT {_STEP}")
+        self._marks[_STEP] = len(self.effects), self.wrote
+
+    def _commit(self) -> None:
+        if self.connection is None:
+            return
+        if self._status() == TransactionStatus.INERROR and (self.held or not self.wrote):
+            self.rollback()  # As PostgreSQL does.
+        elif self.held:
+            if _STEP in self._marks:
+                self._begin_step()
+        elif self.holds and self._has_work():
+            self.held = True
+        else:
+            self.commit_now()
+
+    def _has_work(self) -> bool:
+        if self._status() not in (TransactionStatus.IDLE, TransactionStatus.INTRANS):
+            return False
+        if self.wrote or self.run_on_commit or self.effects:
+            return True
+        begun = self._status() == TransactionStatus.INTRANS
+        return begun and self._send("SELECT pg_current_xact_id_if_assigned()").fetchone()[0] is not None
+
+    def _rollback(self) -> None:
+        if not self.held:
+            self.end(Fate.REFUSED)
+            super()._rollback()  # type: ignore[misc]
+        elif _STEP in self._marks:
+            self._undo_since(_STEP)
+            self._send(f"ROLLBACK TO {_STEP}")
+
+    def _savepoint(self, sid: str) -> None:
+        super()._savepoint(sid)  # type: ignore[misc]
+        self._marks[sid] = len(self.effects), self.wrote
+
+    def _savepoint_rollback(self, sid: str) -> None:
+        super()._savepoint_rollback(sid)  # type: ignore[misc]
+        self._undo_since(sid)
+
+    def _undo_since(self, mark: str) -> None:
+        count, self.wrote = self._marks.get(mark, (len(self.effects), self.wrote))
+        undone, self.effects, self._abandoned = self.effects[count:], self.effects[:count], False
+        _settle(undone, Fate.REFUSED)
+
+    def set_rollback(self, rollback: bool) -> None:
+        super().set_rollback(rollback)
+        self._abandoned = rollback
+
+    def on_commit(self, func: Callable[[], object], robust: bool = False) -> None:
+        if self.held and self.autocommit and callable(func):
+            self._held_hooks.append((set(), func, robust))
+        else:
+            super().on_commit(func, robust)
+
+    def run_and_clear_commit_hooks(self) -> None:
+        if self.held:
+            self._held_hooks += self.run_on_commit
+            self.run_on_commit = []
+        super().run_and_clear_commit_hooks()
+
+    def close(self) -> None:
+        if self.held and self.autocommit and self._status() != TransactionStatus.UNKNOWN:
+            try:
+                self.release()  # Whoever closes it now believes that nothing is open.
+            except BaseException:
+                self._lost = True
+                raise
+            finally:
+                self.holds = True
+        super().close()
+
+    def _close(self) -> None:
+        wrote = self.wrote
+        self.end(Fate.REFUSED)
+        self.wrote = wrote and self.in_atomic_block
+        super()._close()  # type: ignore[misc]
+
+    def connect(self) -> None:
+        self.wrote = False
+        super().connect()
+
+    def close_if_unusable_or_obsolete(self) -> None:
+        """Django would take a request's open transaction for one that was forgotten, and drop it."""
+        if not (self.holds and self.in_transaction):
+            super().close_if_unusable_or_obsolete()
+
+
+def _settle(effects: list[Effect], fate: Fate) -> None:
+    """All of them, and then it raises the first error."""
+    errors = []
+    for effect in effects:
+        try:
+            effect.settle(fate)
+        except Exception as error:
+            errors.append(error)
+    if errors:
+        raise errors[0]

@@ -1,0 +1,376 @@
+"""Requests to the example site, each with a view and middleware of its own. It runs inside `manage.py shell`.
+
+Each case asserts what the client is told, and what is left in the database, the storage and the cache.
+"""
+
+import asyncio
+import contextlib
+import json
+import sys
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+
+from django.conf import settings
+from django.contrib.sessions.models import Session
+from django.core.cache import cache
+from django.core.exceptions import PermissionDenied
+from django.core.files.base import ContentFile
+from django.core.files.storage import default_storage as files
+from django.core.handlers.asgi import ASGIHandler
+from django.db import DatabaseError, IntegrityError, close_old_connections, connection, connections, transaction
+from django.http import HttpResponse, StreamingHttpResponse
+from django.test import Client, override_settings
+from django.urls import path
+from wiki.models import Page
+
+from siteswitch.django import guard, reading
+from siteswitch.guard import OutcomeUnknown, Payload, Refused
+
+POOL = ThreadPoolExecutor(1)
+LATER = {}
+
+
+class Later:
+    def __init__(self, get_response):
+        self.get_response = get_response
+
+    def __call__(self, request):
+        response = self.get_response(request)
+        return LATER["after"](response) if LATER["after"] else response
+
+    def process_exception(self, request, error):
+        return LATER["on_error"] and HttpResponse(status=LATER["on_error"])
+
+
+async def _over_asgi(method):
+    inbox, sent = asyncio.Queue(), []
+    inbox.put_nowait({"type": "http.request"})
+
+    async def send(message):
+        sent.append(message)
+
+    await ASGIHandler()({"type": "http", "method": method, "path": "/", "headers": []}, inbox.get, send)
+    return sent[0]["status"]
+
+
+def ask(view, after=None, on_error=None, method="POST", asgi=False, first=False):
+    class Urls:
+        urlpatterns = (path("", view),)
+
+    LATER.update(after=after, on_error=on_error)
+    ours = [name for name in settings.MIDDLEWARE if "Guard" in name or "Session" in name]
+    with override_settings(
+        ROOT_URLCONF=Urls, MIDDLEWARE=["answering.Later", *ours] if first else [*ours, "answering.Later"]
+    ):
+        if asgi:
+            return asyncio.run(_over_asgi(method))
+        response = Client(raise_request_exception=False).generic(method, "/")
+        response.getvalue()
+        return response.status_code
+
+
+def add(title):
+    Page.objects.create(title=title, text="text")
+
+
+def titles():
+    return sorted(Page.objects.values_list("title", flat=True))
+
+
+def create(request):
+    add("view")
+    return HttpResponse(status=201)
+
+
+def doom():
+    """The guard refuses this transaction at its commit, with 400."""
+    connection.cursor().execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+
+
+def elsewhere(work):
+    def job():
+        with reading():
+            return work()
+
+    return POOL.submit(job).result()
+
+
+def a_later_middleware_catches_a_database_error():
+    def after(response):
+        add("before")
+        with contextlib.suppress(IntegrityError):
+            add("view")
+        with contextlib.suppress(DatabaseError):
+            connection.cursor().execute("SELECT 1 / 0")
+        with contextlib.suppress(KeyError), transaction.atomic(savepoint=False):
+            add("undone")
+            raise KeyError
+        with transaction.atomic(durable=True):
+            add("durable")
+        transaction.on_commit(lambda: seen.append(elsewhere(titles)))
+        return response
+
+    seen = []
+    assert ask(create, after) == 201
+    assert seen == [titles()] == [["before", "durable", "view"]]
+
+
+def the_view_catches_a_database_error():
+    def view(request):
+        if request.method == "POST":
+            add("lost")
+        with contextlib.suppress(IntegrityError):
+            add("there")
+        return HttpResponse()
+
+    def reads(request):
+        with contextlib.suppress(DatabaseError):
+            connection.cursor().execute("SELECT 1 / 0")
+        return HttpResponse()
+
+    add("there")
+    assert (ask(view), ask(view, method="PUT"), ask(reads, method="GET"), titles()) == (500, 200, 200, ["there"])
+
+
+def another_middleware_answers_for_the_view_s_exception():
+    def view(request):
+        add("half")
+        raise KeyError
+
+    assert ask(view, lambda response: add("log") or response, on_error=409) == 409
+    assert titles() == ["log"]
+
+
+def the_view_chooses_its_own_ending():
+    def rehearsal(request):
+        add("rehearsed")
+        transaction.set_rollback(True)
+        return HttpResponse()
+
+    assert ask(rehearsal, lambda response: add("log") or response) == 200
+    assert ask(lambda request: add("failure noted") or HttpResponse(status=500)) == 500
+    assert ask(lambda request: add("attempt") or HttpResponse(), lambda _: HttpResponse(status=429)) == 429
+    assert titles() == ["attempt", "failure noted", "log"]
+
+
+def a_later_write_is_refused_with_the_view_s():
+    assert ask(lambda request: doom() or create(request), lambda response: add("log") or response) == 400
+    assert titles() == []
+
+
+def the_session_is_interrupted():
+    def view(request):
+        request.session.create()
+        Session.objects.all().delete()
+        return create(request)
+
+    assert (ask(view), titles()) == (400, [])
+    assert (ask(transaction.non_atomic_requests(lambda request: view(request))), titles()) == (504, ["view"])
+
+
+def connections_are_closed_during_the_request():
+    assert ask(lambda request: add("a") or close_old_connections() or add("b") or HttpResponse()) == 200
+    assert ask(lambda request: add("c") or HttpResponse(), lambda response: close_old_connections() or response) == 200
+    assert ask(lambda request: add("d") or HttpResponse(), lambda response: connections.close_all() or response) == 200
+    assert ask(lambda request: add("lost") or connection.close() or HttpResponse()) == 500
+    assert titles() == ["a", "b", "c", "d"]
+
+
+def the_database_drops_the_connection_after_the_view():
+    def after(response):
+        with contextlib.suppress(DatabaseError):
+            connection.cursor().execute("SELECT pg_terminate_backend(pg_backend_pid())")
+        return response
+
+    assert ask(create, after) in (500, 504)
+    assert titles() == []
+    assert (ask(create), titles()) == (201, ["view"])
+
+
+def an_unknown_outcome_is_never_a_refusal():
+    @transaction.non_atomic_requests
+    def view(request):
+        raise OutcomeUnknown("The journal did not confirm it.")
+
+    def refused(response):
+        with transaction.atomic():
+            doom()
+            add("log")
+        return response
+
+    assert (ask(view, refused), ask(view, on_error=400), ask(view, on_error=200)) == (504, 504, 504)
+
+
+def a_write_that_took_effect_is_never_refused():
+    def view(request):
+        doom()
+        guard().put("media", "direct", body=Payload(b"kept"))
+        return create(request)
+
+    def denied():
+        raise PermissionDenied
+
+    assert ask(view) == 504
+    assert ask(lambda request: transaction.on_commit(denied) or create(request)) == 504
+
+
+def an_async_view_is_one_transaction():
+    async def view(request):
+        await Page.objects.acreate(title=request.method)
+        if request.method == "PUT":
+            raise KeyError
+        return HttpResponse(status=201)
+
+    def denied(response):
+        raise PermissionDenied
+
+    assert ask(view, method="PUT", on_error=409, asgi=True) == ask(view, method="PUT", on_error=409) == 409
+    assert ask(view, denied, method="PATCH", asgi=True) == 403
+    assert ask(view, asgi=True) == ask(create, asgi=True) == 201
+    assert titles() == ["POST", "view"]
+
+
+def read(name):
+    with files.open(name) as file:
+        return file.read().decode()
+
+
+def a_file_is_deleted_and_saved_again():
+    def replace(text, *, fails=False):
+        def view(request):
+            if fails:
+                doom()
+            files.delete("avatar")
+            assert not files.exists("avatar")
+            assert files.save("avatar", ContentFile(text)) == "avatar"
+            assert read("avatar") == text
+            return add(text) or HttpResponse()
+
+        return ask(view), read("avatar")
+
+    assert replace("first") == (200, "first")
+    assert replace("second") == (200, "second")
+    assert replace("third", fails=True) == (400, "second")
+
+
+def a_delete_that_waits_spares_a_later_file():
+    def view(request):
+        files.delete(name)
+        elsewhere(lambda: files.delete(name) or files.save(name, ContentFile("theirs")))
+        return HttpResponse()
+
+    name = files.save("shared", ContentFile("old"))
+    assert (ask(view), read(name)) == (200, "theirs")
+
+
+def a_failed_request_leaves_no_file():
+    def view(request):
+        doom()
+        files.save("orphan", ContentFile("text"))
+        return create(request)
+
+    def retries(request):
+        name = files.save("retried", ContentFile("text"))
+        with contextlib.suppress(IntegrityError), transaction.atomic():
+            add(name), add(name)
+        return add(name) or HttpResponse()
+
+    assert (ask(view), files.exists("orphan")) == (400, False)
+    assert (ask(lambda request: files.save("orphan", ContentFile("text")) / 0), files.exists("orphan")) == (500, False)
+    assert (ask(retries), read("retried")) == (200, "text")
+
+
+def cached(*keys):
+    return elsewhere(lambda: [cache.get(key) for key in keys])
+
+
+def the_cache_serves_nothing_of_a_refused_request():
+    def view(request):
+        if request.method == "POST":
+            doom()
+        cache.set("early", "new")
+        add("view")
+        cache.set("late", "new")
+        assert cache.add("added", "new") and not cache.add("added", "again")
+        cache.incr("count")
+        assert cache.get_many(["late", "added"]) == {"late": "new", "added": "new"}
+        assert cached("late", "added") == [None, None]
+        return HttpResponse()
+
+    with reading():
+        cache.set("count", 5)
+    assert (ask(view), cached("early", "late", "added", "count")) == (400, [None, None, None, 5])
+    assert (ask(view, method="PUT"), cached("early", "late", "added", "count")) == (200, ["new", "new", "new", 6])
+    with contextlib.suppress(Refused), reading(), transaction.atomic():
+        doom(), add("job"), cache.set("job", "new")
+    assert cached("job") == [None]
+
+
+def an_entry_filled_before_the_commit_does_not_outlive_it():
+    def after(response):
+        cache.delete("deleted"), cache.set("set", titles())
+        elsewhere(lambda: cache.set_many({"deleted": titles(), "set": titles()}))
+        return response
+
+    assert (ask(create, after), cached("deleted", "set")) == (201, [None, None])
+
+
+def a_delete_voids_what_was_read_or_stored_in_another_place():
+    def done(*_):
+        return HttpResponse()
+
+    def streamed(request):
+        found = titles()
+        return StreamingHttpResponse(cache.set("streamed", found) or b"" for _ in "1")
+
+    add("secret")
+    ask(lambda _: done(cache.set("read in a pool", POOL.submit(titles).result())), method="GET")
+    ask(lambda _: done(POOL.submit(cache.set, "stored in a pool", titles()).result()), method="GET")
+    ask(lambda _: done(cache.set("nested", reading()(titles)())), method="GET")
+    ask(streamed, method="GET")
+    ask(lambda _: HttpResponse(titles()), lambda page: cache.set("outer", page.text) or page, method="GET", first=True)
+    keys = "read in a pool", "stored in a pool", "nested", "streamed", "outer"
+    assert all("secret" in value for value in cached(*keys))
+    Page.objects.all().delete()
+    assert cached(*keys) == [None] * len(keys)
+
+
+def a_delete_voids_what_was_read_through_the_search_path():
+    def view(request):
+        connection.cursor().execute("SET LOCAL search_path = tenant, public")
+        return HttpResponse(cache.get_or_set("tenant", titles))
+
+    connection.cursor().execute("INSERT INTO tenant.wiki_page VALUES ('secret', '')")
+    ask(view, method="GET")
+    assert cached("tenant") == [["secret"]]
+    connection.cursor().execute("DELETE FROM tenant.wiki_page")
+    assert cached("tenant") == [None]
+
+
+def a_delete_voids_a_counter():
+    add("counted")
+    with reading():
+        cache.set("pages", Page.objects.count())
+        assert cache.incr("pages") == 2
+    Page.objects.all().delete()
+    assert cached("pages") == [None]
+
+
+def serve():
+    """Runs each case that is named on the standard input."""
+    for line in sys.stdin:
+        name, atomic_requests = line.split()
+        connection.close()
+        connection.settings_dict["ATOMIC_REQUESTS"] = atomic_requests == "True"
+        try:
+            Page.objects.all().delete()
+            for file in ("avatar", "shared", "orphan", "retried"):
+                files.delete(file)
+            cache.clear()
+            close_old_connections()
+            POOL.submit(close_old_connections).result()
+            globals()[name]()
+        except Exception:
+            print(json.dumps(traceback.format_exc()), flush=True)
+        else:
+            print('""', flush=True)
