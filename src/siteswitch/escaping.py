@@ -5,7 +5,8 @@ import re
 
 # Control characters, line separators, the marks that reorder text, and bytes that were not UTF-8.
 _ACTIVE = r"\x7f-\x9f\u061c\u200e\u200f\u2028-\u202e\u2066-\u2069\ud800-\udfff"
-_IN_NAME = re.compile(rf"[\\\x00-\x1f{_ACTIVE}]")
+_INVISIBLE = r"\xa0\xad\u200b\u2060\ufeff"
+_IN_NAME = re.compile(rf"[\\\x00-\x1f{_ACTIVE}{_INVISIBLE}]")
 _IN_PROSE = re.compile(rf"\r(?!\n)|[\x00-\x08\x0b\x0c\x0e-\x1f{_ACTIVE}]")
 _IN_JSON = re.compile(f"[{_ACTIVE}]")
 _FORMULA = re.compile(r"['\t\r\n]|[\s\x00]*[=+\-@\uff1d\uff0b\uff0d\uff20]")

@@ -56,7 +56,7 @@ class ScriptedDesk:
         lags = {"rows": StoreLag(12, 0.25), "blobs": StoreLag()}
         east = SiteStatus("writer", {"rows": StoreLag(0, 0)}, takes_writes=True)
         sites = {"east": east, "west": SiteStatus("standby", lags)}
-        self.now = Status(3, "east", 12, 0, None, sites, ["east", "west", "witness"], 0)
+        self.now = Status(3, "east", 12, 0, None, sites, ["east", "west", "witness"], 0, "up")
 
     def lose(self, names, finding="lost", state="open"):
         self.operations["f1"] = Operation("f1", Failover(to="west"), "oncall", 0, outcome="done", complete=True)

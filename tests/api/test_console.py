@@ -1,13 +1,15 @@
 import asyncio
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from siteswitch.operations.conflicts import Side, Sides
 from siteswitch.payload import Payload
-from siteswitch.protocol.cases import Audit, Failover, Finding, Operation, ResolveAll, Switch
+from siteswitch.protocol.cases import Audit, Failover, Finding, Operation, Rejoin, ResolveAll, Step, Switch
 from siteswitch.protocol.versions import pack
+from siteswitch.stores.base import StoreError
 
 
 def sign_in(page, pair, token="act"):
@@ -223,6 +225,7 @@ def test_a_dead_writer_is_announced_and_makes_the_failover_the_main_button(page,
     sign_in(page, pair)
     expect(page.locator("button.primary")).to_have_text("Switch to west…")
     pair.east.now.sites["east"].state, pair.east.now.sites["east"].takes_writes = "unreachable", False
+    pair.east.now.writes = "down"
     expect(page.get_by_role("alert")).to_contain_text("Writes are down")
     expect(page).to_have_title("Writes are down · siteswitch")
     expect(page.locator("button.primary")).to_have_text("Fail over to west…")
@@ -294,3 +297,122 @@ def test_a_phone_shows_a_whole_line_of_the_report_and_a_few_of_forty_shards_prob
     for words in ("deleted 2027-01-15 08:00:00 UTC", "the delete was applied in time"):
         expect(row).to_contain_text(words)
     assert page.locator(".scroll").evaluate("table => table.scrollWidth <= table.clientWidth")
+
+
+@pytest.mark.parametrize(
+    ("writes", "state", "banner", "caution"),
+    [
+        ("partial", "writer", "Some writes fail at east", "east still takes some writes"),
+        ("unseen", "unreachable", "east cannot be reached from east, but", "east is still writing"),
+        (None, "unreachable", "it is not known whether it takes writes", "east may still be taking writes"),
+    ],
+)
+def test_a_failover_does_not_lead_while_the_writer_may_be_serving(page, pair, writes, state, banner, caution):
+    sign_in(page, pair)
+    pair.east.now.writes = writes
+    pair.east.now.sites["east"].state, pair.east.now.sites["east"].takes_writes = state, False
+    expect(page.get_by_role("alert")).to_contain_text(banner)
+    assert "down" not in page.title()
+    expect(page.locator("button.primary", has_text="Fail over")).to_have_count(0)
+    page.get_by_role("button", name="Fail over to west").click()
+    expect(page.get_by_role("dialog")).to_contain_text(caution)
+
+
+def test_a_report_points_to_a_conflict_behind_thousands_of_other_lines(page, pair):
+    pair.east.lose(f"A{n:04}" for n in range(5100))
+    pair.east.lines.append(Finding("f0", ("page", "Z"), pack(1, 7), "lost", ("rows",), "conflict"))
+    open_screen(page, pair, "Report")
+    expect(page.get_by_role("main")).to_contain_text("conflicts wait in f0")
+
+
+def test_the_standby_does_not_call_its_own_copy_current(page, pair):
+    pair.east.lose(["Cats"], state="conflict")
+    pair.east.sides = {"Cats": (b"stranded", b"old")}
+    open_screen(page, pair, "Conflicts")
+    page.get_by_role("button", name="Cats").click()
+    expect(page.get_by_role("heading", name="Current (4-9)")).to_be_visible()
+    pair.east.now.writer = "west"
+    expect(page).to_have_title("west writes · siteswitch")
+    page.get_by_role("button", name="Cats").click()
+    expect(page.get_by_role("heading", name="At east (4-9)")).to_be_visible()
+    expect(page.get_by_role("main")).to_contain_text("may trail the writer's")
+
+
+def test_the_switch_dialog_follows_the_checks(page, pair):
+    sign_in(page, pair)
+    page.get_by_role("button", name="Switch to west").click()
+    dialog = page.get_by_role("dialog")
+    expect(dialog).to_contain_text("The script says done.")
+    dialog.get_by_label("Type west").fill("west")
+    pair.east.outcome = "refused"
+    expect(dialog).to_contain_text("The script says refused.", timeout=15_000)
+    expect(dialog.get_by_role("button", name="Switch to west")).to_be_disabled()
+
+
+def test_keys_and_texts_that_differ_look_different(page, pair):
+    pair.east.lose(["Twin", "Twin ", "Twin\u200b", "Twin\\u{20}"], state="conflict")
+    pair.east.sides = {"Twin": ("same \u202e\npay \u202e001".encode(), "same \u202e\npay\u00a0001".encode())}
+    open_screen(page, pair, "Conflicts")
+    expect(page.locator(".choices .key")).to_have_text(["Twin", r"Twin\u{20}", r"Twin\u{5c}u{20}", r"Twin\u{200b}"])
+    page.locator(".choices button").first.click()
+    expect(page.locator("del, ins")).to_have_text([r"pay\u{a0}001", r"pay \u{202e}001"])
+    assert "\u202e" not in page.locator(".diff").text_content()
+
+
+def test_the_error_of_a_search_clears_when_the_database_is_back(page, pair):
+    pair.east.lose(["Cats", "Dogs"])
+    open_screen(page, pair, "Report")
+    expect(page.locator("tbody .key")).to_have_count(2)
+    answering = pair.east.findings
+
+    async def down(*arguments, **options):
+        raise StoreError("the database is away")
+
+    pair.east.findings = down
+    page.get_by_label("Search keys").fill("cat")
+    expect(page.get_by_role("main")).to_contain_text("the database is away")
+    pair.east.findings = answering
+    expect(page.locator("tbody .key")).to_have_text(["Cats"], timeout=15_000)
+
+
+def test_a_report_is_withdrawn_when_its_controller_falls_silent(page, pair):
+    pair.east.lose(["Cats"])
+    open_screen(page, pair, "Report")
+    expect(page.get_by_role("row", name="Cats")).to_be_visible()
+    pair.stop("east")
+    expect(page.get_by_role("alert")).to_contain_text("No answer from this controller", timeout=15_000)
+    expect(page.get_by_text("1 key in the report")).to_be_hidden()
+    expect(page.locator("tbody")).to_be_hidden()
+
+
+def test_history_says_what_is_not_known_and_links_only_to_reports_that_exist(page, pair):
+    pair.east.operations["f9"] = Operation("f9", Failover(to="west"), "oncall", 0, outcome="refused")
+    pair.east.operations["a1"] = Operation("a1", Audit(), "oncall", 1, controller="west-controller")
+    open_screen(page, pair, "History")
+    expect(page.locator(".badge")).to_have_text(["running", "refused"])
+    expect(page.locator("a", has_text="Open its report")).to_have_attribute("href", "#report/a1")
+    pair.east.now.sites["west"].state = "unreachable"
+    expect(page.locator(".badge")).to_have_text(["unknown", "refused"], timeout=15_000)
+    expect(page.get_by_role("main")).to_contain_text("not known whether this still runs")
+
+
+def test_a_stalled_step_shows_no_time_left(page, pair):
+    step = Step("repair", 10, 50, 100)
+    pair.east.now.operation = Operation("r1", Rejoin(site="west"), "oncall", 0, steps=[step])
+    sign_in(page, pair)
+    running = page.get_by_role("region", name="Running operation")
+    expect(running).to_contain_text("50 of 100, about 10 s left")
+    step.seconds = 40
+    expect(running).to_contain_text("50 of 100, no progress for 30 s")
+    step.done = 80
+    expect(running).to_contain_text("80 of 100, about 10 s left")
+
+
+def test_an_export_opens_in_a_spreadsheet_as_it_is(page, pair):
+    pair.east.lose(["Café"])
+    open_screen(page, pair, "Report")
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Export CSV").click()
+    heading, line = Path(download.value.path()).read_bytes().decode().splitlines()
+    assert heading.startswith("\ufeffkind,")
+    assert line.startswith('"page","Café","\'3-7",')

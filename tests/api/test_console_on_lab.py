@@ -39,3 +39,34 @@ def test_a_site_is_moved_lost_and_repaired_from_the_console(lab, page):
     page.get_by_role("button", name="Keep stranded").click()
     expect(page.get_by_role("status").locator(".good")).to_be_visible(timeout=30_000)
     assert "stranded" in page.request.get(east).text()
+
+
+def test_the_console_says_which_writes_are_taken(make_lab, page):
+    lab = make_lab(web=1, content=False)
+    [controller] = lab.config().places["west"].controllers.values()
+    page.goto(f"https://{controller.http}/#token={lab.info()['tokens']['operator']}")
+
+    def says(title):
+        expect(page).to_have_title(f"{title} · siteswitch", timeout=60_000)
+
+    def takes_a_page(title):
+        assert page.request.put(f"{lab.urls('east')[0]}/pages/{title}", data={"text": "text"}).status == 201
+        expect(page.locator("button.primary", has_text="Fail over")).to_have_count(0)
+
+    says("east writes")
+    blobs = [node.name for node in lab.nodes("east", "blobs")]
+    lab.kill(*blobs)
+    says("Some writes fail")
+    takes_a_page("Without-files")
+    lab.start(*blobs)
+    says("east writes")
+
+    lab.cut("east", "west")
+    says("east cannot be reached")
+    expect(page.get_by_role("alert")).to_contain_text("still writing to the journal")
+    takes_a_page("Unseen")
+    lab.heal()
+    says("east writes")
+
+    lab.kill(*(node.name for node in lab.nodes("east", "web")))
+    says("Writes are down")

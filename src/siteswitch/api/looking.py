@@ -77,9 +77,16 @@ class History(Struct):
 
 @routes.get("/api/operations")
 async def history(call: Call, query: HistoryQuery) -> History:
-    """The latest operations, oldest first."""
+    """The latest operations, oldest first. An unfinished one is `unknown` while its site does not answer."""
     operations = sorted(await call.desk.history(query.limit), key=lambda operation: operation.rank)
-    return History([views.Operation.of(operation) for operation in operations])
+    shown = [views.Operation.of(operation) for operation in operations]
+    if unfinished := [operation for operation in shown if operation.outcome is None]:
+        for name, site in (await call.desk.brief_status()).sites.items():
+            for operation in unfinished if site.state == "unreachable" else ():
+                if operation.controller in call.config.places[name].controllers:
+                    operation.outcome = "unknown"
+                    operation.reason = f"{name} does not answer, so it is not known whether this still runs there."
+    return History(shown)
 
 
 class WatchQuery(Input):

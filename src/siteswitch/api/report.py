@@ -113,22 +113,26 @@ async def page(call: Call, query: PageQuery) -> Findings:
 
 class ExportQuery(Filter):
     format: Literal["jsonl", "csv"] = "jsonl"
+    spreadsheet: bool = False
 
 
 @routes.get("/api/report/export", streams=tuple(_FORMATS.values()))
 async def export(call: Call, query: ExportQuery) -> web.StreamResponse:
-    """Every line of a report, streamed."""
+    """Every line of a report, streamed. CSV for a `spreadsheet` has a byte-order mark, and its versions are text."""
     await report(call, ReportQuery(operation=query.operation))
 
     async def chunks() -> AsyncIterator[bytes]:
         if query.format == "csv":
-            yield f"{','.join(views.Finding.__struct_fields__)}\r\n".encode()
+            yield f"{','.join(views.Finding.__struct_fields__)}\r\n".encode(
+                "utf-8-sig" if query.spreadsheet else "utf-8"
+            )
         after = None
         while True:
             lines, wanted = await query.read(call, after, BATCH)
             if not lines:
                 return
-            yield (_csv if query.format == "csv" else _jsonl)([*map(views.Finding.of, wanted)]).encode()
+            found = [*map(views.Finding.of, wanted)]
+            yield (_csv(found, query.spreadsheet) if query.format == "csv" else _jsonl(found)).encode()
             after = lines[-1].key, lines[-1].operation
 
     return await stream(call.request, f"{_FORMATS[query.format]}; charset=utf-8", chunks())
@@ -138,10 +142,20 @@ def _jsonl(lines: list[views.Finding]) -> str:
     return "".join(f"{escaping.json_line(msgspec.structs.asdict(line))}\n" for line in lines)
 
 
-def _csv(lines: list[views.Finding]) -> str:
-    text, cell = io.StringIO(), escaping.cell
+def _csv(lines: list[views.Finding], spreadsheet: bool) -> str:
+    text, cell, version = io.StringIO(), escaping.cell, escaping.cell if spreadsheet else str
     csv.writer(text, quoting=csv.QUOTE_ALL).writerows(
-        (x.kind, cell(x.key), x.version, " ".join(x.stores), x.finding, x.state, cell(x.note), x.time, x.action)
+        (
+            x.kind,
+            cell(x.key),
+            version(x.version),
+            " ".join(x.stores),
+            x.finding,
+            x.state,
+            cell(x.note),
+            x.time,
+            x.action,
+        )
         for x in lines
     )
     return text.getvalue()

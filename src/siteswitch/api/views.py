@@ -65,6 +65,7 @@ class Status(Struct):
     sites: dict[str, SiteStatus]
     places_answering: list[str]
     seen_from: str
+    writes: cases.Writes | None
 
     @classmethod
     def of(cls, status: cases.Status, site: str) -> Self:

@@ -22,7 +22,7 @@ from siteswitch.protocol.cases import Operation, SiteStatus, Status, StoreLag
 from siteswitch.protocol.journal import DURABLE, STORES, Intent, Lane, State, Store, whole_through
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.transfers import Copied, Left
-from siteswitch.protocol.readiness import Verdict, sentences
+from siteswitch.protocol.readiness import Verdict, sentences, writes_afar, writes_at
 from siteswitch.protocol.tips import newest
 from siteswitch.protocol.transactions import rows_of
 from siteswitch.protocol.versions import Version, sequence_of
@@ -227,6 +227,10 @@ class Observer:
         status.epoch, status.writer = state.epoch, state.writer
         keys = None if latest is None else cache(lambda name, store: self._backlogs[name][store].keys(latest))
         status.sites = {name: _judged(self._site_status(name, state, keys), verdicts[name]) for name in verdicts}
+        if status.sites[state.writer].state == "unreachable":
+            status.writes = writes_afar(state, journal.places, journal.tips)
+        else:
+            status.writes = writes_at(state.writer, verdicts[state.writer], len(site.stores.cells))
         standby = site.config.peer_of(state.writer)
         if (
             keys

@@ -246,6 +246,10 @@ class SiteStatus(Struct):
     """What else is wrong there, such as a dead node that others stand in for."""
 
 
+Writes = Literal["up", "partial", "down", "unseen"]
+"""Whether the writer takes all writes, some or none. It is `unseen` if it does not answer, but the journal hears it."""
+
+
 class Status(Struct):
     epoch: int | None
     writer: str | None
@@ -255,6 +259,7 @@ class Status(Struct):
     sites: dict[str, SiteStatus]
     places_answering: list[str]
     conflicts: int | None = None
+    writes: Writes | None = None
 
 
 class LaggingWrite(Struct, gc=False):

@@ -13,7 +13,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from siteswitch.protocol import quorum
-from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.cases import Problem, Writes
 from siteswitch.protocol.journal import State, Store
 from siteswitch.protocol.messages.readiness import Process
 from siteswitch.protocol.tips import Tips, decisive
@@ -60,6 +60,22 @@ def verdict(found: Iterable[Problem], *, writer: bool) -> Verdict:
         [problem for severity in grave for problem in problems if problem.severity == severity],
         [problem for problem in problems if problem.severity not in grave],
     )
+
+
+def writes_at(site: str, judged: Verdict, shards: int) -> Writes:
+    """For a writer that answers. A dead body store, or some of several shards, stops only the writes that need it."""
+    failed = {problem.where for problem in judged.problems if problem.severity == "outage"}
+    if failed & {site, f"{site} guards"} or failed >= {f"{site} rows {shard}" for shard in range(shards)}:
+        return "down"
+    return "partial" if failed else "up"
+
+
+def writes_afar(state: State, places: quorum.Places, tips: Tips) -> Writes | None:
+    """For a writer that does not answer. It is down only if the keepers that are silent too could not serve it."""
+    if any(tip.silent_s <= NO_SCRIBE_S for tip in tips.values()):
+        return "unseen"
+    unheard = {name for keepers in places.values() for name in keepers if name not in tips}
+    return None if quorum.is_quorum(places, state.voters, unheard) else "down"
 
 
 def failing(by_cell: Mapping[int, Sequence[Problem]], *, own: bool) -> list[Problem]:
@@ -179,7 +195,7 @@ def of_guards(site: str, guards: Sequence[Process], vanished: Collection[str]) -
     """`vanished` are the guards that fell silent without saying that they were stopping."""
     if vanished and not guards:
         problem = f"No guard at {site} is running: {_some(sorted(vanished))} fell silent."
-        yield Problem(f"{site} guards", problem, "Start the application there.", "degraded")
+        yield Problem(f"{site} guards", problem, "Start the application there.", "outage")
     by_store: dict[str, list[tuple[str, Problem]]] = defaultdict(list)
     for guard in guards:
         for found in guard.problems:

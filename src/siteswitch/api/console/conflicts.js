@@ -2,9 +2,10 @@
 
 import { get, order, save } from "./api.js";
 import { changedWords, diff } from "./diff.js";
-import { REFRESH_MS, count, every, field, h, keyName, loader, moment, notice, plural, put, refresher } from "./dom.js";
+import { REFRESH_MS, count, every, field, h, inOrder, keyName, loader, moment, notice, plural, put, refresher, visible } from "./dom.js";
 import { verdict } from "./operation.js";
 import { orderButton } from "./orders.js";
+import { latest } from "./writes.js";
 
 const CONTEXT_LINES = 3;
 const MAX_ROWS = 2000;
@@ -18,9 +19,10 @@ function comparison({ current, stranded }) {
   const nearChange = (index) => rows.slice(Math.max(0, index - CONTEXT_LINES), index + CONTEXT_LINES + 1).some((row) => !row.same);
   let unmarked = MAX_MARKED_CHARACTERS;
   function pair({ left, right, same }) {
-    if (same) return [h("div", left), h("div", right)];
+    if (same) return [h("div", inOrder(left)), h("div", inOrder(right))];
     const both = left !== undefined && right !== undefined && (unmarked -= left.length + right.length) >= 0;
-    const sides = both ? changedWords(left, right).map((pieces) => pieces.map(([text, changed]) => (changed ? h("mark", text) : text))) : [left, right];
+    const sides = both ? changedWords(left, right).map((pieces) => pieces.map(([text, changed]) => (changed ? h("mark", visible(text)) : visible(text))))
+      : [left, right].map((line) => line && visible(line));
     return sides.map((content, index) => h(content === undefined ? "div.absent" : ["del", "ins"][index], content));
   }
   const shown = [];
@@ -41,7 +43,7 @@ function linkComparison({ current, stranded }) {
   return [h("div.fold", "The files that they list differ"), column(left, right, "del"), column(right, left, "ins")];
 }
 
-export function conflicts() {
+export function conflicts(session) {
   const [list, detail] = [h("section.card.choices", { "aria-label": "Conflicts" }), h("div")];
   const isDue = every(REFRESH_MS);
   let [after, chosen, busy] = [null, null, false];
@@ -66,10 +68,12 @@ export function conflicts() {
       h("button.plain", { onclick: () => download() }, "Download stranded"),
       h("button", { onclick: () => keep("current") }, "Keep current"),
       h("button", { onclick: () => keep("stranded"), disabled: !conflict.current }, "Keep stranded"));
+    const trails = latest.status?.writer !== session.site;
     return h("section.card",
       h("h2", `${which.kind} `, keyName(which.key)),
+      trails && notice("warn", `This is ${session.site}'s copy, which may trail the writer's. A choice is refused if the writer has a later one.`),
       !conflict.current && notice("warn", "This key was deleted since, and a delete is never undone. You can download the stranded copy."),
-      h("div.diff", h("h3", `Current (${conflict.current_version})`), h("h3", `Stranded (${which.version})`),
+      h("div.diff", h("h3", `${trails ? `At ${session.site}` : "Current"} (${conflict.current_version})`), h("h3", `Stranded (${which.version})`),
         describe(conflict.current), describe(conflict.stranded), comparison(conflict), linkComparison(conflict)),
       field("Why (for the history)", why), choices, outcome);
   });

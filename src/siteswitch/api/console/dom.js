@@ -65,9 +65,16 @@ export const moment = (time) => (time ? `${time.slice(0, 19).replace("T", " ")} 
 export const tally = (counts) =>
   Object.entries(counts).filter(([, n]) => n).map(([name, n]) => `${count(n)} ${words(name)}`).join(", ") || "none";
 
-/** A key, with invisible and reordering characters spelled out. */
-export const keyName = (key) =>
-  h("bdi.key", key.replace(/[\p{Cc}\p{Bidi_Control}\u2028\u2029]/gu, (c) => `\\u{${c.codePointAt(0).toString(16)}}`));
+const spelled = (text, pattern) => text.replace(pattern, (c) => `\\u{${c.codePointAt(0).toString(16)}}`);
+
+/** With the characters that reorder or break a line spelled out. */
+export const inOrder = (text) => spelled(text, /[\p{Bidi_Control}\u2028\u2029]/gu);
+
+/** With those that cannot be seen, or told from a space, spelled out too. */
+export const visible = (text) => spelled(text, /(?![ \t])[\p{Cc}\p{Z}\p{Default_Ignorable_Code_Point}]/gu);
+
+/** A key. Its ends cannot be seen, so a space there is spelled out, and no key reads as another's spelling. */
+export const keyName = (key) => h("bdi.key", visible(spelled(key, /^ | $|\t|\\(?=u\{)/g)));
 
 export const table = (headings, rows) =>
   h("div.scroll", { tabindex: 0 }, h("table",

@@ -12,7 +12,7 @@ const entry = (operation, open) =>
     operation.why && h("p", `Why: ${operation.why}`),
     details(operation),
     h("p.quiet", h("code", operation.operation), " ",
-      ["failover", "audit"].includes(operation.type) && !operation.dry_run &&
+      ["failover", "audit"].includes(operation.type) && !operation.dry_run && operation.outcome !== "refused" &&
         h("a", { href: `#report/${operation.operation}` }, "Open its report")));
 
 export function historyScreen() {

@@ -4,9 +4,10 @@ import { get, token } from "./api.js";
 import { conflicts } from "./conflicts.js";
 import { capital, field, h, notice, pause, put, redraw } from "./dom.js";
 import { historyScreen } from "./history.js";
-import { outage, overview } from "./overview.js";
+import { overview } from "./overview.js";
 import { record } from "./plot.js";
 import { report } from "./report.js";
+import { aboutWrites, latest } from "./writes.js";
 
 const main = document.querySelector("main");
 const contact = document.querySelector("#contact");
@@ -77,7 +78,13 @@ function show() {
     h("a", { href: `#${each}`, "aria-current": each === name && "page" }, capital(each))));
   screen = screens[name](session, argument);
   put(main, h("h1.unseen", name), screen.element);
+  withdrawIfSilent();
   if (status !== undefined) screen.update?.(status);
+}
+
+/** Old figures would pass for current ones. The overview shows each as unknown, and the other screens go. */
+function withdrawIfSilent() {
+  main.hidden = status === null && !screen.showsUnknown;
 }
 
 async function poll() {
@@ -88,16 +95,17 @@ async function poll() {
       heard = new Date();
     } catch (error) {
       if (error.status === 401) return signOut();
-      // Old figures would pass for current ones, so the screens show none.
       status = null;
       redraw(contact, heard, () => [`No answer from this controller since ${heard.toLocaleTimeString()}. `,
         "Run siteswitch status, or open ", otherConsoles()]);
     }
     contact.hidden = status !== null;
-    const down = status && outage(status);
-    redraw(banner, down, () => down);
-    banner.hidden = !down;
-    document.title = `${!status ? "No answer" : !status.writer ? "Writer unknown" : down ? "Writes are down" : `${status.writer} writes`} · siteswitch`;
+    latest.status = status;
+    const { tone, text, title } = status ? aboutWrites(status) : { title: "No answer" };
+    redraw(banner, text, () => text);
+    [banner.className, banner.hidden] = [`notice ${tone}`, !text];
+    document.title = `${title} · siteswitch`;
+    withdrawIfSilent();
     record(status);
     screen.update?.(status);
     await pause(1000);

@@ -3,6 +3,7 @@
 import { badge, capital, count, duration, h, keyName, meter, notice, tally } from "./dom.js";
 
 const BUDGET_SECONDS = 60;
+const STALLED_SECONDS = 5;
 const PAUSE_STEPS = ["fence", "drain the rest", "open the new epoch"];
 const TONES = { done: "good", refused: "warn", aborted: "warn" };
 
@@ -18,9 +19,21 @@ export function title({ type, order, dry_run }) {
   ];
 }
 
-function stepRow({ name, seconds, done, total }, running, budget) {
-  const left = running && done > 0 && total > done ? `, about ${duration((seconds * (total - done)) / done)} left` : "";
-  const amount = done && total ? `${count(done)} of ${count(total)}${left}` : done ? count(done) : total && running ? `${count(total)} to go` : "";
+/** For each running step, its count and how many of its seconds had passed when that was first seen. */
+const advances = new Map();
+
+function outlook(id, { seconds, done, total }) {
+  if (advances.get(id)?.done !== done) advances.set(id, { done, at: seconds });
+  const { at } = advances.get(id);
+  if (!(total > done)) return "";
+  if (seconds - at > STALLED_SECONDS) return `, no progress for ${duration(seconds - at)}`;
+  return done > 0 ? `, about ${duration((at * (total - done)) / done)} left` : "";
+}
+
+function stepRow(step, running, budget, id) {
+  const { name, seconds, done, total } = step;
+  const left = running ? outlook(id, step) : "";
+  const amount = done && total ? `${count(done)} of ${count(total)}${left}` : done ? count(done) : total && running ? `${count(total)} to go${left}` : "";
   return h(running ? "li.now" : "li",
     h("span", capital(name), h("span.quiet", amount && ` ${amount}`)),
     meter(budget ? seconds / budget : total ? done / total : Number(!running)),
@@ -56,7 +69,7 @@ export function details(operation) {
   const { steps, outcome, type } = operation;
   const budget = type === "switch" || type === "failover" ? budgetOf(operation) : null;
   return [
-    h("ol.steps", steps.map((step, index) => stepRow(step, !outcome && index === steps.length - 1, budget))),
+    h("ol.steps", steps.map((step, index) => stepRow(step, !outcome && index === steps.length - 1, budget, `${operation.operation} ${index}`))),
     figures(operation),
     outcome && verdict(operation),
   ];

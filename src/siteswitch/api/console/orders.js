@@ -4,8 +4,9 @@
 import { order } from "./api.js";
 import { field, h, loader, notice, pause, put } from "./dom.js";
 import { figures, progress, verdict } from "./operation.js";
+import { latest, stillWriting } from "./writes.js";
 
-const REHEARSAL_MS = 700;
+const REHEARSAL_MS = { failover: 700, switch: 2000 }; // A switch's checks write to the new site's stores.
 const STALE_MS = 3000;
 
 const ORDERS = {
@@ -83,18 +84,19 @@ function open(plan, site, silentPlaces) {
       arm();
       put(cost, notice("", "Running the checks…"));
     }
-    const withdraw = setTimeout(() => again && isLatest() && put(cost, notice("warn", "What this would lose now is not known.")), STALE_MS);
+    const withdraw = setTimeout(() => again && isLatest() && put(cost, notice("warn", "What this would cost now is not known.")), STALE_MS);
     const result = await order(plan.type, { ...body(), dry_run: true }).finally(() => clearTimeout(withdraw));
     if (isLatest()) rehearsal = { ...result, epoch: rehearsal?.epoch ?? result.epoch };
     if (result.outcome === "refused") lastResort.hidden = down.length === 0;
     arm();
-    return [verdict(result), figures(result)];
+    const warning = plan.type === "failover" && latest.status?.writer !== site && stillWriting(latest.status);
+    return [warning && notice("warn", warning), verdict(result), figures(result)];
   });
 
   async function keepRehearsing() {
     await rehearse(false);
-    while (plan.type === "failover" && cost.isConnected) {
-      await pause(REHEARSAL_MS);
+    while (plan.type in REHEARSAL_MS && cost.isConnected) {
+      await pause(REHEARSAL_MS[plan.type]);
       if (cost.isConnected) await rehearse(true);
     }
   }

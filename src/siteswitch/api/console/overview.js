@@ -4,29 +4,23 @@ import { badge, count, duration, h, notice, plural, put, redraw } from "./dom.js
 import { progress } from "./operation.js";
 import { orderButton } from "./orders.js";
 import { plot } from "./plot.js";
+import { aboutWrites } from "./writes.js";
 
 const SLOW_SECONDS = 5;
 const SHOWN = 3; // Of a site's problems, and of its warnings. Each of many shards may have its own.
+const WRITES = { down: "not taking writes", partial: "failing some writes" };
 
 const tile = (label, value, detail, tone = "") =>
   h(`div.card.tile.${tone}`, h("span.quiet", label), h("strong", value), h("span.quiet", detail));
 
 const silentPlaces = (session, status) => session.places.filter((place) => !status?.places_answering.includes(place));
 
-/** Why no site takes writes, if that is so and no switch is pausing them. */
-export function outage({ writer, sites, operation }) {
-  if (sites[writer]?.takes_writes || (operation?.type === "switch" && sites[writer]?.state === "writer")) return "";
-  if (!writer) return "It is not known whether any site takes writes.";
-  const { state, note } = sites[writer];
-  return state === "unreachable" ? `Writes are down, as far as can be seen from here: ${writer} does not answer.`
-    : `Writes are down at ${writer}${note ? `: ${note}` : ""}.`;
-}
-
 function tiles(session, status) {
   const { writer, epoch, at_risk_keys: risk, open_findings: open, conflicts, places_answering: places } = status ?? {};
   const silent = silentPlaces(session, status);
+  const { tone, text } = writer ? aboutWrites(status) : { tone: "bad" };
   return [
-    tile("Writer", writer ?? "unknown", `epoch ${epoch ?? "unknown"}${writer && outage(status) ? ", not taking writes" : ""}`, status?.sites[writer]?.takes_writes ? "good" : "bad"),
+    tile("Writer", writer ?? "unknown", `epoch ${epoch ?? "unknown"}${text ? `, ${WRITES[status.writes] ?? "out of reach"}` : ""}`, tone ?? "good"),
     tile("A failover now would lose", risk == null ? "unknown" : risk ? `up to ${plural(risk, "key")}` : "nothing",
       risk == null ? "Acknowledged writes may be lost" : "As of this second", risk == null ? "warn" : ""),
     tile("Open findings", count(open), conflicts == null ? "conflicts unknown" : plural(conflicts, "conflict"),
@@ -48,10 +42,11 @@ function buttons(session, status, site) {
   const silent = silentPlaces(session, status);
   if (state === "writer" || state === "unreachable") return [];
   if (site === status.writer) return orderButton("alone", site, silent);
-  // A switch needs the old writer.
-  if (state === "standby" && outage(status)) return [orderButton("failover", site, silent, "primary"), orderButton("switch", site, [], "plain")];
-  if (state === "standby") return [orderButton("switch", site), orderButton("failover", site, silent)];
-  return orderButton("rejoin", site);
+  if (state !== "standby") return orderButton("rejoin", site);
+  // A switch needs the old writer. A failover strands writes, so it leads only when they are known to be down.
+  const { tone } = aboutWrites(status);
+  if (tone === "bad") return [orderButton("failover", site, silent, "primary"), orderButton("switch", site, [], "plain")];
+  return [orderButton("switch", site, [], status.sites[status.writer].state === "unreachable" ? "plain" : "primary"), orderButton("failover", site, silent)];
 }
 
 function siteCard(session, site) {
@@ -68,7 +63,7 @@ function siteCard(session, site) {
       rest.length > 0 && h("details", { open: Boolean(head.querySelector("details[open]")), "data-id": "rest" },
         h("summary", `${count(rest.length)} more`), rest.map((line) => h("p.quiet", line)))]);
     put(stores, Object.entries(lags).map(([store, lag]) => storeRow(site, store, lag)));
-    redraw(actions, [state, status?.writer, status?.places_answering, status && !outage(status)], () => buttons(session, status, site));
+    redraw(actions, [state, status?.writer, status?.places_answering, status && aboutWrites(status).title], () => buttons(session, status, site));
   }
   return { element, update };
 }
@@ -85,5 +80,5 @@ export function overview(session) {
     redraw(abort, abortable, () => abortable && orderButton("abort"));
     for (const site of sites) site.update(status);
   }
-  return { element: [summary, running, h("div.sites", sites.map((site) => site.element))], update };
+  return { element: [summary, running, h("div.sites", sites.map((site) => site.element))], update, showsUnknown: true };
 }

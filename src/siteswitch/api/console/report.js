@@ -40,7 +40,7 @@ function lines(operation) {
   const filter = () => ({ operation, search: search.value, finding: finding.value, state: state.value });
   const [list, saving] = [h("div"), h("div")];
   let starts = [null];
-  let following, typing;
+  let following, typing, failed;
   const number = h("span.quiet");
   // They are never `disabled`, which would drop the focus.
   const previous = h("button", { onclick: () => starts.length > 1 && go(starts.slice(0, -1)) }, "Previous");
@@ -49,8 +49,12 @@ function lines(operation) {
   const load = loader(list, async (isLatest) => {
     let page = { findings: [], next: starts.at(-1) };
     const found = [];
+    failed = false;
     do {
-      page = await get("/api/report/findings", { ...filter(), after: page.next, limit: PAGE_LINES - found.length });
+      page = await get("/api/report/findings", { ...filter(), after: page.next, limit: PAGE_LINES - found.length }).catch((error) => {
+        failed ||= isLatest();
+        throw error;
+      });
       found.push(...page.findings);
     } while (page.next && found.length < PAGE_LINES && isLatest());
     if (!isLatest()) return null;
@@ -81,7 +85,7 @@ function lines(operation) {
   const isFiltered = () => Boolean(search.value || finding.value || state.value);
   const download = loader(saving, (format, matches) => {
     put(saving, notice("", "Exporting…"));
-    return save("/api/report/export", { ...(matches && filter()), operation, format }, `${operation}${matches ? "-matches-only" : ""}.${format}`);
+    return save("/api/report/export", { ...(matches && filter()), operation, format, spreadsheet: true }, `${operation}${matches ? "-matches-only" : ""}.${format}`);
   });
   const offerExports = () => redraw(exports, isFiltered(), () => [
     h("button", { onclick: () => download("csv", false) }, "Export CSV"),
@@ -92,7 +96,7 @@ function lines(operation) {
     saving, list, h("div.actions", number, previous, next));
   offerExports();
   go(starts);
-  return { element, load };
+  return { element, load, hasFailed: () => failed };
 }
 
 export function report(session, named) {
@@ -103,7 +107,7 @@ export function report(session, named) {
   const load = refresher(head, async () => {
     busy = true;
     const summary = await get("/api/report", { operation: named }).finally(() => (busy = false));
-    if (JSON.stringify(summary) !== drawn) shown?.load();
+    if (JSON.stringify(summary) !== drawn || shown?.hasFailed()) shown?.load();
     drawn = JSON.stringify(summary);
     redraw(body, summary.operation, () => summary.operation && (shown = lines(summary.operation)).element);
     return [summary, () => [otherReports(summary), totals(summary)]];
