@@ -60,7 +60,7 @@ class App:
             if result.get("outcome", "done") == outcome or time.monotonic() > deadline:
                 break
             time.sleep(1)
-        assert result.get("outcome", "done") == outcome, result
+        assert result.get("outcome", "done") == outcome, json.dumps(result)
         if command in ("switch", "failover"):
             self.writer = result["writer"]
         return result
