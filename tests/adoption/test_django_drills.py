@@ -17,6 +17,13 @@ WORKLOAD = Workload(range(1000), range(100), min(100, 15 * cores()), listing_sha
 
 
 @pytest.fixture(scope="module")
+def module_lab(tmp_path_factory):
+    """With no files of its own, which would have the names of the old bucket's and keep those from being copied."""
+    with Lab.up(tmp_path_factory.mktemp("lab"), pages=100, web=2) as lab:
+        yield lab
+
+
+@pytest.fixture(scope="module")
 def drill(app, django_site, tmp_path_factory):
     for site in ("east", "west"):
         django_site.manage(site, "migrate")
