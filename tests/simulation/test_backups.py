@@ -6,10 +6,11 @@ from dataclasses import replace
 from functools import partial
 
 import pytest
+from steps import FILE, PAGE, write
 
 from siteswitch.protocol.cases import Failover, Rejoin, Switch
 from siteswitch_lab.simulation.clients import FILES, KEYS
-from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.layout import SITES, Layout
 from siteswitch_lab.simulation.run import run_script
 
 
@@ -19,7 +20,7 @@ def back_up(site):
 
     def restore():
         for rows, backup in zip(site.rows, tables, strict=True):
-            rows.restore(backup)
+            rows.restore(copy.deepcopy(backup))
         for store, backup in zip(bodies, parts, strict=True):
             vars(store).update(backup)
 
@@ -70,3 +71,31 @@ async def undo_a_delete(to, world, clients, faults, operator):
 @pytest.mark.parametrize("to", ["east", "west"])
 def test_restored_sites_open_only_on_the_operators_word_and_then_serve_the_backup(to):
     assert run_script(partial(undo_a_delete, to), Layout(shards=2)).offences == []
+
+
+async def restore_both_to_before_the_journal(world, clients, faults, operator):
+    faults.loses_data, (east, west) = True, world.storage.sites.values()
+    first = {PAGE: await write(clients, PAGE, links=())}
+    await asyncio.sleep(2)
+    backups = [copy.deepcopy(east.rows[0].tables)]
+    first[FILE] = await write(clients, FILE)
+    await asyncio.sleep(2)
+    backups.append(copy.deepcopy(west.rows[0].tables))
+    guard = world.services["east-web-0"]
+    while max(next(disk.entries(0)).previous for disk in world.disks.values()) < first[FILE] + 1000:
+        await world.ask("east-web-0", guard.put("page", "filler"), 5)
+    await world.ask("east-web-0", guard.delete("page", "filler"), 5)
+    for site, backup in zip((east, west), backups, strict=True):
+        site.rows[0].restore(backup)
+    await asyncio.sleep(10)
+    status = await world.ask("east-controller-0", world.services["east-controller-0"].status(), 5)
+    assert "`failover --to east --accept-backup`" in status.sites["east"].note
+    assert (await operator.order(Failover("west", accept_backup=True))).outcome == "refused"
+    assert (await operator.order(Failover("east", accept_backup=True))).outcome == "needs_attention"
+    await asyncio.sleep(10)
+    for site in SITES:
+        assert {key: (await clients.read(key, site)).found.version for key in first} == first
+
+
+def test_two_databases_that_are_older_than_the_journal_go_on_with_what_either_has_on_the_operators_word():
+    assert run_script(restore_both_to_before_the_journal, Layout(journal_records=400)).offences == []

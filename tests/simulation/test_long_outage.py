@@ -2,7 +2,9 @@
 
 import asyncio
 
-from siteswitch.protocol.cases import Reconcile
+from steps import PAGE, write
+
+from siteswitch.protocol.cases import Failover, Reconcile
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -47,3 +49,25 @@ async def fill_a_keeper_that_is_needed(world, clients, faults, operator):
 
 def test_a_journal_that_is_nearly_full_refuses_writes_and_serves_reads_and_orders():
     assert run_script(fill_a_keeper_that_is_needed, Layout()).offences == []
+
+
+async def fail_over_to_an_abandoned_site_and_back(world, clients, faults, operator):
+    first = await write(clients, PAGE, links=())
+    await asyncio.sleep(2)
+    with faults.stopped("west"):
+        assert (await operator.order(Reconcile(give_up_on="west"))).outcome == "done"
+        await write(clients, PAGE, links=())
+        await asyncio.sleep(5)
+    with faults.stopped("east"):
+        assert (await operator.order(Failover("west"))).writer == "west"
+    with faults.stopped("west"):
+        await asyncio.sleep(2)
+        assert (await operator.order(Failover("east", confirm_down=("west",)))).writer == "east"
+        await asyncio.sleep(2)
+        found = (await clients.read(PAGE, "east")).found
+        assert found and found.version == first
+
+
+def test_a_write_that_an_abandoned_sites_failover_undoes_uncovers_the_one_before():
+    """Seen in seed 505492555."""
+    assert run_script(fail_over_to_an_abandoned_site_and_back, Layout(revisions=1)).offences == []

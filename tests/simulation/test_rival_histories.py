@@ -153,3 +153,34 @@ async def dispute_a_write_whose_predecessor_is_collected(world, clients, faults,
 
 def test_the_writer_gets_back_what_lay_beneath_a_disputed_write():
     assert run_script(dispute_a_write_whose_predecessor_is_collected, Layout(witness=False)).offences == []
+
+
+async def return_after_two_places_have_deleted(lone, orders, restarts, world, clients, faults, operator):
+    other = world.config.peer_of(lone)
+    alone = Failover(lone, confirm_down=(other, "witness"), accept_missed_deletes=True)
+    await write(clients, DELETED)
+    await asyncio.sleep(1)
+    with contextlib.ExitStack() as later:
+        with faults.stopped(other, "witness"):
+            for _ in range(orders):
+                if restarts:
+                    with faults.stopped(lone):
+                        await asyncio.sleep(1)
+                await asyncio.sleep(3)
+                await operator.order(alone)
+            edit = await write(clients, DELETED, lone)
+            later.enter_context(faults.stopped(lone))
+        await asyncio.sleep(4)
+        assert (await operator.order(Failover(other, confirm_down=(lone,)))).writer == other
+        await write(clients, DELETED, other, deleted=True)
+    await asyncio.sleep(8)
+    assert world.state().writer == other
+    await operator.order(Rejoin(lone))
+    assert {(await clients.read(DELETED, site)).outcome for site in SITES} == {"absent"}
+    assert ("conflict", edit) in {(f.state, f.stranded) for f in world.storage.sites[other].findings()}
+
+
+@pytest.mark.parametrize("lone", SITES)
+@pytest.mark.parametrize(("orders", "restarts"), [(9, False), (3, True)], ids=["told often", "restarted"])
+def test_a_site_that_wrote_alone_never_overrules_two_places(lone, orders, restarts):
+    assert run_script(partial(return_after_two_places_have_deleted, lone, orders, restarts), Layout()).offences == []

@@ -9,6 +9,8 @@ from collections.abc import Sequence
 from functools import partial
 
 from siteswitch.config import BodyStore
+from siteswitch.protocol.trust import Verified
+from siteswitch.replication import watch
 from siteswitch.runtime.batcher import Batcher, batches
 from siteswitch.runtime.breaker import Breaker
 from siteswitch.runtime.limiter import Priority
@@ -34,6 +36,8 @@ class Sweeper:
 
     async def sweep(self) -> None:
         while garbage := await self._rows.garbage(self._store, _PAGE):
+            if not await self._is_whole():
+                return
             left = await self._left_by_writer(garbage) if self._trails_writer() else garbage
             # A single part is no backlog, and an ordinary cell of a large site seldom has more.
             if len(parts := batches(left, NARROWEST[self._store])) > 1 and self._reaches_peer():
@@ -44,6 +48,11 @@ class Sweeper:
             await self._rows.swept(garbage)
             if len(garbage) < _PAGE:
                 return
+
+    async def _is_whole(self) -> bool:
+        """A restored queue may come from a history that was given up, and name bodies that are current in this one."""
+        record = await watch.admitted(self._site, self._site.stores.cells[self._cell.index])
+        return isinstance(record.state("rows", self._site.journal.tip.start), Verified)
 
     def _trails_writer(self) -> bool:
         return self._site.journal.state.writer != self._site.name and self._reaches_peer()

@@ -5,10 +5,10 @@ import logging
 import math
 from collections.abc import Sequence
 
-from siteswitch.protocol.journal import LANES
+from siteswitch.protocol.journal import LANES, whole_through
 from siteswitch.protocol.messages.scribes import Marks, marks_every_s
 from siteswitch.protocol.trust import Record
-from siteswitch.protocol.versions import sequence_of
+from siteswitch.protocol.versions import Version, sequence_of
 from siteswitch.replication import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
@@ -89,6 +89,14 @@ class Publisher:
         return [None] * len(reports)
 
 
+def _needed_by_no_site(site: Site) -> Version:
+    """A site that was given up on can still take over while the journal reaches back to it. The writes that it lacks
+    are then undone here, and each must uncover the revision that it replaced."""
+    state = site.journal.state
+    theirs = whole_through(state.sites[site.peer_name].marks)
+    return min(state.verified_everywhere(), theirs) if theirs >= site.journal.tip.start else state.verified_everywhere()
+
+
 async def retire(site: Site, shard: int) -> None:
     """Remove deleted and superseded revisions."""
     rows, state = site.stores.rows[shard], site.journal.state
@@ -101,7 +109,7 @@ async def retire(site: Site, shard: int) -> None:
     # Until a site has rejoined, what supersedes a revision here may be a lost write that it has yet to set aside.
     # And the other site may turn out to have declared one lost, in a failover that has been voided.
     rejoining = state.sites[site.name].standing != "member" or state.sites[site.peer_name].standing == "rejoining"
-    superseded_through = 0 if repairing or rejoining else state.verified_everywhere()
+    superseded_through = 0 if repairing or rejoining else _needed_by_no_site(site)
     keep, spared = site.config.retention.revisions, [finding.key for finding in findings]
     while await rows.retire(deleted_through, superseded_through, keep, _BATCH, spared) >= _BATCH:
         pass

@@ -1,14 +1,23 @@
-"""Both sites have been restored from backups, and the keepers are empty."""
+"""Both sites have been restored from backups. The keepers are empty, or their journal does not reach back so far."""
 
 import asyncio
 import contextlib
+from collections.abc import Iterable, Mapping
 
-from siteswitch.protocol.cases import Problem
+from siteswitch.operations.run import Ended, Run, counted
+from siteswitch.protocol.cases import Failover, Problem
+from siteswitch.protocol.trust import Verified
+from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.tasks import together
 from siteswitch.scribe.bridging import without_journal
+from siteswitch.scrub.copy import accept_backup
 from siteswitch.site import Site
+from siteswitch.stores.base import Rows
 
 _PEER_S = 2.0
+_WHOLE_S = 120.0
+_POLL_S = 0.25
 _WAY_OUT = (
     "Bring back the keepers' disks. If they are gone, `failover --to SITE --accept-backup` goes on from that site's "
     "data, and gives up every later write and delete."
@@ -34,3 +43,44 @@ async def lost_journal(site: Site) -> Problem | None:
             if await keepers_are_empty() and (why := await sign()) and await keepers_are_empty():
                 return Problem("journal", why, _WAY_OUT, "outage")
     return None
+
+
+async def accept_old_databases(run: Run, order: Failover) -> Ended | None:
+    """At the writer. None unless it has a database that is older than the journal, and waits for a full copy."""
+    site = run.site
+    own = await _older_than_the_journal(site, dict(enumerate(site.stores.rows)))
+    if not own:
+        return None
+    is_member = site.journal.state.sites[site.peer_name].standing == "member"
+    if with_peer := is_member and site.peer_name not in order.confirm_down:
+        try:
+            both = await _older_than_the_journal(site, {shard: site.peer.rows[shard] for shard in own})
+        except FAULTS as error:
+            why = f"{site.peer_name} may have a whole copy, but cannot be asked: {error}."
+            return Ended("refused", why, f"Start its databases. If they are gone, add --confirm-down {site.peer_name}.")
+        if not (own := {shard: own[shard] for shard in both}):
+            return Ended(
+                "refused", f"{site.peer_name} has a whole copy, so nothing need be given up.", "Watch `status`."
+            )
+    shards = counted(len(own), "shard")
+    if order.dry_run:
+        return Ended("done", f"{shards} would go on from the backups. Later writes and deletes may be lost unlisted.")
+    run.operation.complete = False
+    await together(accept_backup(site.stores.rows[shard], life, with_peer=with_peer) for shard, life in own.items())
+    deadline = clock.now() + _WHOLE_S
+    while clock.now() < deadline and not await _are_whole(site, own):
+        await asyncio.sleep(_POLL_S)
+    happened = f"{shards} went on from the backups. Nothing lists what came between them and the journal's start."
+    next_step = "Once `status` shows both sites ready, read `report --operation damage` for the rest, and run `audit`."
+    return Ended("needs_attention", happened, next_step)
+
+
+async def _older_than_the_journal(site: Site, shards: Mapping[int, Rows]) -> dict[int, str]:
+    """Each with its life."""
+    records = dict(zip(shards, await together(rows.record() for rows in shards.values()), strict=True))
+    return {shard: one.life for shard, one in records.items() if one.mark("rows") < site.journal.tip.start}
+
+
+async def _are_whole(site: Site, shards: Iterable[int]) -> bool:
+    records = await together(site.stores.rows[shard].record() for shard in shards)
+    return all(isinstance(record.state("rows", site.journal.tip.start), Verified) for record in records)

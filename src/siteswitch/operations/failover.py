@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 
 from siteswitch.operations import trial
-from siteswitch.operations.backups import lost_journal
+from siteswitch.operations.backups import accept_old_databases, lost_journal
 from siteswitch.operations.moves import OPEN_S, await_scribe, expect_epoch, follow, start_over_if_unbegun
 from siteswitch.operations.report import LATE, Reporting, await_report
 from siteswitch.operations.run import Ended, Run, counted
@@ -69,7 +69,7 @@ async def _fail_over(
     if not run.resumed:
         run.step(cases.CHECK)
         site.tasks.spawn(watch.look_at_all(site))  # The stores connect while the keepers answer.
-        if order.accept_backup and await _goes_on_from_backup(run):
+        if order.accept_backup and await _goes_on_from_backup(run, order):
             if order.dry_run:
                 return Ended("done", f"{site.name} would go on from its data. Later writes and deletes would be lost.")
             operation.resume["after"] = ""
@@ -217,12 +217,14 @@ def _after_the_report(site: Site) -> str:
     return f"Read `report`, and run `rejoin --site {site.peer_name}` when it is back."
 
 
-async def _goes_on_from_backup(run: Run) -> bool:
+async def _goes_on_from_backup(run: Run, order: cases.Failover) -> bool:
     """False if this site writes already, as when the command is given again."""
     site = run.site
     if not await lost_journal(site):
         if (await run.state()).writer != site.name:
-            raise Ended("refused", "The keepers hold a journal.", "Leave out --accept-backup.")
+            raise Ended("refused", "The keepers hold a journal.", "Leave out --accept-backup, or name the writer.")
+        if ended := await accept_old_databases(run, order):
+            raise ended
         return False
     if min(record.mark("rows") for record in await together(rows.record() for rows in site.stores.rows)) < ORIGIN:
         raise Ended("refused", f"One of {site.name}'s databases is empty.", "Restore it, or name the other site.")

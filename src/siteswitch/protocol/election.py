@@ -154,11 +154,18 @@ class Ballot:
     def epoch(self, highest_stored: int) -> int:
         """The site's database may remember epochs that its keepers have forgotten."""
         promised = [tip.promised for tip in self.tips.values()]
-        if self.doubt:
-            index = self.candidate.sites.index(self.candidate.site)
-            was_stopped = not any(tip.attentive for tip in self.tips.values())
-            return quorum.blind_epoch([*promised, highest_stored], index, was_stopped=was_stopped)
-        return quorum.next_epoch(promised)
+        if not self.doubt:
+            return quorum.next_epoch(promised)
+        candidate, with_witness = self.candidate, len(self.candidate.places) > 2
+        again = self.forced and self.seen.alone and self.seen.writer == candidate.site
+        if with_witness and again and highest_stored <= max(promised) and (epoch := quorum.lone_epoch(max(promised))):
+            return epoch
+        return quorum.blind_epoch(
+            [*promised, highest_stored],
+            candidate.sites.index(candidate.site),
+            was_stopped=not any(tip.attentive for tip in self.tips.values()),
+            shared=len(quorum.holding(candidate.places, self.tips)) > 1,
+        )
 
     def is_won(self, promises: Promises) -> bool:
         candidate, yes = self.candidate, _granted(promises)

@@ -13,7 +13,8 @@ Places = Mapping[str, tuple[str, ...]]
 
 _BLIND_STRIDE = 1000
 _STRIDES_AFTER_A_STOP = 5
-"""It outranks a running site that has been given the order up to four times."""
+_STRIDES_OF_TWO_PLACES = 7
+_LONE_STEP = 10
 _UNFINISHED_GAP = 100
 
 
@@ -67,11 +68,20 @@ def may_follow_blind(promised: int, epoch: int) -> bool:
     return promised // half > epoch // half and promised - epoch > _UNFINISHED_GAP
 
 
-def blind_epoch(promised: Iterable[int], site_index: int, *, was_stopped: bool = False) -> int:
+def blind_epoch(promised: Iterable[int], site_index: int, *, was_stopped: bool = False, shared: bool = False) -> int:
     """For a failover that cannot know what the other site did alone: far above its epochs, and never one of them.
 
     If both sites are told to go on, the one that is told later was stopped when the other was told. So a site that
-    has been stopped counts further than one that has not, and the later order wins when they meet.
+    has been stopped counts further than one that has not, and the later order wins when they meet. An epoch that is
+    `shared` by two places counts furthest, since only such a one takes deletes.
     """
-    half, strides = _BLIND_STRIDE // 2, _STRIDES_AFTER_A_STOP if was_stopped else 1
+    strides = _STRIDES_OF_TWO_PLACES if shared else _STRIDES_AFTER_A_STOP if was_stopped else 1
+    half = _BLIND_STRIDE // 2
     return ((max(promised) + half) // _BLIND_STRIDE + strides) * _BLIND_STRIDE + site_index * half + 2
+
+
+def lone_epoch(promised: int) -> int | None:
+    """For a site that was alone, and is told again. It keeps to its own numbers while they last, so that no restart
+    lets it outrank the other two places."""
+    half, epoch = _BLIND_STRIDE // 2, promised + _LONE_STEP
+    return epoch if epoch // half == promised // half else None

@@ -241,7 +241,9 @@ class BodyWatch:
             return False
         if after != state:
             log.warning("the %s of shard %d went back to %s", store, cell.index + 1, show(found))
-        await cell.rows.rewind(store, found, owed=after.owed if isinstance(after, RolledBack) else 0)
+        # A history that was given up may have removed any older body.
+        voided = after != state and any(above < found < below for above, below in await cell.rows.voids())
+        await cell.rows.rewind(store, 0 if voided else found, owed=after.owed if isinstance(after, RolledBack) else 0)
         if after != state and isinstance(after, RolledBack):
             await doubt_cell(self._site, cell.index)
         return True

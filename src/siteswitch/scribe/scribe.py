@@ -47,6 +47,10 @@ async def _forestall(move: Move) -> None:
     move.end("aborted", "an operator ended it")
 
 
+def _is_alone(office: Office) -> bool:
+    return office.term.state.alone and not office.term.stalled
+
+
 class Scribe:
     def __init__(self, site: Site, name: str) -> None:
         self._site, self._name, self._journal = site, name, site.journal
@@ -274,7 +278,8 @@ class Scribe:
         mandate = Mandate(call.operation, call.confirm_down, expect_epoch=call.expect_epoch, backup=call.accept_backup)
         async with self._opening:
             office = self._office
-            if not office or office.term.ended or not office.term.safe or call.confirm_down:
+            # A site that writes alone needs no new epoch, and enough of them would outrank one of two places.
+            if not office or office.term.ended or not office.term.safe or (call.confirm_down and not _is_alone(office)):
                 move.step("seal")
                 self._site.tasks.spawn(self._site.stores.warm_up())
                 try:

@@ -11,7 +11,7 @@ from functools import partial
 from siteswitch.config import BodyStore
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import DAMAGE
-from siteswitch.protocol.journal import Intent, Lane
+from siteswitch.protocol.journal import Intent, Lane, State
 from siteswitch.protocol.keys import Head, Revision
 from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.transactions import is_row
@@ -34,6 +34,7 @@ from siteswitch.stores.sharded import cache_name
 
 log = logging.getLogger(__name__)
 _PAGE = 5_000
+_ACCEPTED = "accepted backup"
 
 
 async def full_copy(site: Site, lane: Lane, shard: int, tally: Tally) -> None:
@@ -97,18 +98,44 @@ def _note(tally: Tally, copied: list[Wanted]) -> None:
 
 
 async def _copy_rows(site: Site, cell: Cell, tally: Tally) -> Version:
-    state, rows, source = site.journal.state, cell.rows, site.peer.cells[cell.index].rows
-    mark = (await source.record()).mark("rows")
+    """Returns how far they are whole."""
+    state, start, life = site.journal.state, site.journal.tip.start, (await cell.rows.record()).life
+    accepted = (await cell.rows.bookmarks()).get(_ACCEPTED)
+    if accepted == _acceptance(life, with_peer=False):
+        return start
+    mark = (await site.peer.rows[cell.index].record()).mark("rows")
     if mark < ORIGIN and not state.intents and site.name == site.config.first_writer:
         return ORIGIN  # Nothing has ever been written, and the first writer's rows are the truth.
-    if mark < site.journal.tip.start or state.sites[site.peer_name].standing != "member":
-        raise Unreachable(f"{site.peer_name} has no whole copy of the rows to give")
+    is_whole = mark >= start and state.sites[site.peer_name].standing == "member"
+    if not is_whole and accepted != _acceptance(life, with_peer=True):
+        way_out = f", and this database is older than the journal. Restore a later backup, or {_way_out(state)}"
+        raise Unreachable(f"{site.peer_name} has no whole copy of the rows to give{way_out if state.intents else ''}")
+    await _take_rows(site, cell, mark, tally)
+    return max(mark, start)
+
+
+def _way_out(state: State) -> str:
+    return f"give up the writes and deletes between the two with `failover --to {state.writer} --accept-backup`"
+
+
+def _acceptance(life: str, *, with_peer: bool) -> str:
+    return f"{life} {'with' if with_peer else 'without'} the other site's"
+
+
+async def accept_backup(rows: Rows, life: str, *, with_peer: bool) -> None:
+    """The operator's word that this database, with whatever the other site's has, is to count as a full copy."""
+    await rows.set_bookmark(_ACCEPTED, _acceptance(life, with_peer=with_peer))
+
+
+async def _take_rows(site: Site, cell: Cell, mark: Version, tally: Tally) -> None:
+    rows, source = cell.rows, site.peer.rows[cell.index]
     log.warning("copying shard %d from %s", cell.index, site.peer_name)
-    for above, below in sorted({*state.voids, *await source.voids()}):
-        await rows.void(above, below)
+    voids = sorted({*site.journal.state.voids, *await source.voids()})
     async for losses in pages_of_losses(source, _PAGE):
         await rows.strand(losses)
         await rows.release(await moot_among(site, source, losses))
+    for above, below in voids:  # After the losses, which keep their stranded writes.
+        await rows.void(above, below)
     request = b""
     while requests := await source.requests(request, 10 * _PAGE):
         await rows.apply([Intent(("", ""), request=hashed, origin=version) for hashed, version in requests])
@@ -124,7 +151,6 @@ async def _copy_rows(site: Site, cell: Cell, tally: Tally) -> Version:
             yield [Wanted.row(head) for head in live if head.version not in held]
 
     await fetch(Job(site, cell, DAMAGE, mark), wanted(), partial(_note, tally))
-    return mark
 
 
 async def _decided(source: Rows, heads: set[Head], mark: Version) -> list[Revision]:
