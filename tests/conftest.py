@@ -3,6 +3,7 @@
 `lab.run("status")` runs an operator's command with `--json --yes`, and returns its exit code and what it printed.
 """
 
+import functools
 import os
 import shutil
 import subprocess
@@ -53,13 +54,22 @@ def lab(make_lab):
     return make_lab()
 
 
-LAST_RELEASE = "ed9a5ba"  # 0.3.0
+RELEASES = {"0.3.0": "ed9a5ba", "0.4.0": "994e3bc"}
 
 
 @pytest.fixture(scope="session")
-def released(tmp_path_factory):
-    """An environment in which Python runs the last release, which comes from git."""
-    command = ["git", "archive", LAST_RELEASE, "src"]
+def releases(tmp_path_factory):
+    """Gives an environment in which Python runs that release, which comes from git."""
+    return functools.cache(lambda release: _environment_of(RELEASES[release], tmp_path_factory))
+
+
+@pytest.fixture(scope="session")
+def released(releases):
+    return releases("0.3.0")
+
+
+def _environment_of(commit, tmp_path_factory):
+    command = ["git", "archive", commit, "src"]
     archive = subprocess.run(command, cwd=Path(__file__).parents[1], capture_output=True)
     if archive.returncode:
         pytest.skip("this copy lacks the history of the released code")

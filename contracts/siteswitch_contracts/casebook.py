@@ -34,6 +34,32 @@ async def test_a_line_only_moves_forward(casebook):
     assert await casebook.counts() == {("lost", "conflict"): 1, ("lost", "restored"): 1, ("lost", "open"): 1}
 
 
+async def test_each_write_keeps_its_finding_and_a_line_is_settled_only_when_they_all_are(casebook):
+    async def line_after(*findings):
+        await casebook.record(findings)
+        [line] = await casebook.findings("one")
+        assert await casebook.counts() == {("lost", line.state): 1}
+        return line.version, line.state
+
+    assert await line_after(finding(A, version=5), finding(A, version=7), finding(A, version=6)) == (7, "open")
+    assert await line_after(finding(A, version=7, state="removed")) == (6, "open")
+    assert await line_after(finding(A, version=6, state="conflict")) == (5, "open")
+    assert await line_after(finding(A, version=5, state="restored")) == (6, "conflict")
+    assert await line_after(finding(A, version=6, state="discarded")) == (6, "discarded")
+    each = await casebook.findings(each=True, limit=1)
+    assert [(one.version, one.state) for one in each] == [(5, "restored"), (6, "discarded"), (7, "removed")]
+    assert set((await casebook.changes("", 10))[2]) == set(each)
+
+
+async def test_a_forgotten_finding_is_left_out_until_it_changes(casebook):
+    await casebook.record([finding(A), finding(B, "two", state="conflict")])
+    await casebook.forget([finding(A), finding(B, "two")])
+    assert await casebook.findings() == await casebook.findings(each=True) == [finding(B, "two", state="conflict")]
+    assert (await casebook.counts(), await casebook.unsettled()) == ({("lost", "conflict"): 1}, {"two"})
+    await casebook.record([finding(A, state="restored")])
+    assert await casebook.counts("one") == {("lost", "restored"): 1}
+
+
 async def test_findings_are_filtered_and_paged(casebook):
     lines = [finding(A), finding(A, "two", state="removed"), finding(B), finding(C, "two")]
     await casebook.record(lines[::-1])

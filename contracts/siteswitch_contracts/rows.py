@@ -2,6 +2,7 @@
 
 import pytest
 
+from siteswitch.protocol.findings import End
 from siteswitch.protocol.journal import LANES, Intent, Loss
 from siteswitch.protocol.keys import Body, Condition, Head, Link, Result, Revision, Verdict, Write
 from siteswitch.protocol.trust import RolledBack, Verified
@@ -276,12 +277,21 @@ async def test_a_void_range_spares_deletes(rows):
 async def test_releasing_drops_a_stranded_write_now_or_later_and_discards_its_body(rows):
     await rows.strand([loss(A, 1), loss(A, 2), loss(A, 3)])
     await rows.copy_in([revision(A, 1), revision(A, 3)])
-    await rows.release([v(1), v(2)])
+    ends = [End(v(1), "restored", "it was replayed"), End(v(2), "given_up")]
+    await rows.release([*ends, End(v(9), "removed")])
+    await rows.release([End(v(1), "discarded")])
+    assert await rows.ends([v(9), v(3), v(2), v(1)]) == ends
     await rows.copy_in([revision(A, 2)])
     assert (await rows.history(A), await rows.stranded([A])) == ([], [revision(A, 3)])
     assert await rows.losses(0, 10, unreleased=True) == [loss(A, 3)]
     assert len(await rows.losses(0, 10)) == 3
     assert set(await rows.garbage("content", 10)) == {body_of(A, 1), body_of(A, 2)}
+
+
+async def test_a_history_may_leave_out_the_data(rows):
+    await rows.copy_in(stored := [tombstone(A, 2), Revision(A, v(1), data=b"text", body=BODY)])
+    assert await rows.history(A) == stored
+    assert await rows.history(A, data=False) == [stored[0], Revision(A, v(1), body=BODY)]
 
 
 async def test_marks_rise_only_from_where_the_caller_thinks_they_are(rows):
@@ -387,7 +397,7 @@ async def test_a_bookmark_keeps_its_last_value(rows):
 
 
 async def test_empty_batches(writer):
-    for method in (writer.settle, writer.revisions, writer.holds, writer.stranded):
+    for method in (writer.settle, writer.revisions, writer.holds, writer.stranded, writer.ends):
         assert not await method([])
     for method in (writer.copy_in, writer.apply, writer.strand, writer.release, writer.discard, writer.swept):
         await method([])
@@ -397,7 +407,7 @@ async def test_empty_batches(writer):
 async def test_claims_tell_what_is_needed_from_what_is_leaving_or_unknown(rows):
     await rows.copy_in([revision(A, 1), revision(A, 2), revision(B, 3), tombstone(B, 4)])
     await rows.strand([loss(A, 2), loss(C, 5), loss(C, 6)])
-    await rows.release([v(6)])
+    await rows.release([End(v(6), "removed")])
     asked = [body_of(A, 1), body_of(A, 2), body_of(C, 5), body_of(B, 3), body_of(C, 6), body_of(B, 1), body_of(A, 9)]
     assert await rows.claims(asked) == ["named"] * 3 + ["leaving"] * 2 + [None] * 2
     await rows.swept([body_of(C, 6)])

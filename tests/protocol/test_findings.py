@@ -3,8 +3,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from siteswitch.protocol.cases import DAMAGE, Finding
-from siteswitch.protocol.findings import TRANSITIONS, Ending, end, lines_for
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.findings import TRANSITIONS, Ending, end, foremost, lines_for
 
 SEEN = Finding("f", ("media", "a"), 5, "dangling", ("blobs",))
 
@@ -38,6 +38,6 @@ def test_only_a_repaired_line_opens_again(state):
     ],
 )
 def test_damage_takes_no_lost_writes_line_and_hides_under_no_newer_one(line):
-    assert lines_for([SEEN], [line]) == [replace(SEEN, operation=DAMAGE)]
-    [spilled] = lines_for([SEEN], [line, replace(line, operation=DAMAGE)])
-    assert spilled.operation not in ("f", DAMAGE)
+    assert lines_for([SEEN], [line]) == [SEEN]
+    assert SEEN.identity != line.identity
+    assert foremost([line, SEEN]) == SEEN

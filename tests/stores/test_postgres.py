@@ -18,6 +18,7 @@ import pytest
 from siteswitch.config import RowsConfig, Secret
 from siteswitch.guard import OutcomeUnknown, transactions
 from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.findings import End
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Body, Condition, Result, Revision, Write
 from siteswitch.protocol.versions import pack
@@ -624,7 +625,7 @@ async def test_plans_made_on_empty_tables_read_few_rows_from_full_ones(make, eas
         await rows.strand([Loss(Intent(r.key, r.version, request=b"%d" % r.version), True) for r in lost])
         await rows.holds([(r.key, r.version) for r in lost + newer])
         await rows.settle([r.version for r in newer])
-        await rows.release([r.version for r in lost])
+        await rows.release([End(r.version, "restored") for r in lost])
         await rows.retire(newer[-1].version, newer[-1].version, keep=1, limit=2 * count)
         await casebook.record([Finding("op", r.key, r.version, "lost", ("rows",)) for r in lost])
     await asyncio.gather(rows.close(), casebook.close())

@@ -17,7 +17,7 @@ _GROUPS = {
     "restored": "repaired, with nothing lost",
     "in_time": "deleted as intended: the delete had not arrived, but was applied before anyone could read the data",
     "purged": "deleted earlier. A copy was left, and has been removed",
-    "moot": "in need of no repair, since the write never took effect or the key was deleted afterwards",
+    "moot": "in need of no repair, since the write never took effect or the key was rewritten or deleted afterwards",
     "tidied": "leftover copies that nothing used, now removed",
     "foreign": "objects that the harness did not store, left alone",
 }

@@ -30,7 +30,7 @@ async def explain(site: Site, key: Key) -> dict[str, Any]:
 
     findings = [
         {"operation": f.operation, "version": show(f.version), "finding": f.finding, "state": f.state, "note": f.note}
-        for f in await site.stores.casebook.findings(keys=[key])
+        for f in await site.stores.findings_of([key])
         if "/" not in f.operation
     ]
     sites = dict(zip(site.config.sites, await together(map(at, site.config.sites)), strict=True))
@@ -39,7 +39,7 @@ async def explain(site: Site, key: Key) -> dict[str, Any]:
 
 async def _look(stores: Stores, key: Key) -> dict[str, Any]:
     revisions = []
-    for revision in await stores.shard(key).history(key):
+    for revision in await stores.shard(key).history(key, data=False):
         line: dict[str, Any] = {"version": show(revision.version), "deleted": revision.deleted}
         if revision.body:
             whole = await is_whole(stores, (key, revision.version), revision.body)

@@ -1,18 +1,24 @@
-"""Drops the stranded writes that no finding needs any more, once both sites hold whatever replaced them."""
+"""Lists the losses that have no finding, and drops the stranded writes that are known to have ended."""
 
-from collections.abc import Awaitable, Callable
+import contextlib
+from collections.abc import Awaitable, Callable, Sequence
 
-from siteswitch.protocol.cases import LOST, newest_by_key
-from siteswitch.protocol.journal import Intent, State
-from siteswitch.protocol.keys import Key
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.findings import End, by_key
+from siteswitch.protocol.journal import Loss, State
+from siteswitch.protocol.lost_writes import end_of, is_needed
+from siteswitch.protocol.transactions import is_row
+from siteswitch.recovery.accounts import expect_whole, list_losses, recall_failover
 from siteswitch.runtime import clock
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.tasks import regardless
 from siteswitch.site import Site
+from siteswitch.stores.base import Rows
+from siteswitch.stores.cell import Cell
 from siteswitch.stores.losses import pages_of_losses
 
 _PAGE = 5_000
 _UNPROMPTED_S = 300.0
-"""For a loss that has no finding, or that reaches the other site after its finding has ended."""
+"""For a loss that reaches the other site after its finding has ended."""
 
 
 class Releaser:
@@ -25,44 +31,72 @@ class Releaser:
 
     async def release(self) -> None:
         site, state = self._site, self._site.journal.state
-        if state.writer != site.name:
+        if state.writer != site.name or state.failover:
             return
+        await recall_failover(site)
         sites = [(one.standing, one.rolled_back) for one in state.sites.values()]
-        now = state.operation, state.failover, sites, await site.stores.casebook.counts()
-        due = now != self._done_for or clock.now() - self._done_at > _UNPROMPTED_S
-        if due and await _release_settled(site, self._exchange):
+        now = state.operation, sites, await site.stores.casebook.counts()
+        if (now != self._done_for or clock.now() - self._done_at > _UNPROMPTED_S) and await self._go_through(state):
             self._done_for, self._done_at = now, clock.now()
 
+    async def _go_through(self, state: State) -> bool:
+        """Returns whether it went through them all."""
+        site, standing, heard = self._site, state.sites[self._site.peer_name].standing, False
+        if standing == "member":
+            with contextlib.suppress(*FAULTS):
+                await self._exchange()
+                heard = True
 
-async def _release_settled(site: Site, exchange: Callable[[], Awaitable[None]]) -> bool:
-    """Returns whether it went through them all."""
-    journal, state = site.journal, site.journal.state
-    standing = state.sites[site.peer_name].standing
-    if state.writer != site.name or state.failover or standing not in ("member", "abandoned"):
-        return False
-    for rows in [*site.stores.rows, *(site.peer.rows if standing == "member" else ())]:
-        async for losses in pages_of_losses(rows, _PAGE, unreleased=True):
-            if standing == "member":
-                await exchange()
-            intents = [loss.intent for loss in losses]
-            kept = newest_by_key(await site.stores.findings_of(_keys(intents), "open", "conflict"))
-            unlisted = await _unlisted(site, state, intents) if standing == "abandoned" else set()
-            if settled := [i.version for i in intents if i.version > kept.get(i.key, 0) and i.version not in unlisted]:
-                if not await _all_verified(site) or journal.state.operation != state.operation:
-                    return False
-                await rows.release(settled)
-    return True
+        async def list_in(cell: Cell) -> None:
+            await expect_whole(site, cell)
+            for rows in [cell.rows, site.peer.rows[cell.index]] if heard else [cell.rows]:
+                await list_losses(site, cell, rows, with_peer=heard)
+
+        await regardless(map(list_in, site.stores.cells))
+        if not heard and standing != "abandoned":
+            return standing != "member"
+        for cell in site.stores.cells:
+            kept = [cell, site.peer.cells[cell.index]] if heard else [cell]
+            for rows in (one.rows for one in kept):
+                async for losses in pages_of_losses(rows, _PAGE, unreleased=True):
+                    if await _ends(site, kept, rows, losses) and not await self._release(state, kept, rows, losses):
+                        return False
+        return True
+
+    async def _release(self, state: State, kept: Sequence[Cell], rows: Rows, losses: list[Loss]) -> bool:
+        """Below a watermark a write is whole or has an open finding. So the findings are read after the wait for the
+        watermarks, and count only if no database has restarted meanwhile."""
+        site = self._site
+        lives = [(await expect_whole(site, cell)).life for cell in kept]
+        ends = set(await _ends(site, kept, rows, losses))
+        if not await _all_verified(site):
+            return False
+        if len(kept) > 1:
+            await self._exchange()
+        ends &= set(await _ends(site, kept, rows, losses))
+        unmoved = site.journal.state.operation == state.operation
+        if not unmoved or lives != [(await expect_whole(site, cell)).life for cell in kept]:
+            return False
+        await rows.release(sorted(ends))
+        return True
 
 
-def _keys(intents: list[Intent]) -> list[Key]:
-    return list(dict.fromkeys(intent.key for intent in intents))
-
-
-async def _unlisted(site: Site, state: State, intents: list[Intent]) -> set[Version]:
-    """Rows that a failover could not know of, and that have trickled in since. Only a rejoin gives them findings."""
-    voided = [i for i in intents if any(above < i.version < below for above, below in state.voids)]
-    listed = newest_by_key(f for f in await site.stores.findings_of(_keys(voided)) if f.finding in LOST)
-    return {intent.version for intent in voided if intent.version > listed.get(intent.key, 0)}
+async def _ends(site: Site, kept: Sequence[Cell], rows: Rows, losses: list[Loss]) -> list[End]:
+    """By their own findings, or else by the other site's record."""
+    keys = list({loss.intent.key: None for loss in losses})
+    known = by_key(await site.stores.findings_of(keys))
+    free = [loss.intent for loss in losses if not is_needed(loss.intent.version, known.get(loss.intent.key, ()))]
+    ends = {i.version: end for i in free if (end := end_of(i.version, known.get(i.key, ())))}
+    for cell in kept:
+        if cell.rows is not rows:
+            ends |= {
+                end.version: end for end in await cell.rows.ends([i.version for i in free if i.version not in ends])
+            }
+    # A replay may have been lost in its turn, and have no finding yet.
+    replayed = [i for i in free if i.version in ends and ends[i.version].state == "restored" and not is_row(i.key)]
+    heads = await site.stores.heads(intent.key for intent in replayed)
+    undone = {i.version for i in replayed if i.key not in heads or heads[i.key].version < i.version}
+    return [end for version, end in ends.items() if version not in undone]
 
 
 async def _all_verified(site: Site) -> bool:

@@ -1,20 +1,24 @@
 """Stranded writes whose key has changed since: showing them, and settling them as the operator chooses."""
 
+import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import AsyncIterator, Container, Iterable
+from collections.abc import AsyncIterator, Sequence
 from typing import Literal, NamedTuple
 
 from msgspec import UNSET
 
 from siteswitch.guard.errors import GuardError, OutcomeUnknown
+from siteswitch.operations import claims
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.payload import Payload
 from siteswitch.protocol import cases
-from siteswitch.protocol.findings import Ending, end, search, was_kept
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.findings import Ending, by_key, end, search, was_kept
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
+from siteswitch.recovery.accounts import expect_whole
 from siteswitch.recovery.repair.means import Means, repair_writer, request_for
 from siteswitch.recovery.repair.rows import keep_row
 from siteswitch.runtime.faults import FAULTS
@@ -24,6 +28,7 @@ from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import load_body
 
 _PAGE, _AT_ONCE = 1000, 32
+_PULL_S = 3.0
 
 
 class Side(NamedTuple):
@@ -40,13 +45,13 @@ class Sides(NamedTuple):
 
 async def _stranded(site: Site, key: Key, version: Version | None) -> tuple[Version, Revision, Payload | None]:
     """The conflict's version as it is listed, its revision and its body."""
-    listed = {f.version: f for f in await site.stores.casebook.findings(None, ["conflict"], keys=[key])}
+    listed = {f.version: f for f in await site.stores.findings_of([key], "conflict")}
     chosen = sorted(one for one in listed if version in (None, one))
     if not chosen:
         raise LookupError("There is no such conflict. See `conflicts list`.")
     if len(chosen) > 1:
         raise LookupError(f"The key has several conflicts: {', '.join(map(show, chosen))}. Choose with --version.")
-    # Nothing copies a conflict back into a store that was lost, so its row and its body may be at different sites.
+    # A store may have been lost and not yet refilled, so its row and its body may be at different sites.
     if revision := await _row(site, listed[chosen[0]]):
         with repair_writer(site) as writer:
             body = await Means(site, writer, site.peer).body_of(revision)
@@ -56,7 +61,7 @@ async def _stranded(site: Site, key: Key, version: Version | None) -> tuple[Vers
     raise LookupError(f"{gone} Close the conflict with `conflicts resolve --keep current`.")
 
 
-async def _row(site: Site, conflict: cases.Finding) -> Revision | None:
+async def _row(site: Site, conflict: Finding) -> Revision | None:
     for stores in (site.stores, site.peer):
         for revision in await stores.stranded([conflict.key]):
             if revision.version == (conflict.stranded or conflict.version):
@@ -73,7 +78,7 @@ async def show_conflict(site: Site, key: Key, version: Version | None) -> Sides:
         return Payload(revision.data) if not revision.body or site.config.kinds[key[0]].render else body
 
     listed, revision, body = await _stranded(site, key, version)
-    current = next(iter(await site.stores.shard(key).history(key)), None)
+    current = await site.stores.newest(key)
     stranded = Side(listed, shown(revision, body) or Payload(), tuple(link.key for link in revision.links))
     if not current or current.deleted:
         return Sides(stranded, Side(current.version if current else 0, None))
@@ -83,40 +88,89 @@ async def show_conflict(site: Site, key: Key, version: Version | None) -> Sides:
 
 async def resolve(run: Run, order: cases.Resolve) -> Ended:
     site, key = run.site, order.key
-    run.step("resolve")
+    await _begin(run)
     findings = [f for f in await site.stores.findings_of([key]) if order.version in (None, f.version)]
-    conflicts = [finding for finding in findings if finding.state == "conflict"]
-    if not conflicts:
-        if any(was_kept(f) if order.keep == "stranded" else f.state == "discarded" for f in findings):
-            return Ended("done", "It was already resolved that way.")
-        which = "" if order.version is None else f" at {show(order.version)}"
-        return Ended("refused", f"The key has no conflict{which}.", "See `conflicts list`.")
-    kept = None
-    if order.keep == "stranded":
-        kept = await _keep_stranded(site, order)
-    else:
-        _require_expected(order, (await site.stores.heads([key])).get(key))
+    if not (conflicts := [finding for finding in findings if finding.state == "conflict"]):
+        return _without_conflict(order, findings)
+    await _settle(run, order, conflicts)
     if not order.dry_run:
-        await _record(site, conflicts, order.keep, {kept})
         with contextlib.suppress(*FAULTS):
             await run.colleagues.exchange()
     return Ended("done", f"The {order.keep} write {'would be' if order.dry_run else 'is'} kept.")
 
 
-async def _record(site: Site, conflicts: Iterable[cases.Finding], keep: str, kept: Container[Version | None]) -> None:
-    note = f"the operator kept the {keep} write"
-    endings = [(f, Ending("restored" if f.version in kept else "discarded", note)) for f in conflicts]
-    await site.stores.casebook.record([end(*pair) for pair in endings])
+async def _begin(run: Run) -> None:
+    """Claims are made in the writer's casebook alone, and the other site may have heard of a choice since."""
+    run.step("resolve")
+    if (await run.state()).writer != run.site.name:
+        raise Ended("refused", "A switch or a failover came first.", "Run the same command again.")
+    with contextlib.suppress(*FAULTS):
+        async with asyncio.timeout(_PULL_S):
+            await run.colleagues.pull()
+
+
+def _without_conflict(order: cases.Resolve, findings: list[Finding]) -> Ended:
+    """Only the key's last conflict can be meant."""
+    chosen = [finding for finding in findings if was_kept(finding) or finding.state == "discarded"]
+    if last := max(chosen, key=lambda finding: finding.version, default=None):
+        if was_kept(last) == (order.keep == "stranded"):
+            return Ended("done", "It was already resolved that way.")
+        return Ended("refused", f"The conflict at {show(last.version)} was already resolved the other way.")
+    which = "" if order.version is None else f" at {show(order.version)}"
+    return Ended("refused", f"The key has no conflict{which}.", "See `conflicts list`.")
+
+
+async def _settle(run: Run, order: cases.Resolve, conflicts: list[Finding]) -> None:
+    """One key's. Raises `Ended` unless the chosen write is kept. A claim stays while a write's outcome is unknown."""
+    site = run.site
+    await expect_whole(site, site.stores.cell(order.key))
+    held = conflicts if order.dry_run else await claims.claim(run, conflicts)
+    in_doubt = any(conflict.claim for conflict in conflicts)
+    try:
+        if in_doubt:
+            await claims.await_outcomes(site)
+            in_doubt = False
+        if order.keep == "stranded":
+            kept = await _keep_stranded(site, order)
+        elif not (kept := await _kept_already(site, conflicts)):
+            _require_expected(order, (await site.stores.heads([order.key])).get(order.key))
+    except Ended as ending:
+        if ending.outcome == "refused" and not (order.dry_run or in_doubt):
+            await claims.let_go(site, held)
+        raise
+    if not order.dry_run:
+        await _record(site, [conflict for conflict in held if kept in (0, conflict.version)], kept=bool(kept))
+    if kept and order.keep == "current":
+        raise Ended("refused", f"An earlier order has kept the stranded write {show(kept)}.", "See `explain`.")
+
+
+async def _kept_already(site: Site, conflicts: Sequence[Finding]) -> Version:
+    """The conflict whose write an earlier order made before it was cut short, or 0."""
+    key, requests = conflicts[0].key, {request_for("resolve", c.version): c.version for c in conflicts}
+    if made := await site.stores.shard(key).remembered(list(requests)):
+        return max(requests[request] for request in made)
+    for conflict in (conflict for conflict in conflicts if conflict.claim and is_row(key)):  # A row has no request.
+        stranded, current = await _row(site, conflict), await site.stores.newest(key)
+        if stranded and current and (stranded.deleted, stranded.data) == (current.deleted, current.data):
+            return conflict.version
+    return 0
+
+
+async def _record(site: Site, conflicts: Sequence[Finding], *, kept: bool) -> None:
+    ending = Ending(
+        "restored" if kept else "discarded", f"the operator kept the {'stranded' if kept else 'current'} write"
+    )
+    await site.stores.casebook.record([end(conflict, ending) for conflict in conflicts])
 
 
 async def resolve_all(run: Run, order: cases.ResolveAll) -> Ended:
     """A row may need its parent first, so it goes over those that were refused again, for as long as that helps."""
-    run.step("resolve")
+    await _begin(run)
     settled, refusals = 0, Counter[str]()
     while True:
         before, refusals = settled, Counter()
         async for page in _matching(run.site, order):
-            settled += await _settle(run.site, order, page, refusals)
+            settled += await _settle_page(run, order, page, refusals)
             run.advance(settled)
         if order.dry_run or not refusals or settled == before:
             break
@@ -133,28 +187,25 @@ async def resolve_all(run: Run, order: cases.ResolveAll) -> Ended:
     return Ended("needs_attention", why, "`conflicts list` has them.")
 
 
-async def _matching(site: Site, order: cases.ResolveAll) -> AsyncIterator[list[cases.Finding]]:
+async def _matching(site: Site, order: cases.ResolveAll) -> AsyncIterator[list[Finding]]:
     after = None
-    while page := await site.stores.casebook.findings(None, ["conflict"], after=after, limit=_PAGE):
+    while page := await site.stores.casebook.findings(None, ["conflict"], after=after, limit=_PAGE, each=True):
         yield search((line for line in page if order.kind in (None, line.key[0])), order.search)
         after = page[-1].key, page[-1].operation
 
 
-async def _settle(site: Site, order: cases.ResolveAll, page: list[cases.Finding], refusals: Counter[str]) -> int:
+async def _settle_page(run: Run, order: cases.ResolveAll, page: list[Finding], refusals: Counter[str]) -> int:
     """Returns how many it settled, and counts the others by their reason."""
 
-    async def keep(line: cases.Finding) -> Version | None:
+    async def settle(conflicts: list[Finding]) -> int:
         try:
-            return await _keep_stranded(site, cases.Resolve(line.key, "stranded", dry_run=order.dry_run))
+            await _settle(run, cases.Resolve(conflicts[0].key, order.keep, dry_run=order.dry_run), conflicts)
         except Ended as refusal:
-            refusals[refusal.happened] += 1
-            return None
+            refusals[refusal.happened] += len(conflicts)
+            return 0
+        return len(conflicts)
 
-    kept = set(await each(page, keep, _AT_ONCE)) if order.keep == "stranded" else set()
-    settled = [line for line in page if order.keep == "current" or line.version in kept]
-    if not order.dry_run:
-        await _record(site, settled, order.keep, kept)
-    return len(settled)
+    return sum(await each(by_key(page).values(), settle, _AT_ONCE))
 
 
 def _require_expected(order: cases.Resolve, head: Head | None) -> None:
@@ -178,7 +229,7 @@ async def _keep_stranded(site: Site, order: cases.Resolve) -> Version:
     if head and (head.deleted or head.last_delete > revision.version):
         next_step = "To use its contents, take them from `conflicts show` and write them anew."
         raise Ended("refused", "The key was deleted after that write, and a delete is never undone.", next_step)
-    unchanged = Condition(one_of=(head.version,)) if head else Condition(exists=False)
+    unchanged = Condition(one_of=(head.version,)) if head else Condition(below=1)  # Not even a tombstone.
     try:
         with repair_writer(site) as writer:
             if is_row(key) and not order.dry_run:

@@ -2,14 +2,16 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Collection, Iterable
+import math
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.colleagues import Partly
 from siteswitch.operations.run import Run, counted
 from siteswitch.protocol.cases import CHECK, REPAIR, SAVE
 from siteswitch.protocol.journal import LANES, Lane, whole_through
-from siteswitch.protocol.messages.auditors import Troubles
+from siteswitch.protocol.messages.auditors import Ping, Troubles
+from siteswitch.protocol.messages.keepers import Peek
 from siteswitch.protocol.versions import Version, sequence_of
 from siteswitch.replication.watermarks import peer_marks
 from siteswitch.runtime import clock
@@ -39,6 +41,31 @@ async def usable_cells(run: Run, standings: tuple[str, ...] = ("member",)) -> se
                 return set(range(len(site.stores.cells)))
             await asyncio.sleep(0.05)
     return usable
+
+
+async def is_silent(site: Site) -> bool:
+    """Whether none of the other site's nodes answers, nor any of its stores."""
+    place = site.config.places[site.peer_name]
+
+    async def answers(call: Awaitable[object]) -> bool:
+        with contextlib.suppress(*FAULTS):
+            async with asyncio.timeout(_STRAGGLERS_S):
+                await call
+            return True
+        return False
+
+    def calls() -> Iterator[Awaitable[object]]:
+        yield from (site.network.call(name, Ping(), _STRAGGLERS_S) for name in (*place.controllers, *place.auditors))
+        yield from (site.network.call(name, Peek(), _STRAGGLERS_S) for name in place.keepers)
+        yield from (rows.marks() for rows in site.peer.rows)
+        yield from (bodies.beacon() for bodies in site.peer.bodies.values())
+
+    deadline = clock.now() + _STRAGGLERS_S
+    while not any(await together(map(answers, calls()))):
+        if clock.now() > deadline:
+            return True
+        await asyncio.sleep(0.3)
+    return False
 
 
 async def await_peer(run: Run, version: Version, cells: Collection[int] | None = None) -> None:
@@ -76,13 +103,16 @@ async def await_marks(
     meanwhile: Callable[[dict[Lane, Version]], None] = lambda behind: None,
 ) -> None:
     """Until the other site has verified every write up to that version. Raises `Unreachable` once it has made no
-    headway for so long. A full copy counts as headway only with `through_copy`."""
-    journal, seen, moved_at = site.journal, None, clock.now()
+    headway for so long. A full copy counts as headway only with `through_copy`, and while no part of it is stuck."""
+    journal, seen, moved_at, asked_at = site.journal, None, clock.now(), -math.inf
     for cell in site.stores.cells if cells is None else ():  # Being asked makes its auditors hurry.
         site.tasks.spawn(peer_marks(site, cell.index, lanes, version))
     while behind := await _behind(site, version, lanes, cells):
-        if behind != seen or (through_copy and _copying(site)):
+        if behind != seen:
             seen, moved_at = behind, clock.now()
+        elif through_copy and _copying(site) and clock.now() - max(asked_at, moved_at) > _STRAGGLERS_S:
+            asked_at = clock.now()
+            moved_at = moved_at if await why_stuck(site, site.peer_name) else asked_at
         if clock.now() - moved_at > patience_s:
             why = await why_stuck(site, site.peer_name)
             raise Unreachable(f"{_not_catching_up(site, behind)}{why and f' ({why})'}")

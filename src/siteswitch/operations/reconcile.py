@@ -2,14 +2,14 @@
 
 import contextlib
 
-from siteswitch.operations.peer import await_peer, usable_cells
+from siteswitch.operations.peer import await_peer, is_silent, usable_cells
 from siteswitch.operations.repair import Repairs
 from siteswitch.operations.report import await_report
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.verify import verify_now
 from siteswitch.protocol import cases
 from siteswitch.protocol.journal import State
-from siteswitch.replication.watermarks import has_set_aside
+from siteswitch.recovery.accounts import recall_failover
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
 
@@ -27,37 +27,34 @@ async def reconcile(
     if order.give_up_on == site.name:
         next_step = f"If {site.peer_name}'s data is gone, name that site."
         raise Ended("refused", f"{site.name} is the writer, so it cannot be given up on.", next_step)
+    gone = bool(order.give_up_on) and (state.sites[site.peer_name].standing != "member" or await is_silent(site))
+    if gone and not order.dry_run:
+        await _abandon(run, repairs, state)  # First, since a database that has gone backwards waits for that site.
     if order.give_up_on and not order.dry_run:
         run.step("verify the stores")
         await verify_now(site)
-    repairs.peer_cells = await usable_cells(run, standings)
-    if order.give_up_on:
-        await _abandon_unless_whole(run, repairs, state)
+    repairs.peer_cells = set() if gone else await usable_cells(run, standings)
     if order.dry_run:
-        return await _rehearse(run, order, repairs)
+        return await _rehearse(run, order, repairs, gone=gone)
     await repairs.repair_all(give_up=bool(order.give_up_on))
     behind = await _hand_over(run, repairs) if repairs.peer_cells and repairs.operations else ""
     return await _sum_up(run, order, repairs, state.operation, behind)
 
 
-async def _abandon_unless_whole(run: Run, repairs: Repairs, state: State) -> None:
-    """What its other cells can still give is taken first."""
-    site, cells, last = run.site, sorted(repairs.peer_cells), run.site.journal.tip.last
-    ready = await together(has_set_aside(site, cell, last) for cell in cells)
-    repairs.peer_cells = {cell for cell, has in zip(cells, ready, strict=True) if has}
-    if len(repairs.peer_cells) < len(site.stores.cells):
-        if not run.operation.order.dry_run:
-            await repairs.repair_all(only_with_peer=True)
-            await run.set_peer_standing("abandoned", state)
-        repairs.peer_cells = set()
+async def _abandon(run: Run, repairs: Repairs, state: State) -> None:
+    """What a site that had begun to rejoin can still give is taken first."""
+    if losses_are_final(state, run.site.peer_name) and (cells := await usable_cells(run, ("rejoining",))):
+        repairs.peer_cells = cells
+        await repairs.repair_all(only_with_peer=True)
+    await run.set_peer_standing("abandoned", state)
 
 
-async def _rehearse(run: Run, order: cases.Reconcile, repairs: Repairs) -> Ended:
+async def _rehearse(run: Run, order: cases.Reconcile, repairs: Repairs, *, gone: bool) -> Ended:
     site, peer, left = run.site, bool(repairs.peer_cells), (await repairs.count())["open"]
     run.operation.counts = {"open": left}
     source = "both sites" if peer else f"{site.name} alone"
     ending = " What cannot be restored would be given up for good." if order.give_up_on else ""
-    if order.give_up_on and not peer:
+    if gone:
         ending += f" Nothing more would be kept for {site.peer_name}, which would have to rejoin."
     if not peer:
         ending += f" Lost writes, and files that never arrived, are only at {site.peer_name}."
@@ -90,6 +87,7 @@ async def _sum_up(run: Run, order: cases.Reconcile, repairs: Repairs, moved_by: 
     left, waiting = every["open"], every["conflict"]
     run.operation.counts = {name: n for name, n in {**counts, "open": left, "conflict": waiting}.items() if n}
     conflicts = f" {_to_choose(waiting)}" if waiting else ""
+    repairs.passed_over = repairs.unlisted | repairs.passed_over
     if repairs.passed_over:
         others = f"The other shards have {counted(left, 'finding')} left open."
         happened = (
@@ -101,6 +99,11 @@ async def _sum_up(run: Run, order: cases.Reconcile, repairs: Repairs, moved_by: 
     if left:
         hint = f"Run `rejoin --site {site.peer_name}` when it is back, or" if not peer else "If their data is gone, run"
         next_step = f"{hint} `reconcile --give-up-on {site.peer_name}`."
+        if not peer and site.journal.state.sites[site.peer_name].standing == "member" and order.give_up_on:
+            unasked = f"{site.peer_name} answers, but could not be asked for them, so they were not given up."
+            next_step = f"{unasked} Mend what `check` names, or stop all of it, then run the same command again."
+        elif order.give_up_on and repairs.failure:
+            next_step = "Nothing is given up for a failure. Run the same command again."
         if peer and (tables := site.stores.tables()) and (misfit := (await tables.standing()).misfit):
             obstacle = f"at {site.name}, {misfit}"
             next_step = f"Change the table, if only until the repair is done, and run `reconcile`: {obstacle}."
@@ -153,4 +156,5 @@ async def as_writer(run: Run, *, whole_report: bool = False) -> tuple[State, set
             raise Ended("refused", why, "Mend what `check` names, then run the same command again.")
     if journal.state.writer != site.name:
         raise Ended("refused", "A switch or a failover came first.", "Run the same command again.")
+    await recall_failover(site)
     return journal.state, unreported

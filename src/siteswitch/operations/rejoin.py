@@ -2,7 +2,6 @@
 
 import asyncio
 from functools import partial
-from itertools import product
 
 from siteswitch.operations.peer import UNREACHABLE_S, await_peer, usable_cells
 from siteswitch.operations.reconcile import as_writer, losses_are_final, reconcile
@@ -12,6 +11,7 @@ from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import cases
 from siteswitch.protocol.journal import Intent, Loss, State
 from siteswitch.protocol.versions import Version, epoch_of
+from siteswitch.recovery.accounts import list_losses
 from siteswitch.recovery.report.examine import finding_of
 from siteswitch.replication.bodies import intents_of, missing_bodies
 from siteswitch.replication.source import CellSource
@@ -77,13 +77,10 @@ async def _admit(run: Run, state: State, version: Version) -> None:
 
 async def _report_voided(run: Run, state: State) -> None:
     """List what a site wrote alone, which the failover's report could not know. This one may have, before it lost."""
-    stores = run.site.stores
-    for rows, (after, below) in product([*run.site.peer.rows, *stores.rows], state.voids):
-        async for voided in pages_of_losses(rows, _PAGE, after=after, below=below, unreleased=True):
-            listed = await stores.findings_of([loss.intent.key for loss in voided])
-            known = {(finding.key, finding.version) for finding in listed}
-            unlisted = [loss for loss in voided if (loss.intent.key, loss.intent.version) not in known]
-            await stores.casebook.record([finding_of(loss, state.operation) for loss in unlisted])
+    site = run.site
+    for cell in site.stores.cells if state.voids else ():
+        for rows in (site.peer.rows[cell.index], cell.rows):
+            await list_losses(site, cell, rows, with_peer=True, voided=True)
 
 
 async def _accept_disputed(run: Run, state: State) -> None:
@@ -105,7 +102,9 @@ async def _accept_disputed(run: Run, state: State) -> None:
 
 async def _as_loss(rows: Rows, disputed: set[Version], intent: Intent) -> Loss:
     """It needs no line if its own epoch replaced it with a write that stays."""
-    later = {revision.version for revision in await rows.history(intent.key) if revision.version > intent.version}
+    later = {
+        revision.version for revision in await rows.history(intent.key, data=False) if revision.version > intent.version
+    }
     return Loss(intent, certain=True, moot=any(epoch_of(v) == epoch_of(intent.version) for v in later - disputed))
 
 

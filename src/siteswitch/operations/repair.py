@@ -8,10 +8,12 @@ from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol.cases import REPAIR
 from siteswitch.protocol.messages.recovery import Repair, Share, Tally
 from siteswitch.protocol.versions import Version
+from siteswitch.recovery.accounts import list_losses
 from siteswitch.recovery.worker import Workers
 from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
+from siteswitch.stores.cell import Cell
 
 _ATTEMPTS = 4
 """For each share of a pass: one for each auditor that may fail, and one for the controller itself."""
@@ -35,6 +37,8 @@ class Repairs:
         """This site's cells that cannot be repaired now, and why."""
         self.peer_cells: set[int] = set()
         """The cells for which the other site can be asked."""
+        self.unlisted: dict[int, str] = {}
+        """The cells that may have losses with no finding, and why."""
         self.failure = ""
         """The last that left a finding open."""
         self._done: dict[Share, int] = {}
@@ -57,6 +61,7 @@ class Repairs:
 
     async def repair_all(self, *, give_up: bool = False, only_with_peer: bool = False) -> None:
         """Go on until a pass ends no finding, since one key may wait for another that it lists."""
+        await together(self._list(cell) for cell in self._site.stores.cells if cell.index not in self.passed_over)
         while True:
             asked = set(self.peer_cells)
             before, left = await self._pass(give_up=give_up, only_with_peer=only_with_peer)
@@ -65,17 +70,26 @@ class Repairs:
         if left and not only_with_peer:
             await self._pass(give_up=give_up, unlink=True)
 
+    async def _list(self, cell: Cell) -> None:
+        self.unlisted.pop(cell.index, None)
+        try:
+            await list_losses(self._site, cell, cell.rows, with_peer=cell.index in self.peer_cells)
+        except FAULTS as error:
+            self.unlisted[cell.index] = in_plain_words(error)
+
     async def _pass(self, *, give_up: bool, only_with_peer: bool = False, unlink: bool = False) -> tuple[int, int]:
         """Returns how many findings were open before it, and how many are now."""
         run, site, seen = self._run, self._site, self._site.journal.tip.last
         self._done, self._total = {}, self._done_before
+        abandoned = site.journal.state.sites[site.peer_name].standing == "abandoned"
 
         async def in_cell(cell: int) -> tuple[int, int]:
             if not (before := (await self._count(cell))["open"]):
                 return 0, 0
             run.step(REPAIR)
             self._total += before
-            task = Repair(cell in self.peer_cells, give_up, seen, unlink)
+            # A site that could not be asked may have the data.
+            task = Repair(cell in self.peer_cells, give_up and (abandoned or cell in self.peer_cells), seen, unlink)
             await together(self._work(share, task) for share in self._workers.shares(cell))
             return before, (await self._count(cell))["open"]
 
@@ -101,7 +115,7 @@ class Repairs:
             else:
                 self.written_through = max(self.written_through, tally.written_through)
                 self.failure = tally.note or self.failure
-                if tally.peer_behind and not task.give_up:
+                if tally.peer_behind:
                     self.peer_cells.discard(share.cell)
                 return
 

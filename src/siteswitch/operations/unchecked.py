@@ -51,7 +51,7 @@ class Reports:
         self, id_: str | None, states: Sequence[FindingState], after: tuple[Key, str] | None, limit: int
     ) -> list[Finding]:
         stored, unchecked = await self._sources(await self._site.stores.casebook.operation(id_) if id_ else None)
-        lines = await stored.findings(id_, states, after=after, limit=limit) if stored else []
+        lines = await stored.findings(id_, states, after=after, limit=limit, each=id_ is None) if stored else []
         start = bisect_right(unchecked, after, key=_place) if after else 0
         wanted = (line for line in unchecked[start:] if not states or line.state in states)
         return list(itertools.islice(heapq.merge(lines, wanted, key=_place), limit))

@@ -1,7 +1,8 @@
 """The life of a finding: the one table of its transitions, and the functions that make them.
 
-A report has one line for each key. The two sites' copies of a line merge by `Finding.rank`, in any order, and every
-transition raises the rank. So a copy that is late, or a step that is repeated, never takes a line back.
+Each affected write has a finding of its own, and a report's one line for a key is the `foremost` of that key's. The
+two sites' copies of a finding merge by `Finding.rank`, in any order, and every transition raises the rank. So a copy
+that is late, or a step that is repeated, never takes a finding back.
 """
 
 import unicodedata
@@ -10,22 +11,20 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from siteswitch.protocol.cases import DAMAGE, LOST, Finding, FindingState
+from siteswitch.protocol.cases import LOST, Finding, FindingState
+from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version, show
 
 TRANSITIONS: dict[tuple[FindingState, FindingState], str] = {
     ("open", "restored"): "a repair put the write or its body back, or found it there",
-    (
-        "open",
-        "removed",
-    ): "no site has the `maybe_lost` write and none shows a restore, or its key was deleted afterwards",
+    ("open", "removed"): "the write never committed, or a later write or delete has taken its place",
     ("open", "conflict"): "the key has changed since, so the stranded write waits for an operator",
     ("open", "given_up"): "no site has the data, and an operator said that it is gone",
     ("conflict", "restored"): "an operator kept the stranded write",
     ("conflict", "discarded"): "an operator kept another write",
     ("restored", "open"): "the same version was found damaged again",
 }
-_MORE_DAMAGE = f"{DAMAGE}/more"
+UNSETTLED: tuple[FindingState, ...] = ("open", "conflict")
 
 
 class Ending(NamedTuple):
@@ -39,6 +38,33 @@ class Ending(NamedTuple):
 
 OPEN = Ending("open")
 """Nothing yet."""
+
+
+class End(NamedTuple):
+    """How a lost write ended. Only this record lets its stranded row and body go."""
+
+    version: Version
+    state: FindingState | None
+    """None if a release up to 0.4.0 let it go, since those did not say why."""
+    note: str = ""
+
+
+def foremost(findings: Iterable[Finding]) -> Finding:
+    """Which of one report's findings of a key is its line: the newest of the least settled. A lost write that came to
+    nothing stands behind all others."""
+
+    def prominence(finding: Finding) -> tuple[int, Version]:
+        void = finding.state == "removed" and finding.finding in LOST
+        return {"open": 3, "conflict": 2}.get(finding.state, 0 if void else 1), finding.version
+
+    return max(findings, key=prominence)
+
+
+def by_key(findings: Iterable[Finding]) -> dict[Key, list[Finding]]:
+    grouped: dict[Key, list[Finding]] = {}
+    for finding in findings:
+        grouped.setdefault(finding.key, []).append(finding)
+    return grouped
 
 
 def conflict_over(stranded: Version, why: str = "") -> Ending:
@@ -57,22 +83,18 @@ def was_kept(finding: Finding) -> bool:
 
 
 def lines_for(sightings: Iterable[Finding], known: Iterable[Finding]) -> list[Finding]:
-    """The lines to record for damage that has just been seen, given all the lines that its keys have.
+    """The findings to record for damage that has just been seen, given all that its keys have.
 
-    Damage that was repaired and has come back opens its line again. It never takes the line of a lost write, which
-    alone keeps the stranded write, nor hides beneath the line of a newer version. It goes under `DAMAGE` instead.
+    Damage that was repaired and has come back is opened again. Any other finding of that write is being dealt with, or
+    has ended for good.
     """
-    lines = {(line.key, line.operation): line for line in known}
+    earlier = {(line.key, line.operation, line.version): line for line in known}
     recorded = []
     for seen in sightings:
-        for operation in dict.fromkeys((seen.operation, DAMAGE, _MORE_DAMAGE)):
-            line = lines.get((seen.key, operation))
-            if line and line.version == seen.version and line.state != "restored":
-                break  # It is being dealt with, or has ended for good.
-            if not line or (line.version <= seen.version and line.finding not in LOST):
-                reopened = line.reopened + 1 if line and line.version == seen.version else 0
-                recorded.append(replace(seen, operation=operation, reopened=reopened))
-                break
+        if not (line := earlier.get((seen.key, seen.operation, seen.version))):
+            recorded.append(seen)
+        elif line.state == "restored":
+            recorded.append(replace(seen, reopened=line.reopened + 1))
     return recorded
 
 

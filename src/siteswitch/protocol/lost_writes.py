@@ -1,27 +1,85 @@
-"""What a repair makes of a lost write, given what the two sites hold."""
+"""What becomes of a lost write, given what the two sites hold.
 
+Each is judged by itself, and a key's are taken from the newest down. So a write stands in an older one's way only once
+it is known to have committed.
+"""
+
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from siteswitch.protocol.cases import DAMAGE, Finding, FindingState
-from siteswitch.protocol.findings import OPEN, Ending
+from siteswitch.protocol.cases import DAMAGE, LOST, Finding, FindingState
+from siteswitch.protocol.findings import UNSETTLED, End, Ending
 from siteswitch.protocol.journal import Loss, State
 from siteswitch.protocol.keys import Head, Revision
-from siteswitch.protocol.versions import Version, show
+from siteswitch.protocol.versions import Version, epoch_of, show
 
 NO_SIGN = "no site has it, and nothing shows that its database went backwards"
-_SETTLED: dict[FindingState, FindingState] = {"restored": "restored", "removed": "removed", "discarded": "removed"}
-"""How a finding ends when another line of the same write has ended so."""
+REPLACED = "a later write has replaced it"
+DELETED = Ending("removed", "it was deleted afterwards")
+GIVEN_UP = Ending("given_up")
+"""Its note is written once the key has been made fit to serve."""
+_FOUND: tuple[FindingState, ...] = ("restored", "conflict", "discarded")
+_FOLLOWED: dict[FindingState | None, FindingState] = {
+    "restored": "restored",
+    "given_up": "given_up",
+    "discarded": "removed",
+    "removed": "removed",
+}
+"""How an open finding ends when its write has ended so elsewhere."""
 
 
 class Case(NamedTuple):
     finding: Finding
     loss: Loss | None
-    """Of the finding's own version."""
     revision: Revision | None
-    """The newest stranded write that belongs to this finding and no earlier one."""
+    """The stranded write, if either site has it."""
     head: Head | None
-    since: list[Finding]
-    """The key's findings of lost writes, from this one's version on."""
+    known: Sequence[Finding]
+    """All of the key's findings."""
+    end: End | None
+
+
+def findings_of_write(version: Version, known: Iterable[Finding]) -> list[Finding]:
+    """Up to 0.4.0 a conflict could stand at the version of a later write that never committed."""
+    return [line for line in known if line.finding in LOST and version in (line.version, line.stranded)]
+
+
+def is_needed(version: Version, known: Iterable[Finding]) -> bool:
+    """A later write that is unsettled may be this one's replay, or may have been taken to replace it."""
+    return any(line.state in UNSETTLED and line.version >= version for line in known)
+
+
+def end_of(version: Version, known: Iterable[Finding]) -> End | None:
+    """By the findings of this very write."""
+    settled = [line for line in findings_of_write(version, known) if line.state not in UNSETTLED]
+    line = min(settled, key=lambda line: line.state == "removed", default=None)
+    return End(version, line.state, line.note) if line else None
+
+
+def ended_already(case: Case) -> Ending | None:
+    """The write may have been listed again, by a site that had not heard how it ended. Only one that was thought not to
+    matter is looked at afresh, if it has turned up."""
+    end = end_of(case.finding.version, case.known) or case.end
+    if not end or not end.state or (end.state == "removed" and case.revision):
+        return None
+    return Ending(_FOLLOWED[end.state], end.note)
+
+
+def replacement(finding: Finding, known: Iterable[Finding], *, found: bool) -> Ending | None:
+    """If the site that made this write went on to replace it, with one that has been found. The writes that one
+    failover lost are of one history. A restore does not end the epoch, so there this one must have been found too."""
+    for later in known:
+        if later.finding in LOST and later.state in _FOUND and (later.stranded or later.version) > finding.version:
+            one_history = later.operation == finding.operation != DAMAGE
+            if one_history or (found and epoch_of(later.version) == epoch_of(finding.version)):
+                return Ending("removed", f"{REPLACED}: {show(later.stranded or later.version)}")
+    return None
+
+
+def was_deleted_unseen(case: Case, voids: Iterable[tuple[Version, Version]]) -> bool:
+    """By a delete of its own voided history. A delete of any other history never saw it, which makes a conflict."""
+    last_delete = case.head.last_delete if case.head else 0
+    return any(above < case.finding.version < last_delete < below for above, below in voids)
 
 
 def _may_be_forgotten(version: Version, state: State) -> bool:
@@ -32,40 +90,17 @@ def _may_be_forgotten(version: Version, state: State) -> bool:
     return any(site.rolled_back >= version for site in makers)
 
 
-def is_known(case: Case, *, with_peer: bool, state: State) -> bool:
-    """Whether the write has been found, or else never committed. That follows if the rows of the site that made it are
-    intact, and it is not among them."""
+def with_nothing_stranded(case: Case, *, with_peer: bool, state: State) -> Ending | None:
+    """A write never committed if the rows of the site that made it are intact, and it is not among them."""
     finding = case.finding
-    if case.revision and case.revision.version == finding.version:
-        return True
+    # Up to 0.4.0, a line that blames more than the rows could name a write that was never lost, only not whole.
+    if finding.stores != ("rows",) and not case.loss and case.head and case.head.version >= finding.version:
+        return Ending("restored", "its row had arrived")
     presumed = case.loss.presumed if case.loss else finding.operation == DAMAGE
     vouched = with_peer and not presumed and not _may_be_forgotten(finding.version, state)
-    return finding.finding == "maybe_lost" and vouched
+    # A backup from just before the commit looks like a database that crashed there.
+    return Ending("removed", NO_SIGN) if finding.finding == "maybe_lost" and vouched else None
 
 
-def with_nothing_stranded(case: Case) -> Ending:
-    """For a case that `is_known`."""
-    # A line that blames more than the rows may name a write that was never lost, only not whole or not checked.
-    never_lost = case.finding.stores != ("rows",) and not case.loss
-    if never_lost and case.head and case.head.version >= case.finding.version:
-        return Ending("restored", "its row had arrived")
-    return Ending("removed", NO_SIGN)  # A backup from just before the commit looks like a database that crashed there.
-
-
-def why_gone(case: Case, wanted: Version) -> Ending | None:
-    """How the finding ends if both sites answer and neither has all of the `wanted` write, should that be by rights."""
-    # A site that was away may have its own finding of a write that was reported again, and settled, meanwhile.
-    if settled := [line for line in case.since if line.version == case.finding.version and line.state in _SETTLED]:
-        return Ending(_SETTLED[settled[0].state], settled[0].note)
-    if case.head and case.head.last_delete > wanted:  # Its own site has swept its row and its body.
-        return Ending("removed", "it was deleted afterwards")
-    # A site that was given up on may come back with an older finding, whose write has been let go.
-    return Ending("given_up", "with a later finding") if any(o.state == "given_up" for o in case.since) else None
-
-
-def unreplayed(case: Case, *, give_up: bool) -> Ending:
-    if not give_up:
-        return OPEN
-    return Ending(
-        "given_up", f"left at {show(head.version)}" if (head := case.head) and not head.deleted else "removed"
-    )
+def left_at(head: Head | None) -> str:
+    return f"left at {show(head.version)}" if head and not head.deleted else "removed"

@@ -4,15 +4,16 @@ from collections.abc import Sequence
 from typing import TypeVar
 
 from siteswitch.protocol.cases import DAMAGE, Finding
-from siteswitch.protocol.findings import Ending, end
+from siteswitch.protocol.findings import End, Ending, end
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Head
 from siteswitch.protocol.ledger import Batch
+from siteswitch.protocol.lost_writes import REPLACED
 from siteswitch.protocol.messages.scribes import Lose
 from siteswitch.protocol.transactions import LEFT_OUT, is_left_out
 from siteswitch.protocol.versions import NEWER_THAN_ANY
 from siteswitch.site import Site
-from siteswitch.stores.base import Garbage, ObjectId
+from siteswitch.stores.base import Garbage, ObjectId, Rows
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.sharded import Stores
 
@@ -43,12 +44,16 @@ async def apply_tombstones(stores: Stores, batch: Batch, cells: Sequence[Cell] =
     await list_in_flight(stores, batch.losses)
     await stores.by_shard(batch.losses, lambda loss: loss.intent.key, lambda rows, part: rows.strand(part))
     moot = [loss.intent for loss in batch.losses if loss.moot]
-    await stores.by_shard(moot, lambda intent: intent.key, lambda rows, part: rows.release([i.version for i in part]))
+    await stores.by_shard(moot, lambda intent: intent.key, _release_moot)
     await discard_bodies(stores, batch.refused)
 
 
+async def _release_moot(rows: Rows, intents: list[Intent]) -> None:
+    await rows.release([End(intent.version, "removed", REPLACED) for intent in intents])
+
+
 async def list_in_flight(stores: Stores, losses: Sequence[Loss]) -> None:
-    """Before they are set aside, since a loss that has no open finding is let go."""
+    """Before they are set aside, so that each is listed with its cause."""
 
     def line(loss: Loss) -> Finding:
         intent, note = loss.intent, "it was in flight when its database restarted"

@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Finding, FindingState, Operation, Problem
+from siteswitch.protocol.findings import End
 from siteswitch.protocol.journal import Intent, Lane, Loss
 from siteswitch.protocol.keys import Head, Key, Revision, Verdict, Write
 from siteswitch.protocol.trust import Record
@@ -90,7 +91,8 @@ class Rows(Protocol):
         """Judge the writes in version order for each key, and commit those that pass. The first rule that fits:
 
         FENCED: the fence is closed or at another epoch than the version's, the shard is below `floors`, or `settle`
-            or `strand` named the version. Or it is a delete whose tombstone came from `apply` or `copy_in`.
+            or `strand` named the version. Or the version is new here, and not above the shard's own `Floors.rows`. Or
+            it is a delete whose tombstone came from `apply` or `copy_in`.
         DUPLICATE: its request has committed before.
         CONDITION_FAILED: it has no `origin`, its request is that of a loss, and the key has a head, or a loss of
             another request, above the oldest such loss. Or its condition is false.
@@ -118,8 +120,8 @@ class Rows(Protocol):
     async def sizes(self, versions: Sequence[Version]) -> dict[Version, int]:
         """About how many bytes `revisions` would bring for each that is here. At least those of its `data`."""
 
-    async def history(self, key: Key) -> list[Revision]:
-        """The key's revisions, newest first."""
+    async def history(self, key: Key, *, data: bool = True) -> list[Revision]:
+        """The key's revisions, newest first. There may be gigabytes of their `data`, which can be left out."""
 
     async def overwrites(self, objects: Sequence[ObjectId]) -> set[Version]:
         """Those of these versions whose key existed just before: its next lower revision here is no tombstone."""
@@ -127,8 +129,9 @@ class Rows(Protocol):
     async def holds(self, objects: Sequence[ObjectId]) -> set[Version]:
         """Which of these revisions are here, are losses, or lie below a tombstone of their key.
 
-        A tombstone that only `apply` has added is not yet here in this sense: its row has not arrived. What this call
-        saw is durable when it returns.
+        A tombstone that only `apply` has added is not yet here in this sense: its row has not arrived. Nor is a
+        revision that its key's head does not reflect, which `copy_in` mends. What this call saw is durable when it
+        returns.
         """
 
     async def copy_in(self, revisions: Sequence[Revision]) -> None:
@@ -154,6 +157,13 @@ class Rows(Protocol):
         Tombstones stand: a client may have been told of the delete.
         """
 
+    async def between(self, above: Version, below: Version, limit: int) -> list[Intent]:
+        """The key, the version and `deleted` of the revisions strictly between these versions, in version order."""
+
+    async def erase(self, above: Version, below: Version) -> None:
+        """Drop those revisions, tombstones too, give their keys the heads that are left, and empty the queue of bodies
+        to remove. They do not become losses."""
+
     async def voids(self) -> list[tuple[Version, Version]]:
         """Every range that `void` was given, in order."""
 
@@ -166,9 +176,12 @@ class Rows(Protocol):
     async def stranded(self, keys: Sequence[Key]) -> list[Revision]:
         """The stranded writes of these keys."""
 
-    async def release(self, versions: Sequence[Version]) -> None:
-        """These losses are settled: drop their stranded writes, now and if they arrive later, and discard their
-        bodies."""
+    async def release(self, ends: Sequence[End]) -> None:
+        """Record for good how these losses ended, unless that is known already. In the same transaction drop their
+        stranded writes, now and if they arrive later, and discard their bodies. Nothing else drops a stranded write."""
+
+    async def ends(self, versions: Sequence[Version]) -> list[End]:
+        """Of those of these losses that have been released, in version order."""
 
     async def marks(self) -> dict[Lane, list[Version]]:
         """Each lane's marks, by slice."""
@@ -202,7 +215,7 @@ class Rows(Protocol):
         revisions that are at most `superseded_through`. The cost follows the recent writes, not the number of keys.
         Its newest tombstone stays, and so does its newest that is at most `deleted_through`.
         The `spared` keys keep their superseded revisions, until a later call that does not name them.
-        It also forgets requests and `settle`'s refusals that are over two hours old.
+        It also forgets requests that are over two hours old, and `settle`'s refusals up to `Floors.rows`.
         """
 
     async def discard(self, garbage: Sequence[Garbage]) -> None:
@@ -360,10 +373,11 @@ class Casebook(Protocol):
         """The newest first, by `rank`. With `routine` false, those that are `routine` may be left out."""
 
     async def record(self, findings: Sequence[Finding]) -> None:
-        """One line for each operation and key: of two, keep the one whose `rank` is higher, or else the first."""
+        """One for each `identity`: of two, keep the one whose `rank` is higher, or else the first. In the same
+        transaction, the line of their operation and key becomes the `foremost` of its findings."""
 
     async def forget(self, findings: Sequence[Finding]) -> None:
-        """Drop these lines, unless their `rank` has risen since. They have been moved to another shard."""
+        """Leave these out of every answer but that of `changes`, until their `rank` rises. Another shard has them."""
 
     async def findings(
         self,
@@ -373,8 +387,11 @@ class Casebook(Protocol):
         keys: Sequence[Key] | None = None,
         after: tuple[Key, str] | None = None,
         limit: int = 10_000,
+        each: bool = False,
     ) -> list[Finding]:
-        """In the order of (key, operation), starting behind `after`."""
+        """The lines, in the order of (key, operation), starting behind `after`.
+
+        With `each`, every write's own finding, in the order of `identity`. It goes past the limit to finish a line."""
 
     async def counts(self, operation: str | None = None) -> dict[tuple[str, FindingState], int]:
         """Lines by (finding, state). Quick at any size."""
@@ -383,7 +400,7 @@ class Casebook(Protocol):
         """The operations that have lines which are open or conflicts. Quick at any size."""
 
     async def changes(self, cursor: str, limit: int) -> tuple[str, list[Operation], list[Finding]]:
-        """What changed since the call that returned `cursor`, and the next cursor. It misses nothing: a cursor that
-        is empty, or from before a wipe or a restore, starts from the beginning."""
+        """The operations and each write's findings that changed since the call that returned `cursor`, and the next
+        cursor. It misses nothing: one that is empty, or from before a wipe or a restore, starts from the beginning."""
 
     async def close(self) -> None: ...

@@ -51,6 +51,16 @@ def _by_shard(cursor: str, count: int) -> list[str]:
     return cursors if len(cursors) == count else [""] * count
 
 
+def first_lines(findings: Iterable[Finding], limit: int) -> list[Finding]:
+    """So many, and the rest of the last one's line. They are in the order of `identity`."""
+    taken: list[Finding] = []
+    for _, of_line in itertools.groupby(findings, lambda finding: (finding.key, finding.operation)):
+        if len(taken) >= limit:
+            break
+        taken += of_line
+    return taken
+
+
 def as_one(by_shard: Sequence[Casebook]) -> Casebook:
     return Casebooks(by_shard) if len(by_shard) > 1 else by_shard[0]
 
@@ -173,15 +183,15 @@ class Casebooks:
         keys: Sequence[Key] | None = None,
         after: tuple[Key, str] | None = None,
         limit: int = 10_000,
+        each: bool = False,
     ) -> list[Finding]:
         by_cell = dict.fromkeys(self.cells) if keys is None else self._split(keys, lambda key: key)
 
         async def read(cell: int) -> list[Finding]:
             book = await self._book(cell)
-            return await book.findings(operation, states, keys=by_cell[cell], after=after, limit=limit)
+            return await book.findings(operation, states, keys=by_cell[cell], after=after, limit=limit, each=each)
 
-        lines = heapq.merge(*await together(map(read, by_cell)), key=lambda line: (line.key, line.operation))
-        return list(itertools.islice(lines, limit))
+        return first_lines(heapq.merge(*await together(map(read, by_cell)), key=lambda line: line.identity), limit)
 
     async def counts(self, operation: str | None = None) -> dict[tuple[str, FindingState], int]:
         async def read(cell: int) -> Counter[tuple[str, FindingState]]:

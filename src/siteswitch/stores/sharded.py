@@ -113,14 +113,20 @@ class Stores:
         return {version: size for part in found for version, size in part.items()}
 
     async def findings_of(self, keys: Sequence[Key], *states: FindingState) -> list[Finding]:
-        """All of them. A key has one for each operation that has listed it, and every audit may."""
+        """Each write's own, under every operation that has listed it. Every audit may."""
         found, after, limit = list[Finding](), None, 100 * len(keys)
-        while page := await self.casebook.findings(None, states, keys=keys, after=after, limit=limit):
+        while keys and (
+            page := await self.casebook.findings(None, states, keys=keys, after=after, limit=limit, each=True)
+        ):
             found += page
             if len(page) < limit:
                 break
             after = page[-1].key, page[-1].operation
         return found
+
+    async def newest(self, key: Key) -> Revision | None:
+        heads = await self.heads([key])
+        return next(iter(await self.revisions((key, head.version) for head in heads.values())), None)
 
     async def stranded(self, keys: Iterable[Key]) -> list[Revision]:
         found = await self.by_shard(dict.fromkeys(keys), lambda key: key, lambda rows, part: rows.stranded(part))

@@ -93,7 +93,9 @@ async def broken_links(stores: Stores, links: Iterable[Link]) -> dict[Link, Stor
         if head is None or head.version < link.version:
             broken[link] = "rows"
         elif head.last_delete < link.version and not await is_whole(stores, (head.key, head.version), head.body):
-            for older in (await stores.shard(link.key).history(link.key))[1:] if link.version < head.version else ():
+            for older in (
+                (await stores.shard(link.key).history(link.key, data=False))[1:] if link.version < head.version else ()
+            ):
                 if older.version >= link.version and await is_whole(stores, (link.key, older.version), older.body):
                     return
             broken[link] = head.body.store if head.body else "rows"

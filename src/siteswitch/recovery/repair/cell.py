@@ -10,8 +10,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequen
 from functools import partial
 
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol.cases import LOST, Finding
-from siteswitch.protocol.findings import Ending, end
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.findings import Ending, by_key, end
 from siteswitch.protocol.messages.recovery import Repair, Share, Tally
 from siteswitch.protocol.transactions import is_row
 from siteswitch.recovery.repair.bulk import put_back
@@ -25,7 +25,6 @@ from siteswitch.replication.rendering import Rendering
 from siteswitch.replication.source import Nowhere, peer_source
 from siteswitch.replication.watermarks import has_set_aside
 from siteswitch.runtime import clock
-from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import each, each_streamed, together
@@ -72,6 +71,7 @@ class _Pass:
     async def run(self) -> None:
         await together([self._repair_all(), self._room.run()])
         self._tally.written_through = max(self._tally.written_through, *self._means.written, 0)
+        self._tally.note = self._tally.note or "".join(self._means.failures)
 
     async def _repair_all(self) -> None:
         kinds, known = await _open_kinds(self._cell.findings), self._site.config.kinds
@@ -93,21 +93,11 @@ class _Pass:
         if self._task.unlink:
             await self._stream(kinds, size, at_once, partial(self._by_key, unlink))
             return
-        names = {name for name, state in await self._cell.findings.counts() if state == "open"}
-
-        async def lost() -> None:
-            if names.intersection(LOST):
-                await self._stream(
-                    kinds, size, at_once, partial(self._by_key, restore_keys), lambda f: f.finding in LOST
-                )
-
-        async def others() -> None:
-            if names.difference(LOST):
-                await self._stream(
-                    kinds, _BULK_TIMES * size, at_once, partial(self._in_bulk, Pace()), lambda f: f.finding not in LOST
-                )
-
-        await together([lost(), others()])
+        lost = self._stream(kinds, size, at_once, partial(self._by_key, restore_keys), lambda f: f.is_loss)
+        others = self._stream(
+            kinds, _BULK_TIMES * size, at_once, partial(self._in_bulk, Pace()), lambda f: not f.is_loss
+        )
+        await together([lost, others])
 
     async def _stream(
         self,
@@ -138,7 +128,7 @@ class _Pass:
         if len(whole) < len(page):
             done = {finding for finding, _ in whole}
             rest = [finding for finding in page if finding not in done]
-            await each(map(list, batches(rest, _PAGE)), partial(self._by_key, restore_keys), 1)
+            await each(_whole_keys(rest, _PAGE), partial(self._by_key, restore_keys), 1)
 
     async def _by_key(self, repair: _Repair, page: list[Finding]) -> None:
         self._tally.operations.update(finding.operation for finding in page)
@@ -149,7 +139,7 @@ class _Pass:
             repaired = await persist(partial(repair, self._means, page), _FAULTS_S)
         except FAULTS as error:
             self._tally.note = in_plain_words(error)
-        if any(finding.finding in LOST for finding in page):  # A client's own write may have taken a lost one's place.
+        if any(finding.is_loss for finding in page):  # A client's own write may have taken a lost one's place.
             await self._site.journal.refresh_nearest()
             self._tally.written_through = max(self._tally.written_through, self._site.journal.tip.last)
         self._room.add(repaired.listing)
@@ -183,12 +173,22 @@ async def _open_pages(
 ) -> AsyncIterator[list[Finding]]:
     for kind in kinds:
         after, held, more = ((kind, ""), ""), list[Finding](), True
-        while more and (found := await casebook.findings(None, ["open"], after=after, limit=_READ_AHEAD)):
+        while more and (found := await casebook.findings(None, ["open"], after=after, limit=_READ_AHEAD, each=True)):
             held += [finding for finding in found if finding.key[0] == kind and wanted(finding)]
             after = found[-1].key, found[-1].operation
-            more = len(found) == _READ_AHEAD and found[-1].key[0] == kind
-            while len(held) >= size:
-                yield held[:size]
-                del held[:size]
+            more = len(found) >= _READ_AHEAD and found[-1].key[0] == kind
+            *pages, held = _whole_keys(held, size)
+            for page in pages:
+                yield page
         if held:
             yield held
+
+
+def _whole_keys(findings: list[Finding], size: int) -> list[list[Finding]]:
+    """Pages of about that size, and at least one. A key's findings stay together."""
+    pages: list[list[Finding]] = [[]]
+    for of_key in by_key(findings).values():
+        if len(pages[-1]) >= size:
+            pages.append([])
+        pages[-1] += of_key
+    return pages

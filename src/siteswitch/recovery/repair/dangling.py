@@ -1,11 +1,13 @@
 """Makes keys fit to serve: puts back the bodies that their rows name, or else writes them again or gives them up."""
 
 import contextlib
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from siteswitch.guard.errors import ConditionFailed
+from siteswitch.protocol.cases import Finding, newest_by_key
 from siteswitch.protocol.findings import OPEN, Ending
 from siteswitch.protocol.keys import Condition, Head, Key, Link, Revision, Write
 from siteswitch.protocol.versions import Version, show
@@ -17,6 +19,7 @@ from siteswitch.runtime.tasks import each
 from siteswitch.runtime.window import each_by_size
 from siteswitch.stores.base import Garbage, Rows
 from siteswitch.stores.sharded import Stores
+from siteswitch.stores.wholeness import is_whole
 
 _AT_ONCE = 200
 
@@ -26,10 +29,12 @@ class Mended(NamedTuple):
     """What became of the keys that were not whole or are gone."""
     links: dict[Key, tuple[Link, ...]]
     """What the others list."""
+    replaced: Collection[Version] = ()
+    """The findings' versions whose bodies are not back, and that a later write has made needless."""
 
 
-async def make_whole(means: Means, found_at: dict[Key, Version], at_peer: bool) -> Mended:
-    here = means.site.stores
+async def make_whole(means: Means, findings: Sequence[Finding], at_peer: bool) -> Mended:
+    here, found_at = means.site.stores, newest_by_key(findings)
     heads = await here.heads(found_at)
     remedies: dict[Key, Ending] = {
         key: Ending("removed", "deleted since") for key, head in heads.items() if head.deleted
@@ -37,13 +42,13 @@ async def make_whole(means: Means, found_at: dict[Key, Version], at_peer: bool) 
     # A head written since the finding is the auditors' to look after, like any other write.
     suspect = [head for key, head in heads.items() if head.version <= found_at[key]]
     lacking = await _lacking(means, suspect, at_peer)
-    for keys in runs_of_rows(lacking, heads.get):
+    for keys in runs_of_rows(lacking, lambda key: [heads[key]]):
         remedies |= await _restore(means, heads, {key: lacking[key] for key in keys})
     links = {key: head.links for key, head in heads.items() if head.links and key not in remedies}
 
     async def recall_rollback(head: Head) -> None:
         """A run that was killed, or runs beside this one, may have rolled the key back without recording it."""
-        history = await here.shard(head.key).history(head.key)
+        history = await here.shard(head.key).history(head.key, data=False)
         alike = [r.version for r in history if r.body == head.body and r.version <= found_at[head.key]]
         if alike and alike[0] < found_at[head.key]:
             remedies.setdefault(head.key, Ending("given_up", f"rolled back to {show(alike[0])}"))
@@ -58,7 +63,26 @@ async def make_whole(means: Means, found_at: dict[Key, Version], at_peer: bool) 
     await here.by_shard(deleted, lambda key: key, recall_removals)
     if means.give_up:
         await each((h for k, h in heads.items() if h.body and h.version > found_at[k]), recall_rollback, at_once=16)
-    return Mended(remedies, links)
+    return Mended(remedies, links, await _replaced(means, findings, heads))
+
+
+async def _replaced(means: Means, findings: Sequence[Finding], heads: dict[Key, Head]) -> set[Version]:
+    """A repair's own later write has the same body, or the same row rendered again."""
+    here = means.site.stores
+    passed = [f for f in findings if f.finding == "dangling" and f.key in heads and heads[f.key].version > f.version]
+    passed = [finding for finding in passed if not heads[finding.key].deleted]
+    replaced = {finding.version for finding in passed}
+
+    async def look(finding: Finding) -> None:
+        head = heads[finding.key]
+        rows = {r.version: r for r in await here.revisions([(head.key, finding.version), (head.key, head.version)])}
+        if old := rows.get(finding.version):
+            rewritten = head.version in rows and rows[head.version].data == old.data and means.render(old)
+            if rewritten or old.body == head.body or await is_whole(here, (old.key, old.version), old.body):
+                replaced.discard(finding.version)
+
+    await each(passed, look, at_once=8)
+    return replaced
 
 
 async def _lacking(means: Means, heads: list[Head], at_peer: bool) -> dict[Key, list[Stores]]:
@@ -110,8 +134,13 @@ async def _last_resort(means: Means, revision: Revision, head: Head) -> Ending:
         return Ending("restored", "rendered again") if await means.write(Write(again, unchanged), body) else OPEN
     if not means.give_up:
         return OPEN
-    for older in await means.site.stores.shard(head.key).history(head.key):
-        if head.last_delete < older.version < head.version and ((body := await means.body_of(older)) or not older.body):
+    rows = means.site.stores.shard(head.key)
+    versions = [
+        r.version for r in await rows.history(head.key, data=False) if head.last_delete < r.version < head.version
+    ]
+    for version in versions:
+        older = next(iter(await rows.revisions([version])), None)
+        if older and ((body := await means.body_of(older)) or not older.body):
             done = await means.write(Write(older, unchanged), body)
             return Ending("given_up", f"rolled back to {show(older.version)}") if done else OPEN
     return Ending("given_up", "removed") if await means.write(_removal(head.key, head.version), None) else OPEN

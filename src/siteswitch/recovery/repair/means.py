@@ -1,6 +1,7 @@
 """What every kind of repair works with: the sites that answer, the bodies that they can supply, and the write path."""
 
 import hashlib
+import logging
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
@@ -16,13 +17,15 @@ from siteswitch.protocol.keys import Head, Key, Revision, Write
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.downloads import Downloads
 from siteswitch.replication.rendering import render
-from siteswitch.runtime.batcher import runs_of
-from siteswitch.runtime.tasks import Tasks
+from siteswitch.replication.source import stranded_at_peer
+from siteswitch.runtime.batcher import Batcher, runs_of
+from siteswitch.runtime.tasks import Tasks, together
 from siteswitch.site import Site
-from siteswitch.stores.base import Unreadable
+from siteswitch.stores.base import Rows, Unreadable
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import load_body
 
+log = logging.getLogger(__name__)
 T = TypeVar("T")
 _RUN_BYTES = 4 << 20
 
@@ -31,12 +34,11 @@ def request_for(action: str, version: Version) -> bytes:
     return hashlib.sha256(f"{action} {version}".encode()).digest()[:16]
 
 
-def runs_of_rows(items: Iterable[T], write_of: Callable[[T], Intent | Head | None]) -> list[list[T]]:
+def runs_of_rows(items: Iterable[T], writes_of: Callable[[T], Iterable[Intent | Head]]) -> list[list[T]]:
     """Rows are read a few megabytes at a time. The size of their content is the only hint that both sites have."""
 
     def size(item: T) -> int:
-        body = write.body if (write := write_of(item)) else None
-        return body.size if body and body.store == "content" else 0
+        return sum(write.body.size for write in writes_of(item) if write.body and write.body.store == "content")
 
     return runs_of(items, size, _RUN_BYTES)
 
@@ -60,6 +62,8 @@ class Means:
     give_up: bool = False
     written: list[Version] = field(default_factory=list)
     """The version of its newest write, if it has made any."""
+    failures: list[str] = field(default_factory=list)
+    """Why its last write that failed did so."""
 
     @property
     def everywhere(self) -> list[Stores]:
@@ -73,17 +77,52 @@ class Means:
             raise ConditionFailed from error
         except (ConditionFailed, WrongSite):
             raise
-        except GuardError:
+        except GuardError as error:
+            self.failures[:] = [str(error).rstrip(".")]
             return None
         self.written[:] = [max([receipt.version, *self.written])]
         return receipt
 
+    async def stranded(self, keys: Iterable[Key]) -> dict[Key, dict[Version, Revision]]:
+        """At the sites that answer."""
+
+        async def in_cell(rows: Rows, some: list[Key]) -> list[list[Revision]]:
+            return await together([rows.stranded(some), *([stranded_at_peer(self.site, some)] if self.peer else [])])
+
+        found: dict[Key, dict[Version, Revision]] = {}
+        for parts in await self.site.stores.by_shard(keys, lambda key: key, in_cell):
+            for revision in (revision for part in parts for revision in part):
+                found.setdefault(revision.key, {})[revision.version] = revision
+        return found
+
     async def body_of(self, revision: Revision) -> Payload | None:
-        """Rendered again if that gives the same bytes, which spares the link; else from whichever site has it."""
+        """Rendered again if that gives the same bytes, which spares the link; else from whichever site has it. A replay
+        has the bytes of the stranded write that it repeats, so those will do too."""
         if revision.body is None:
             return None
         if (rendered := self.render(revision)) and rendered.matches(revision.body):
             return rendered
+        if stored := await self._stored(revision):
+            return stored
+        for other in (await self._stranded_of.submit(revision.key)).values():
+            if (
+                other.version != revision.version
+                and other.body == revision.body
+                and (body := await self._stored(other))
+            ):
+                return body
+        return None
+
+    @cached_property
+    def _stranded_of(self) -> Batcher[Key, dict[Version, Revision]]:
+        async def look(keys: list[Key]) -> list[dict[Version, Revision]]:
+            found = await self.stranded(dict.fromkeys(keys))
+            return [found.get(key, {}) for key in keys]
+
+        return Batcher(self.site.tasks, look, at_once=4)
+
+    async def _stored(self, revision: Revision) -> Payload | None:
+        assert revision.body
         try:
             held = await load_body(self.site.stores, (revision.key, revision.version), revision.body)
         except Unreadable:
@@ -100,4 +139,8 @@ class Means:
         return Downloads(self.site)
 
     def render(self, revision: Revision) -> Payload | None:
-        return render(self.site.config, revision)
+        try:
+            return render(self.site.config, revision)
+        except Exception:  # The application's code must not stop the repair.
+            log.exception("%s %r cannot be rendered", *revision.key)
+            return None

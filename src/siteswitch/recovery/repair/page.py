@@ -4,19 +4,22 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
-from siteswitch.protocol.cases import LOST, Failover, Finding, newest_by_key
+from msgspec.structs import replace
+
+from siteswitch.protocol.cases import Failover, Finding
 from siteswitch.protocol.findings import OPEN, Ending, end
-from siteswitch.protocol.keys import Key
+from siteswitch.protocol.lost_writes import REPLACED, left_at
 from siteswitch.protocol.messages.scribes import Distrust
-from siteswitch.protocol.versions import Version
 from siteswitch.recovery.repair.dangling import Mended, make_whole
 from siteswitch.recovery.repair.listing import Listing, with_whole_links
 from siteswitch.recovery.repair.means import Means
 from siteswitch.recovery.repair.stranded import Replay, replay_write, settle_lost
 from siteswitch.site import Site
 
-Mend = Callable[[dict[Key, Version], bool], Awaitable[Mended]]
-"""Takes each key's finding's version, and whether to look at the other site too."""
+_RESTORED, _REPLACED = Ending("restored"), Ending("removed", REPLACED)
+
+Mend = Callable[[Sequence[Finding], bool], Awaitable[Mended]]
+"""Takes the findings, and whether to look at the other site too."""
 
 
 @dataclass
@@ -38,19 +41,33 @@ async def restore_keys(means: Means, findings: Sequence[Finding]) -> Repaired:
 
 
 async def repair_page(means: Means, replay: Replay, mend: Mend, findings: Sequence[Finding]) -> Repaired:
-    settled = await settle_lost(means, [finding for finding in findings if finding.finding in LOST], replay)
-    settled += [finding for finding in findings if finding.finding not in LOST]
+    settled = await settle_lost(means, [finding for finding in findings if finding.is_loss], replay)
+    settled += [finding for finding in findings if not finding.is_loss]
     theirs = await found_elsewhere(means.site, settled)
-    mended = await mend(newest_by_key(settled), bool(theirs))
+    mended = await mend(settled, bool(theirs))
+    settled = await _say_what_is_left(means, settled, mended)
     return conclude(settled if means.peer else await _without_peer(means, settled, theirs), mended)
+
+
+async def _say_what_is_left(means: Means, findings: list[Finding], mended: Mended) -> list[Finding]:
+    """For the lost writes that have just been given up, now that their keys have been made whole."""
+    given_up = {finding for finding in findings if finding.state == "given_up"}
+    heads = await means.site.stores.heads(finding.key for finding in given_up)
+
+    def noted(finding: Finding) -> Finding:
+        remedy = mended.remedies.get(finding.key, OPEN)
+        return replace(finding, note=remedy.note if remedy.state == "given_up" else left_at(heads.get(finding.key)))
+
+    return [noted(finding) if finding in given_up else finding for finding in findings]
 
 
 def conclude(findings: Sequence[Finding], mended: Mended) -> Repaired:
     """Those of lost writes have their new states already."""
     repaired = Repaired()
     for finding in findings:
-        if (remedy := mended.remedies.get(finding.key, Ending("restored"))) != OPEN:
-            ended = finding if finding.finding in LOST else end(finding, remedy)
+        if (remedy := mended.remedies.get(finding.key, _RESTORED)) != OPEN:
+            replaced = finding.version in mended.replaced and remedy.state == "restored"
+            ended = finding if finding.is_loss else end(finding, _REPLACED if replaced else remedy)
             if finding.key in mended.links:
                 repaired.listing.append(Listing(ended, mended.links[finding.key]))
             else:

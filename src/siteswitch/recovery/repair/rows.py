@@ -4,6 +4,7 @@ One that a failover left out was acknowledged to nobody, and is dropped. A hole 
 is kept as a conflict.
 """
 
+from collections.abc import Sequence
 from functools import partial
 
 import msgspec
@@ -12,11 +13,11 @@ from siteswitch.guard import transactions
 from siteswitch.guard.carrying import Transactions
 from siteswitch.guard.errors import ConditionFailed
 from siteswitch.guard.writes import Writer
-from siteswitch.protocol.cases import LOST, Finding
+from siteswitch.protocol.cases import Finding, newest_by_key
 from siteswitch.protocol.findings import OPEN, Ending, conflict_over, end
 from siteswitch.protocol.holes import is_hole
 from siteswitch.protocol.journal import Intent
-from siteswitch.protocol.keys import Key, Revision
+from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.transactions import LEFT_OUT, is_left_out
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.repair.dangling import Mended
@@ -35,11 +36,12 @@ async def repair_rows(means: Means, findings: list[Finding]) -> Repaired:
     # A failover that too few places answered may have missed a transaction's fate.
     voids = await site.stores.rows[0].voids()
     doubted = max((below for _, below in voids), default=0)
-    losses = await site.stores.lost((f.key, f.version) for f in findings if f.finding in LOST and f.version > doubted)
+    losses = await site.stores.lost((f.key, f.version) for f in findings if f.is_loss and f.version > doubted)
     dropped = {loss.intent.version for loss in losses if is_left_out(loss) and loss.intent.key[0] not in unfilled}
     ended = [end(f, Ending("removed", LEFT_OUT)) for f in findings if f.version in dropped]
     others = [finding for finding in findings if finding.version not in dropped]
     ended = ended if means.peer or means.give_up else []
+    await site.stores.casebook.record(ended)  # The writes beneath them wait for that.
     repaired = await repair_page(means, partial(_settle, means, unfilled, voids), partial(_unplaced, means), others)
     return Repaired(ended + repaired.ended)
 
@@ -50,7 +52,6 @@ async def _settle(
     voids: list[tuple[Version, Version]],
     revision: Revision,
     intent: Intent,
-    later: bool,
 ) -> Ending | None:
     """A row that `adopt` copied is no transaction. And a table that is still being filled has taken no writes here,
     while the stranded row may be the only form that the harness has of it."""
@@ -58,7 +59,7 @@ async def _settle(
         return await _fill(means, revision, intent)
     voided = any(above < revision.version < below for above, below in voids)
     if revision.key[0] in unfilled or not (intent.part or voided):
-        return await replay_write(means, revision, intent, later)
+        return await replay_write(means, revision, intent)
     await means.site.stores.copy_in([revision])
     return conflict_over(revision.version, "its transaction did not reach this site")
 
@@ -72,11 +73,11 @@ async def _fill(means: Means, revision: Revision, intent: Intent) -> Ending | No
         is_hole(other.intent) and other.intent.version > revision.version for other in others
     ):
         return Ending("restored", "its row is at this version or a later one")
-    return await replay_write(means, revision, intent, later=False)
+    return await replay_write(means, revision, intent)
 
 
-async def _unplaced(means: Means, found_at: dict[Key, Version], _at_peer: bool) -> Mended:
-    tables = means.site.stores.tables()
+async def _unplaced(means: Means, findings: Sequence[Finding], _at_peer: bool) -> Mended:
+    tables, found_at = means.site.stores.tables(), newest_by_key(findings)
     if tables and means.give_up and found_at.keys() & await tables.unplaced():
         await tables.call("waive", timeout_s=_WRITE_S)
     unplaced = found_at.keys() & await tables.unplaced() if tables and found_at else ()

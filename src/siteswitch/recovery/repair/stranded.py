@@ -6,6 +6,7 @@ overwrites a newer write or crosses a delete.
 
 import contextlib
 from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
 from functools import partial
 
 from msgspec.structs import replace
@@ -13,114 +14,120 @@ from msgspec.structs import replace
 from siteswitch.guard.errors import ConditionFailed
 from siteswitch.guard.writes import Receipt
 from siteswitch.payload import Payload
-from siteswitch.protocol.cases import LOST, Finding
-from siteswitch.protocol.findings import OPEN, Ending, conflict_over, end
+from siteswitch.protocol import lost_writes
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.findings import OPEN, End, Ending, by_key, conflict_over, end
 from siteswitch.protocol.journal import Intent, Loss, State
-from siteswitch.protocol.keys import Condition, Key, Revision, Write
-from siteswitch.protocol.lost_writes import Case, is_known, unreplayed, why_gone, with_nothing_stranded
+from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
+from siteswitch.protocol.lost_writes import DELETED, GIVEN_UP, Case
 from siteswitch.protocol.originals import is_original
-from siteswitch.protocol.trust import Verified
 from siteswitch.protocol.versions import Version, show
+from siteswitch.recovery.accounts import expect_whole
 from siteswitch.recovery.repair.means import Means, request_for, runs_of_rows
-from siteswitch.replication import watch
 from siteswitch.replication.bodies import body_size
-from siteswitch.replication.source import stranded_at_peer
 from siteswitch.runtime.faults import FAULTS
-from siteswitch.runtime.tasks import together
 from siteswitch.runtime.window import each_by_size
-from siteswitch.site import Site
-from siteswitch.stores.base import StoreError
 
-Replay = Callable[[Revision, Intent, bool], Awaitable[Ending | None]]
-"""Takes a stranded write, its intent, and whether a later one waits. None if it could not be replayed, which is final
-when giving up. `OPEN` leaves its finding open even then."""
+Replay = Callable[[Revision, Intent], Awaitable[Ending | None]]
+"""Takes a stranded write and its intent. None only if the sites that were asked have said that they lack its body. Any
+failure gives `OPEN` or raises, so that nothing is given up for it."""
 
 _AT_ONCE = 200
 
 
+@dataclass
+class _Evidence:
+    """What the sites hold of some keys of one cell."""
+
+    state: State
+    voids: list[tuple[Version, Version]]
+    losses: dict[Version, Loss]
+    ends: dict[Version, End]
+    stranded: dict[Key, dict[Version, Revision]]
+    known: dict[Key, list[Finding]]
+    heads: dict[Key, Head]
+
+
 async def settle_lost(means: Means, findings: Sequence[Finding], replay: Replay) -> list[Finding]:
-    """Those that have ended, in their new states."""
-    await _expect_whole(means.site, findings)
-    losses = await _losses(means, findings)
+    """Those that have ended, in their new states. They are all of one cell."""
+    if not findings:
+        return []
+    await expect_whole(means.site, cell := means.site.stores.cell(findings[0].key))
+    losses = {loss.intent.version: loss for loss in await cell.rows.lost([finding.version for finding in findings])}
     ended: list[Finding] = []
 
-    async def one(state: State, case: Case) -> None:
-        with contextlib.suppress(*FAULTS):
-            if (ending := await _settle(means, case, losses, state, replay)) != OPEN:
-                ended.append(end(case.finding, ending))
+    def intents(of_key: list[Finding]) -> list[Intent]:
+        return [losses[finding.version].intent for finding in of_key if finding.version in losses]
 
-    for run in runs_of_rows(findings, lambda f: losses[f.version].intent if f.version in losses else None):
-        cases = await _cases(means, run, losses)
-        older = [case.revision for case in cases if case.revision and case.revision.version not in losses]
-        losses.update(await _losses(means, older))
-        state = means.site.journal.state
-        await each_by_size(cases, lambda case: body_size(case.revision), partial(one, state), _AT_ONCE)
+    async def settle_key(evidence: _Evidence, of_key: list[Finding]) -> None:
+        known = evidence.known.setdefault(of_key[0].key, [])
+        with contextlib.suppress(*FAULTS):
+            for finding in sorted(of_key, key=lambda finding: -finding.version):
+                if any(other.state == "open" for other in _later_losses(finding, known)):
+                    return
+                if (ending := await _settle(means, finding, evidence, replay)) == OPEN:
+                    return
+                ended.append(end(finding, ending))
+                known[:] = [*(k for k in known if k.identity != finding.identity), ended[-1]]
+
+    for run in runs_of_rows(by_key(findings).values(), intents):
+        work = partial(settle_key, await _gather(means, [of_key[0].key for of_key in run], losses))
+        await each_by_size(run, lambda of_key: max(map(body_size, intents(of_key)), default=0), work, _AT_ONCE)
     return ended
 
 
-async def _expect_whole(site: Site, findings: Sequence[Finding]) -> None:
-    """A database that has gone backwards has forgotten its losses too, and with them what kind each write was."""
-    for index in sorted({site.stores.shard_index(finding.key) for finding in findings}):
-        record = await watch.admitted(site, site.stores.cells[index])
-        if not isinstance(record.state("rows", site.journal.tip.start), Verified):
-            raise StoreError(f"the database of shard {index + 1} has gone backwards, and is not yet whole")
+def _later_losses(finding: Finding, known: list[Finding]) -> list[Finding]:
+    return [other for other in known if other.is_loss and other.version > finding.version]
 
 
-async def _cases(means: Means, findings: Sequence[Finding], losses: dict[Version, Loss]) -> list[Case]:
-    stores, keys = means.site.stores, [finding.key for finding in findings]
-    stranded: dict[Key, list[Revision]] = {}
-    at_peer = [stranded_at_peer(means.site, keys)] if means.peer else []
-    for revisions in await together([stores.stranded(keys), *at_peer]):
-        for revision in revisions:
-            stranded.setdefault(revision.key, []).append(revision)
-    others: dict[Key, list[Finding]] = {}
-    for other in await stores.findings_of(keys):
-        if other.finding in LOST:
-            others.setdefault(other.key, []).append(other)
-    heads = await stores.heads(keys)
-
-    def case(finding: Finding) -> Case:
-        alike = others.get(finding.key, ())
-        earlier = max((other.version for other in alike if other.version < finding.version), default=0)
-        found = {r.version: r for r in stranded.get(finding.key, ()) if earlier < r.version <= finding.version}
-        since = [other for other in alike if other.version >= finding.version]
-        return Case(
-            finding, losses.get(finding.version), found[max(found)] if found else None, heads.get(finding.key), since
-        )
-
-    return [case(finding) for finding in findings]
+async def _gather(means: Means, keys: list[Key], losses: dict[Version, Loss]) -> _Evidence:
+    stores, rows = means.site.stores, means.site.stores.shard(keys[0])
+    stranded = await means.stranded(keys)
+    others = [version for of_key in stranded.values() for version in of_key if version not in losses]
+    losses = losses | {loss.intent.version: loss for loss in await rows.lost(others)}
+    known = await stores.findings_of(keys)
+    ends = {one.version: one for one in await rows.ends([line.version for line in known if line.state == "open"])}
+    voids, heads = await rows.voids(), await stores.heads(keys)
+    return _Evidence(means.site.journal.state, voids, losses, ends, stranded, by_key(known), heads)
 
 
-async def _losses(means: Means, writes: Sequence[Finding | Revision]) -> dict[Version, Loss]:
-    losses = await means.site.stores.lost((write.key, write.version) for write in writes)
-    return {loss.intent.version: loss for loss in losses}
+async def _settle(means: Means, finding: Finding, evidence: _Evidence, replay: Replay) -> Ending:
+    key, version, known = finding.key, finding.version, evidence.known[finding.key]
+    loss, revision = evidence.losses.get(version), evidence.stranded.get(key, {}).get(version)
+    case = Case(finding, loss, revision, evidence.heads.get(key), known, evidence.ends.get(version))
+    if ending := lost_writes.ended_already(case) or lost_writes.replacement(finding, known, found=bool(revision)):
+        return ending
+    if lost_writes.was_deleted_unseen(case, evidence.voids):
+        return DELETED
+    with_peer = means.peer is not None
+    if not revision and (ending := lost_writes.with_nothing_stranded(case, with_peer=with_peer, state=evidence.state)):
+        return ending
+    intent = loss.intent if loss else Intent(key, version)
+    if (revision := revision or _repeated_by(intent, evidence)) and (ending := await replay(revision, intent)):
+        return ending
+    if with_peer and case.head and case.head.last_delete > version:  # Its own site has swept its row or its body.
+        return DELETED
+    return GIVEN_UP if means.give_up else OPEN
 
 
-async def _settle(means: Means, case: Case, losses: dict[Version, Loss], state: State, replay: Replay) -> Ending:
-    finding, revision = case.finding, case.revision
-    known = is_known(case, with_peer=means.peer is not None, state=state)
-    if revision and (known or means.give_up):
-        intent = loss.intent if (loss := losses.get(revision.version)) else Intent(revision.key, revision.version)
-        if result := await replay(revision, intent, any(other.version > finding.version for other in case.since)):
-            return result if known or result.state in ("open", "conflict") else Ending("given_up", result.note)
-    elif known:
-        return with_nothing_stranded(case)
-    found = revision if known else None
-    gone = why_gone(case, (found or finding).version) if means.peer else None
-    if gone and not (found and (not found.body or await means.body_of(found))):
-        return gone
-    return unreplayed(case, give_up=means.give_up)
+def _repeated_by(intent: Intent, evidence: _Evidence) -> Revision | None:
+    """A lost write may be the replay of a stranded one, or an operator's choice of one, which then stands in for it."""
+    for version, revision in evidence.stranded.get(intent.key, {}).items():
+        lines = lost_writes.findings_of_write(version, evidence.known[intent.key])
+        first = loss.intent.first_version if (loss := evidence.losses.get(version)) else version
+        repeats = first == intent.first_version or intent.request == request_for("resolve", version)
+        if repeats and version < intent.version and all(line.state in ("open", "restored") for line in lines):
+            return replace(revision, version=intent.version)
+    return None
 
 
-async def replay_write(means: Means, revision: Revision, intent: Intent, later: bool) -> Ending | None:
+async def replay_write(means: Means, revision: Revision, intent: Intent) -> Ending | None:
     stores = means.site.stores
     body = await means.body_of(revision)
     if revision.body and body is None:
         return None
     origin = (intent.request and intent.origin) or intent.first_version
-    # With a later stranded write waiting, only a resend can have restored this one: the condition cannot hold.
-    condition = Condition(one_of=()) if later else Condition(below=revision.version)
-    write = Write(revision, condition, intent.request or request_for("replay", origin), origin)
+    write = Write(revision, Condition(below=revision.version), intent.request or request_for("replay", origin), origin)
     try:
         receipt = await _write_over_original(means, write, body)
     except ConditionFailed:
@@ -132,7 +139,7 @@ async def replay_write(means: Means, revision: Revision, intent: Intent, later: 
             await stores.bodies[revision.body.store].put((revision.key, revision.version), body)
         await stores.copy_in([revision])
         return conflict_over(revision.version)
-    return Ending("restored", f"{show(revision.version)} was replayed") if receipt else None
+    return Ending("restored", f"{show(revision.version)} was replayed") if receipt else OPEN
 
 
 async def _write_over_original(means: Means, write: Write, body: Payload | None) -> Receipt | None:
@@ -140,10 +147,9 @@ async def _write_over_original(means: Means, write: Write, body: Payload | None)
     try:
         return await means.write(write, body)
     except ConditionFailed:
-        revision = write.revision
-        if is_original(revision.data) or not (write.condition and write.condition.below):
+        if is_original(write.revision.data):
             raise
-        newest = (await means.site.stores.shard(revision.key).history(revision.key))[:1]
-        if not newest or not is_original(newest[0].data):
+        newest = await means.site.stores.newest(write.revision.key)
+        if not newest or not is_original(newest.data):
             raise
-        return await means.write(replace(write, condition=Condition(one_of=(newest[0].version,))), body)
+        return await means.write(replace(write, condition=Condition(one_of=(newest.version,))), body)

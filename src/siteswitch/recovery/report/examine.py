@@ -1,13 +1,15 @@
 """Holds one page of a report's keys against the stores. It changes nothing."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
 from siteswitch.config import BodyStore
-from siteswitch.protocol.cases import LOST, Finding, newest_by_key, promotion_notes
+from siteswitch.protocol.cases import Finding, newest_by_key, promotion_notes
+from siteswitch.protocol.findings import by_key
 from siteswitch.protocol.journal import STORES, Intent, Loss, Store
-from siteswitch.protocol.keys import Key
+from siteswitch.protocol.keys import Head, Key
+from siteswitch.protocol.lost_writes import findings_of_write
 from siteswitch.protocol.transactions import transaction_of
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch.recovery.report.actions import with_actions
@@ -24,22 +26,21 @@ def finding_of(loss: Loss, operation: str) -> Finding:
     return Finding(operation, intent.key, intent.version, loss.finding, ("rows",), note=_with(intent))
 
 
-def line_for(
-    operation: str, newest: Intent, loss: Loss | None, faults: Collection[Store], note: Finding | None
-) -> Finding | None:
-    """A key's line, given the stores that lack a part of its newest write, and what the promotion noted of it."""
+def _findings_for(
+    operation: str, newest: Intent, losses: Sequence[Loss], faults: Collection[Store], note: Finding | None
+) -> list[Finding]:
+    """A key's findings, given the stores that lack a part of its newest write, and what the promotion noted of it."""
     at_fault = tuple(filter(faults.__contains__, STORES))
-    if loss and at_fault == ("rows",):  # A newer write that is here and whole is not affected.
-        return finding_of(loss, operation)
-    if loss:
-        return Finding(
-            operation, newest.key, newest.version, loss.finding if loss.intent is newest else "maybe_lost", at_fault
-        )
+    found = [finding_of(loss, operation) for loss in losses]
+    if found and at_fault == ("rows",):  # A newer write that is here and whole is not affected.
+        return found
+    if found and found[0].version == newest.version:
+        return [replace(found[0], stores=at_fault), *found[1:]]
     if at_fault:
-        return Finding(operation, newest.key, newest.version, "dangling", at_fault)
+        return [Finding(operation, newest.key, newest.version, "dangling", at_fault), *found]
     if note and (note.version == newest.version or note.finding == "stale"):
-        return replace(note, operation=operation, version=newest.version, note=_with(newest))
-    return None
+        return [replace(note, operation=operation, version=newest.version, note=_with(newest))]
+    return []
 
 
 def _with(intent: Intent) -> str:
@@ -51,18 +52,21 @@ def _replaces_below(intent: Intent) -> Version:
     return min(intent.covers + 1, intent.version)
 
 
-async def _is_moot(site: Site, window: Window, loss: Loss, held: Version) -> bool:
-    """A later write of its own epoch arrived. One of a later epoch may have been made in ignorance of it."""
-    key, lost = loss.intent.key, loss.intent.version
-    later = [held] if held > lost else []
-    if later and (epoch_of(held) != epoch_of(lost) or key not in window.written):
+async def _standing(site: Site, window: Window, key: Key, head: Head | None) -> list[Version]:
+    """The key's writes that arrived, as far as they may lie above one of its losses."""
+    gone = {loss.intent.version for loss in window.lost[key]}
+    written = [window.written[key]] if key in window.written else []
+    later = [_replaces_below(i) for i in (*written, *window.beneath.get(key, ())) if i.version not in gone]
+    if head and any(version < head.version and not _is_replaced(version, later) for version in gone):
         # A conditional delete may have been applied by a failover, and its tombstone does not say what it expected.
-        history = await site.stores.shard(key).history(key)
-        later = [r.version for r in history if r.version > lost and not (r.deleted and r.conditional)]
-    if key in window.beneath:
-        gone = {other.intent.version for other in window.lost[key]}
-        later += [_replaces_below(intent) for intent in window.beneath[key] if intent.version not in gone]
-    return any(version > lost and epoch_of(version) == epoch_of(lost) for version in later)
+        history = await site.stores.shard(key).history(key, data=False)
+        later += [r.version for r in history if r.version not in gone and not (r.deleted and r.conditional)]
+    return later
+
+
+def _is_replaced(lost: Version, standing: list[Version]) -> bool:
+    """A later write of its own epoch arrived. One of a later epoch may have been made in ignorance of it."""
+    return any(version > lost and epoch_of(version) == epoch_of(lost) for version in standing)
 
 
 async def _vanished_among(site: Site, operation: str, keys: set[Key]) -> list[Finding]:
@@ -83,25 +87,24 @@ async def _vanished_among(site: Site, operation: str, keys: set[Key]) -> list[Fi
 async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -> list[Finding]:
     """The lines of these keys of one cell. Losses that turn out not to matter are added to the window's `moot`."""
     stores = site.stores
-    heads = await stores.heads(key for key in keys if key not in window.written)
-    known = await stores.findings_of(keys)
-    notes = {f.key: f for f in known if f.operation == promotion_notes(operation)}
-    reported = newest_by_key(f for f in known if f.finding in LOST and f.operation != operation)
+    heads = await stores.heads(filter(window.lost.__contains__, keys))
+    known = by_key(await stores.findings_of(keys))
+    notes = {f.key: f for some in known.values() for f in some if f.operation == promotion_notes(operation)}
     newest = {key: window.written[key] for key in keys if key in window.written}
-    lost: dict[Key, Loss] = {}
+    lost: dict[Key, list[Loss]] = {}
     for key in filter(window.lost.__contains__, keys):
-        held = _replaces_below(newest[key]) if key in newest else heads[key].version if key in heads else 0
+        standing = await _standing(site, window, key, heads.get(key))
+        others = [finding for finding in known.get(key, ()) if finding.operation != operation]
         for loss in window.losses(key):
-            if loss.intent.version <= reported.get(key, 0):
-                if key in newest and newest[key].version <= loss.intent.version:
+            if findings_of_write(version := loss.intent.version, others):
+                if key in newest and newest[key].version == version:
                     del newest[key]
-                break
-            if not await _is_moot(site, window, loss, held):
-                lost[key] = loss
-                if key not in newest or held <= loss.intent.version:
-                    newest[key] = loss.intent
-                break
-            window.moot[loss.intent.version] = replace(loss, moot=True)
+            elif _is_replaced(version, standing):
+                window.moot[version] = replace(loss, moot=True)
+            else:
+                lost.setdefault(key, []).append(loss)
+        if key in lost and (key not in newest or _replaces_below(newest[key]) <= lost[key][0].intent.version):
+            newest[key] = lost[key][0].intent
     faults: dict[Key, set[Store]] = {key: {"rows"} for key in lost}
 
     async def check_bodies(store: BodyStore) -> None:
@@ -122,7 +125,7 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
     broken = await with_broken_links(stores, (h for key, h in whole.items() if h.version == newest[key].version))
     faults |= broken
     findings = await _vanished_among(site, operation, {link.key for key in broken for link in whole[key].links})
-    lines = (line_for(operation, i, lost.get(key), faults.get(key, ()), notes.get(key)) for key, i in newest.items())
-    findings += filter(None, lines)
-    writes = [*newest.values(), *(loss.intent for loss in lost.values())]
+    for key, intent in newest.items():
+        findings += _findings_for(operation, intent, lost.get(key, ()), faults.get(key, ()), notes.get(key))
+    writes = [*newest.values(), *(loss.intent for losses in lost.values() for loss in losses)]
     return await with_actions(stores.shard(keys[0]), findings, writes)

@@ -10,7 +10,6 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Intent, Loss, PendingFailover
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages.recovery import Share
-from siteswitch.protocol.transactions import is_left_out
 from siteswitch.protocol.versions import Version, epoch_of, sequence_of
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.tasks import chained
@@ -56,10 +55,13 @@ class Window:
         self.lost.setdefault(loss.intent.key, []).append(loss)
 
     def losses(self, key: Key) -> list[Loss]:
-        """Newest first, less those that an earlier report found moot. One that was never acknowledged comes last."""
-        settled = {loss.intent.version for loss in self.lost.get(key, ()) if loss.moot}
-        losses = [loss for loss in self.lost.get(key, ()) if loss.intent.version not in settled]
-        return sorted(losses, key=lambda loss: (not is_left_out(loss), loss.intent.version, loss.certain), reverse=True)
+        """Newest first, each once, less those that an earlier report found moot."""
+        recorded = self.lost.get(key, [])
+        settled = {loss.intent.version for loss in recorded if loss.moot}
+        losses: dict[Version, Loss] = {}
+        for loss in sorted(recorded, key=lambda loss: not loss.certain):
+            losses.setdefault(loss.intent.version, loss)
+        return [losses[version] for version in sorted(losses.keys() - settled, reverse=True)]
 
 
 def passes(since: Version, opened: Version, share: Share) -> int:
@@ -94,9 +96,12 @@ async def read_window(site: Site, share: Share, failover: PendingFailover, since
     if now.since < since:
         return await read_window(site, share, now, now.since)
     # An earlier failover's report may never have been finished, or may be only at the site that is now lost.
-    async for losses in pages_of_losses(site.stores.rows[share.cell], PAGE, below=since + 1, unreleased=True):
-        for loss in losses:
-            if share.has(loss.intent.key):
-                window.add_loss(loss)
+    # And the journal has none of the rows that this site's own promotion has just voided.
+    rows = site.stores.rows[share.cell]
+    for above, below in [(0, since + 1), *await rows.voids()]:
+        async for losses in pages_of_losses(rows, PAGE, after=above, below=below, unreleased=True):
+            for loss in losses:
+                if share.has(loss.intent.key):
+                    window.add_loss(loss)
     window.waiting = now.waiting
     return window

@@ -1,4 +1,4 @@
-"""`Casebook` on PostgreSQL. It has a schema of its own in the first shard's database, and is not replicated."""
+"""`Casebook` on PostgreSQL. It has a schema of its own in each shard's database, and is not replicated."""
 
 import re
 from collections.abc import Sequence
@@ -42,11 +42,9 @@ class PostgresCasebook:
         return sorted((_decode_operation(row[0]) for row in rows), key=lambda operation: operation.rank, reverse=True)
 
     async def record(self, findings: Sequence[Finding]) -> None:
-        best: dict[tuple[Key, str], Finding] = {}
-        for finding in findings:
-            name = finding.key, finding.operation
-            if name not in best or finding.rank > best[name].rank:
-                best[name] = finding
+        best: dict[object, Finding] = {}
+        for finding in sorted(findings, key=lambda finding: finding.rank, reverse=True):
+            best.setdefault(finding.identity, finding)
         lines = [
             (from_key(f.key), f.operation.encode(), *f.rank, f.finding, f.state, _encode(f)) for f in best.values()
         ]
@@ -68,8 +66,9 @@ class PostgresCasebook:
         keys: Sequence[Key] | None = None,
         after: tuple[Key, str] | None = None,
         limit: int = 10_000,
+        each: bool = False,
     ) -> list[Finding]:
-        clauses = ["true"]
+        clauses = ["NOT moved"]
         args: list[object] = [limit]
 
         def where(clause: str, *values: object) -> None:
@@ -84,20 +83,21 @@ class PostgresCasebook:
             where("key = ANY ({})", [from_key(key) for key in keys])
         if after:
             where("key >= {0} AND (key > {0} OR operation > {1})", from_key(after[0]), after[1].encode())
-        sql = f"SELECT packed FROM findings WHERE {' AND '.join(clauses)} ORDER BY key, operation LIMIT $1"
+        sql = f"""SELECT packed FROM {"records" if each else "findings"} WHERE {" AND ".join(clauses)}
+                  ORDER BY key, operation FETCH FIRST $1 ROWS WITH TIES"""
         rows = await self._database.fetch(sql, *args, timeout_s=TIMEOUT_S + allowance(limit) / 10)
-        return [_decode_finding(row[0]) for row in rows]
+        return sorted((_decode_finding(row[0]) for row in rows), key=lambda finding: finding.identity)
 
     async def counts(self, operation: str | None = None) -> dict[tuple[str, FindingState], int]:
         rows = await self._database.fetch(
-            """SELECT finding, state, sum(lines)::bigint FROM counts
-               WHERE operation = coalesce($1, operation) AND lines > 0 GROUP BY finding, state""",
+            """SELECT finding, state, sum(lines - moved)::bigint FROM counts
+               WHERE operation = coalesce($1, operation) AND lines > moved GROUP BY finding, state""",
             None if operation is None else operation.encode(),
         )
         return {(finding, state): lines for finding, state, lines in rows}
 
     async def unsettled(self) -> set[str]:
-        sql = "SELECT DISTINCT operation FROM counts WHERE state IN ('open', 'conflict') AND lines > 0"
+        sql = "SELECT DISTINCT operation FROM counts WHERE state IN ('open', 'conflict') AND lines > moved"
         return {row[0].decode() for row in await self._database.fetch(sql)}
 
     async def changes(self, cursor: str, limit: int) -> tuple[str, list[Operation], list[Finding]]:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from siteswitch.config import BodyStore, RowsConfig
 from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.findings import End
 from siteswitch.protocol.journal import DURABLE, LANES, Intent, Lane, Loss
 from siteswitch.protocol.keys import Head, Key, Revision, Verdict, Write
 from siteswitch.protocol.transactions import is_row
@@ -33,6 +34,7 @@ _STRAND_SPLIT_FROM = 400
 _PAGE_BYTES = 4 << 20
 _UNFILLED = "the harness's tables are empty, as when a restore is under way"
 _COLUMNS = "version, key, deleted, conditional, store, size, digest, links, data, source, checksum"
+_COLUMNS_BUT_DATA = "version, key, deleted, conditional, store, size, digest, links, ''::bytea"
 
 
 async def _in_pages(
@@ -168,8 +170,9 @@ class PostgresRows:
         sql = "SELECT version, octet_length(data) + octet_length(links) FROM revisions WHERE version = ANY ($1)"
         return {row[0]: row[1] for row in await self._batch(sql, versions)}
 
-    async def history(self, key: Key) -> list[Revision]:
-        sql = "SELECT * FROM revisions r WHERE key = $1 AND intact(r) ORDER BY version + 0 DESC"
+    async def history(self, key: Key, *, data: bool = True) -> list[Revision]:
+        source = "* FROM revisions r WHERE intact(r) AND" if data else f"{_COLUMNS_BUT_DATA} FROM revisions WHERE"
+        sql = f"SELECT {source} key = $1 ORDER BY version + 0 DESC"
         return [columns.to_revision(row) for row in await self._primary.fetch(sql, columns.from_key(key))]
 
     async def overwrites(self, objects: Sequence[ObjectId]) -> set[Version]:
@@ -297,8 +300,12 @@ class PostgresRows:
         rows = await _in_pages(self._batch, "stranded WHERE key", [columns.from_key(key) for key in keys])
         return [columns.to_revision(row) for row in rows]
 
-    async def release(self, versions: Sequence[Version]) -> None:
-        await self._batch("SELECT release_losses($1)", versions)
+    async def release(self, ends: Sequence[End]) -> None:
+        await self._batch("SELECT end_losses($1)", ends)
+
+    async def ends(self, versions: Sequence[Version]) -> list[End]:
+        rows = await self._batch("SELECT * FROM endings WHERE version = ANY ($1) ORDER BY version", versions)
+        return [End(*row) for row in rows]
 
     async def marks(self) -> dict[Lane, list[Version]]:
         rows = await self._primary.fetch("SELECT lane, array_agg(version ORDER BY slice) FROM marks GROUP BY lane")

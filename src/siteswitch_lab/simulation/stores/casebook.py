@@ -1,12 +1,17 @@
-import itertools
 from collections import Counter
 from collections.abc import Sequence
+from itertools import groupby
 
 import msgspec
 
 from siteswitch.protocol.cases import Finding, FindingState, Operation
+from siteswitch.protocol.findings import foremost
 from siteswitch.protocol.keys import Key
+from siteswitch.protocol.versions import Version
+from siteswitch.stores.casebooks import first_lines
 
+Identity = tuple[Key, str, Version]
+Backup = tuple[dict[str, bytes], dict[Identity, Finding]]
 _decode = msgspec.msgpack.Decoder(Operation).decode
 
 
@@ -14,8 +19,9 @@ class MemoryCasebook:
     def __init__(self) -> None:
         # Operations are mutable, so they are kept encoded.
         self._operations: dict[str, bytes] = {}
-        self._findings: dict[tuple[Key, str], Finding] = {}
-        self._changed: list[str | tuple[Key, str]] = []
+        self._findings: dict[Identity, Finding] = {}
+        self._moved: set[Identity] = set()
+        self._changed: list[str | Identity] = []
         self._life = 0
 
     async def install(self) -> None:
@@ -38,17 +44,21 @@ class MemoryCasebook:
 
     async def record(self, findings: Sequence[Finding]) -> None:
         for finding in findings:
-            line = finding.key, finding.operation
-            if line not in self._findings or self._findings[line].rank < finding.rank:
-                self._findings[line] = finding
-                self._changed.append(line)
+            if (name := finding.identity) not in self._findings or self._findings[name].rank < finding.rank:
+                self._findings[name] = finding
+                self._moved.discard(name)
+                self._changed.append(name)
 
     async def forget(self, findings: Sequence[Finding]) -> None:
         for finding in findings:
-            if (line := (finding.key, finding.operation)) in self._findings and self._findings[
-                line
-            ].rank <= finding.rank:
-                del self._findings[line]
+            if (stored := self._findings.get(finding.identity)) and stored.rank <= finding.rank:
+                self._moved.add(finding.identity)
+
+    def _all(self, *, each: bool = False) -> list[Finding]:
+        findings = [finding for _, finding in sorted(self._findings.items())]
+        if not each:
+            findings = [foremost(line) for _, line in groupby(findings, lambda f: (f.key, f.operation))]
+        return [finding for finding in findings if finding.identity not in self._moved]
 
     async def findings(
         self,
@@ -58,22 +68,23 @@ class MemoryCasebook:
         keys: Sequence[Key] | None = None,
         after: tuple[Key, str] | None = None,
         limit: int = 10_000,
+        each: bool = False,
     ) -> list[Finding]:
         matching = (
             finding
-            for line, finding in sorted(self._findings.items())
+            for finding in self._all(each=each)
             if operation in (None, finding.operation)
             and (not states or finding.state in states)
             and (keys is None or finding.key in keys)
-            and (after is None or line > after)
+            and (after is None or (finding.key, finding.operation) > after)
         )
-        return list(itertools.islice(matching, limit))
+        return first_lines(matching, limit)
 
     async def counts(self, operation: str | None = None) -> dict[tuple[str, FindingState], int]:
-        return dict(Counter((f.finding, f.state) for f in self._findings.values() if operation in (None, f.operation)))
+        return dict(Counter((f.finding, f.state) for f in self._all() if operation in (None, f.operation)))
 
     async def unsettled(self) -> set[str]:
-        return {f.operation for f in self._findings.values() if f.state in ("open", "conflict")}
+        return {f.operation for f in self._all() if f.state in ("open", "conflict")}
 
     async def changes(self, cursor: str, limit: int) -> tuple[str, list[Operation], list[Finding]]:
         life, _, position = cursor.partition(":")
@@ -81,12 +92,19 @@ class MemoryCasebook:
         batch = self._changed[start : start + limit]
         names = dict.fromkeys(batch)
         operations = [_decode(self._operations[name]) for name in names if isinstance(name, str)]
-        findings = [self._findings[name] for name in names if not isinstance(name, str) and name in self._findings]
+        findings = [self._findings[name] for name in names if not isinstance(name, str)]
         return f"{self._life}:{start + len(batch)}", operations, findings
 
     async def close(self) -> None:
         pass
 
-    def wipe(self) -> None:
-        self._operations, self._findings, self._changed = {}, {}, []
+    def backup(self) -> Backup:
+        return dict(self._operations), dict(self._findings)
+
+    def restore(self, backup: Backup) -> None:
+        self._operations, self._findings = dict(backup[0]), dict(backup[1])
+        self._moved, self._changed = set(), [*self._operations, *self._findings]
         self._life += 1
+
+    def wipe(self) -> None:
+        self.restore(({}, {}))

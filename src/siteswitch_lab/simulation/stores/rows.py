@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.findings import End
 from siteswitch.protocol.journal import DURABLE, LANES, Intent, Lane, Loss, Store
 from siteswitch.protocol.keys import Body, Condition, Head, Key, Result, Revision, Verdict, Write
 from siteswitch.protocol.transactions import is_row
@@ -49,7 +50,7 @@ class Tables:
     refused: set[Version] = field(default_factory=set)
     losses: dict[Version, Loss] = field(default_factory=dict)
     sealing_keys: set[bytes] = field(default_factory=set)
-    released: set[Version] = field(default_factory=set)
+    released: dict[Version, End] = field(default_factory=dict)
     stranded: dict[Version, Revision] = field(default_factory=dict)
     voids: list[tuple[Version, Version]] = field(default_factory=list)
     garbage: dict[Garbage, Sweep] = field(default_factory=dict)
@@ -150,8 +151,8 @@ class MemoryRows:
     async def sizes(self, versions: Sequence[Version]) -> dict[Version, int]:
         return {revision.version: len(revision.data) for revision in await self.revisions(versions)}
 
-    async def history(self, key: Key) -> list[Revision]:
-        return self._history(key)
+    async def history(self, key: Key, *, data: bool = True) -> list[Revision]:
+        return [revision if data else replace(revision, data=b"") for revision in self._history(key)]
 
     async def overwrites(self, objects: Sequence[ObjectId]) -> set[Version]:
         return {
@@ -234,12 +235,15 @@ class MemoryRows:
     async def stranded(self, keys: Sequence[Key]) -> list[Revision]:
         return [revision for _, revision in sorted(self.tables.stranded.items()) if revision.key in keys]
 
-    async def release(self, versions: Sequence[Version]) -> None:
-        for version in versions:
-            if loss := self.tables.losses.get(version):
-                self.tables.released.add(version)
-                self.tables.stranded.pop(version, None)
-                self._discard_body(loss.intent.key, version, loss.intent.body)
+    async def release(self, ends: Sequence[End]) -> None:
+        for end in ends:
+            if loss := self.tables.losses.get(end.version):
+                self.tables.released.setdefault(end.version, end)
+                self.tables.stranded.pop(end.version, None)
+                self._discard_body(loss.intent.key, end.version, loss.intent.body)
+
+    async def ends(self, versions: Sequence[Version]) -> list[End]:
+        return [self.tables.released[version] for version in sorted(self.tables.released.keys() & versions)]
 
     async def marks(self) -> dict[Lane, list[Version]]:
         return {lane: list(marks) for lane, marks in self.tables.marks.items()}

@@ -24,6 +24,22 @@ CREATE INDEX ON operations (position, started);
 CREATE INDEX ON operations (position, started) WHERE NOT routine;
 CREATE INDEX ON operations (change);
 
+-- Each write's finding. One that has `moved` to its key's shard stays here too, where release 0.3.0 reads them all.
+CREATE TABLE records (
+    key bytea,
+    operation bytea,
+    version bigint,
+    stage integer NOT NULL,
+    finding text NOT NULL,
+    state text NOT NULL,
+    packed bytea NOT NULL,
+    change bigint NOT NULL,
+    moved boolean NOT NULL DEFAULT false,
+    PRIMARY KEY (key, operation, version)
+);
+CREATE INDEX ON records (change);
+
+-- A report's line for a key: a copy of the foremost of its records.
 CREATE TABLE findings (
     key bytea,
     operation bytea,
@@ -32,17 +48,17 @@ CREATE TABLE findings (
     finding text NOT NULL,
     state text NOT NULL,
     packed bytea NOT NULL,
-    change bigint NOT NULL,
+    moved boolean NOT NULL DEFAULT false,
     PRIMARY KEY (key, operation)
 );
 CREATE INDEX ON findings (operation, key);
-CREATE INDEX ON findings (change);
 
 CREATE TABLE counts (
     operation bytea,
     finding text,
     state text,
     lines bigint NOT NULL,
+    moved bigint NOT NULL DEFAULT 0,
     PRIMARY KEY (operation, finding, state)
 );
 
@@ -75,46 +91,65 @@ BEGIN
     RETURN FOUND;
 END $$;
 
--- No two of the lines may have one key and operation.
+-- See `foremost` in protocol/findings.py.
+CREATE FUNCTION prominence(finding text, state text) RETURNS integer LANGUAGE sql IMMUTABLE
+RETURN CASE WHEN state = 'open' THEN 3 WHEN state = 'conflict' THEN 2
+            WHEN state = 'removed' AND finding IN ('lost', 'maybe_lost') THEN 0 ELSE 1 END;
+
+-- Makes these lines follow their records, and ends the transaction's work. It needs the lines' locks.
+CREATE FUNCTION show_foremost(changed finding_line[], tallies counts[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    WITH shown AS (
+        UPDATE findings f SET (version, stage, finding, state, packed, moved) =
+            (r.version, r.stage, r.finding, r.state, r.packed, r.moved)
+        FROM (SELECT DISTINCT key, operation FROM unnest(changed)) c, LATERAL (
+            SELECT * FROM records WHERE (key, operation) = (c.key, c.operation)
+            ORDER BY prominence(finding, state) DESC, version DESC LIMIT 1) r
+        WHERE (f.key, f.operation) = (c.key, c.operation) AND (f.version, f.stage, f.moved) <> (r.version, r.stage, r.moved)
+        RETURNING old AS was, new AS is_now
+    )
+    SELECT tallies || ARRAY(
+        SELECT ((was).operation, (was).finding, (was).state, -1, -(was).moved::integer)::counts FROM shown
+        UNION ALL
+        SELECT ((is_now).operation, (is_now).finding, (is_now).state, 1, (is_now).moved::integer)::counts FROM shown)
+    INTO tallies;
+    PERFORM take_turn();
+    INSERT INTO counts AS c
+    SELECT operation, finding, state, sum(lines), sum(moved) FROM unnest(tallies) GROUP BY operation, finding, state
+    ON CONFLICT (operation, finding, state) DO UPDATE SET lines = c.lines + excluded.lines, moved = c.moved + excluded.moved;
+END $$;
+
+-- No two of them may have one key, operation and version. The first statement locks the lines that it does not add.
 CREATE FUNCTION record_lines(new_lines finding_line[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     tallies counts[];
 BEGIN
     PERFORM pg_advisory_xact_lock_shared(21335, -9);
-    WITH changed AS (
-        INSERT INTO findings AS f
-        SELECT *, nextval('changes') FROM (SELECT * FROM unnest(new_lines) ORDER BY key, operation) in_order_of_locks
-        ON CONFLICT (key, operation) DO UPDATE SET (version, stage, finding, state, packed, change) =
-            (excluded.version, excluded.stage, excluded.finding, excluded.state, excluded.packed, excluded.change)
-        WHERE (f.version, f.stage) < (excluded.version, excluded.stage)
-        RETURNING operation, finding, state, old.finding AS old_finding, old.state AS old_state
+    WITH added AS (
+        INSERT INTO findings SELECT DISTINCT ON (key, operation) * FROM unnest(new_lines) ORDER BY key, operation
+        ON CONFLICT (key, operation) DO UPDATE SET stage = 0 WHERE false
+        RETURNING operation, finding, state
     )
-    SELECT ARRAY(
-        SELECT (operation, finding, state, sum(step))::counts FROM (
-            SELECT operation, finding, state, 1 AS step FROM changed
-            UNION ALL
-            SELECT operation, old_finding, old_state, -1 FROM changed WHERE old_state IS NOT NULL) steps
-        GROUP BY operation, finding, state)
+    SELECT ARRAY(SELECT (operation, finding, state, count(*), 0)::counts FROM added GROUP BY operation, finding, state)
     INTO tallies;
-    PERFORM take_turn();
-    INSERT INTO counts AS c SELECT * FROM unnest(tallies)
-    ON CONFLICT (operation, finding, state) DO UPDATE SET lines = c.lines + excluded.lines;
+    INSERT INTO records AS r SELECT *, nextval('changes') FROM unnest(new_lines)
+    ON CONFLICT (key, operation, version) DO UPDATE SET (stage, finding, state, packed, change, moved) =
+        (excluded.stage, excluded.finding, excluded.state, excluded.packed, excluded.change, false)
+    WHERE r.stage < excluded.stage;
+    PERFORM show_foremost(new_lines, tallies);
 END $$;
 
--- Each line is a key and an operation, in base64, and a rank. One that has moved on since stays.
+-- Each is a key and an operation, in base64, and a rank. One that has moved on since is not forgotten.
 CREATE FUNCTION forget_lines(old_lines jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    l jsonb;
-    gone findings;
+    gone finding_line[] := ARRAY(
+        SELECT (decode(l->>0, 'base64'), decode(l->>1, 'base64'), l->2, l->3, NULL, NULL, NULL)::finding_line
+        FROM jsonb_array_elements(old_lines) l);
 BEGIN
     PERFORM pg_advisory_xact_lock(21335, -9);
-    PERFORM take_turn();
-    FOR l IN SELECT jsonb_array_elements(old_lines) LOOP
-        DELETE FROM findings WHERE (key, operation) = (decode(l->>0, 'base64'), decode(l->>1, 'base64'))
-            AND (version, stage) <= ((l->2)::bigint, (l->3)::integer)
-        RETURNING * INTO gone;
-        UPDATE counts SET lines = lines - 1 WHERE (operation, finding, state) = (gone.operation, gone.finding, gone.state);
-    END LOOP;
+    UPDATE records r SET moved = true FROM unnest(gone) g
+    WHERE (r.key, r.operation, r.version) = (g.key, g.operation, g.version) AND r.stage <= g.stage AND NOT r.moved;
+    PERFORM show_foremost(gone, '{}');
 END $$;
 
 -- The locks end with their block, so a caller that is slow to take the answer holds up no writer.
@@ -127,7 +162,7 @@ DECLARE
 BEGIN
     BEGIN
         PERFORM pg_advisory_xact_lock(21335, -9), pg_advisory_xact_lock(21335, -5);
-        visible := greatest((SELECT max(change) FROM operations), (SELECT max(change) FROM findings));
+        visible := greatest((SELECT max(change) FROM operations), (SELECT max(change) FROM records));
         RAISE no_data_found;
     EXCEPTION WHEN no_data_found THEN
     END;
@@ -152,7 +187,7 @@ BEGIN
     FROM ((SELECT change, packed, true AS is_operation FROM operations WHERE change > seen_change AND change <= visible
            ORDER BY change LIMIT most)
           UNION ALL
-          (SELECT change, packed, false FROM findings WHERE change > seen_change AND change <= visible
+          (SELECT change, packed, false FROM records WHERE change > seen_change AND change <= visible
            ORDER BY change LIMIT most)
           ORDER BY change LIMIT most) page;
 END $$;

@@ -3,6 +3,9 @@
 -- Losses are kept for good, and reports and releases read only those that are not settled yet.
 CREATE INDEX ON losses (version) WHERE NOT released;
 
+-- How each released loss ended: a finding's state and note. The state is null if a release up to 0.4.0 let it go.
+CREATE TABLE endings (version bigint PRIMARY KEY, state text, note text NOT NULL);
+
 -- The rows of adopted tables that are missing beneath later transactions. See protocol/holes.py.
 CREATE INDEX ON losses (key) WHERE origin = version AND NOT released;
 CREATE VIEW holes AS
@@ -59,11 +62,21 @@ BEGIN
     FROM carried ORDER BY stripe(key), version;
 END $$;
 
+CREATE FUNCTION end_losses(ends endings[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM lock_housekeeping();
+    INSERT INTO endings SELECT * FROM unnest(ends) e WHERE (SELECT true FROM losses WHERE version = e.version)
+    ON CONFLICT DO NOTHING;
+    PERFORM release_losses(ARRAY(SELECT version FROM unnest(ends)));
+END $$;
+
+-- It skips those that have no end, since releases up to 0.4.0 ask for every loss of which they see no open finding.
 CREATE FUNCTION release_losses(versions bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     bodies body_name[];
 BEGIN
     PERFORM lock_housekeeping();
+    versions := ARRAY(SELECT version FROM endings WHERE version = ANY (versions));
     PERFORM lock_keys(ARRAY(SELECT key FROM losses WHERE version = ANY (versions)));
     WITH settled AS (UPDATE losses SET released = true WHERE version = ANY (versions) RETURNING version, key, store),
          dropped AS (DELETE FROM stranded WHERE version = ANY (versions) RETURNING version, key, store)

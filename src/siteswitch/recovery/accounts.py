@@ -1,0 +1,135 @@
+"""Every loss has a finding until it has an end, and its stranded write stays until then.
+
+The findings live in a database that can go backwards, while the losses come back from the journal and the other site.
+So a loss that has neither is listed again. Silence never settles one.
+"""
+
+import asyncio
+import time
+from collections.abc import Sequence
+
+from siteswitch.protocol.cases import DAMAGE, Failover, Finding, Operation
+from siteswitch.protocol.findings import UNSETTLED, End, by_key, end
+from siteswitch.protocol.journal import Loss
+from siteswitch.protocol.lost_writes import REPLACED, findings_of_write, replacement
+from siteswitch.protocol.trust import Record, Verified
+from siteswitch.protocol.versions import Version, epoch_of
+from siteswitch.recovery.report.examine import finding_of
+from siteswitch.replication import watch
+from siteswitch.replication.watermarks import NO_HEADWAY_S, has_set_aside
+from siteswitch.runtime import clock
+from siteswitch.runtime.faults import Fault
+from siteswitch.site import Site
+from siteswitch.stores.base import Rows, StoreError
+from siteswitch.stores.cell import Cell
+from siteswitch.stores.losses import pages_of_losses
+
+_PAGE = 5_000
+
+
+async def expect_whole(site: Site, cell: Cell) -> Record:
+    """A database that has gone backwards has forgotten its losses and their findings too."""
+    record = await watch.admitted(site, cell)
+    if not isinstance(record.state("rows", site.journal.tip.start), Verified):
+        raise StoreError(f"the database of shard {cell.index + 1} has gone backwards, and is not yet whole")
+    return record
+
+
+async def recall_failover(site: Site) -> None:
+    """Only a failover fences a site. If its record is gone, this one stands in until the other site's copy comes."""
+    state, casebook = site.journal.state, site.stores.casebook
+    fenced = state.writer == site.name and state.sites[site.peer_name].standing == "fenced"
+    if fenced and not state.failover and not await casebook.operation(state.operation):
+        doubt = f"{site.name}'s database has lost its record, so only what is still wrong is listed again"
+        failover = Operation(state.operation, Failover(site.name), "", time.time(), outcome="needs_attention")
+        failover.reason, failover.resume = (
+            f"The report is incomplete: {doubt}.",
+            {"report": failover.id, "doubt": doubt},
+        )
+        failover.epoch, failover.writer = state.epoch, site.name
+        failover.move_to(state.opened)
+        failover.complete = failover.stores_verified = False
+        await casebook.save(failover)
+
+
+async def list_losses(site: Site, cell: Cell, rows: Rows, *, with_peer: bool, voided: bool = False) -> None:
+    """Those of either site's shard of the cell. It runs at the writer, once the other site's findings have been fetched
+    if they can be.
+
+    Rows that a failover could not know of trickle in ahead of their history's deletes. So until the other site
+    has rejoined they are left out. Its rejoin asks for those alone, with `voided`.
+    """
+    shards = [cell.rows, *([site.peer.rows[cell.index]] if with_peer else [])]
+    state = site.journal.state
+    voids = state.voids if voided or state.sites[site.peer_name].standing != "member" else ()
+    async for page in pages_of_losses(rows, _PAGE, unreleased=True):
+        losses = [loss for loss in page if _is_within(loss.intent.version, voids) == voided]
+        if losses := await _unlisted(site, losses, shards):
+            await expect_whole(site, cell)
+            await _await_moot(site, cell, rows)
+            await _list(site, cell, rows, await _unlisted(site, losses, shards))
+
+
+def _is_within(version: Version, voids: Sequence[tuple[Version, Version]]) -> bool:
+    return any(above < version < below for above, below in voids)
+
+
+async def _unlisted(site: Site, losses: list[Loss], shards: Sequence[Rows]) -> list[Loss]:
+    known = by_key(await site.stores.findings_of(list({loss.intent.key: None for loss in losses})))
+    losses = [loss for loss in losses if not findings_of_write(loss.intent.version, known.get(loss.intent.key, ()))]
+    for rows in shards if losses else ():
+        ended = {one.version for one in await rows.ends([loss.intent.version for loss in losses])}
+        losses = [loss for loss in losses if loss.intent.version not in ended]
+    return losses
+
+
+async def _await_moot(site: Site, cell: Cell, rows: Rows) -> None:
+    """The journal may yet say that a loss does not matter, and a failover's report lists its own."""
+    journal = site.journal
+    await journal.survey()
+    last, deadline = journal.tip.last, clock.now() + NO_HEADWAY_S
+    if journal.state.writer != site.name or not journal.state.is_promoted(cell.index):
+        raise Fault("a move is under way")
+    if rows is not cell.rows and not await has_set_aside(site, cell.index, last):
+        raise Fault(f"{site.peer_name} is not catching up on its lost writes")
+    while min((await cell.rows.marks())["tombstones"]) < last:
+        if clock.now() > deadline:
+            raise Fault(f"{site.name}'s auditors are not catching up on its lost writes")
+        await asyncio.sleep(0.05)
+
+
+async def _list(site: Site, cell: Cell, rows: Rows, losses: list[Loss]) -> None:
+    state, keys = site.journal.state, list({loss.intent.key: None for loss in losses})
+    known, heads = by_key(await site.stores.findings_of(keys)), await site.stores.heads(keys)
+    peer, move = state.sites[site.peer_name], await site.stores.casebook.operation(state.operation)
+    lost_through = peer.wrote_until if move and isinstance(move.order, Failover) else 0
+    findings, moot = [], []
+    for loss in losses:
+        key, version = loss.intent.key, loss.intent.version
+        if key in heads and heads[key].version > version and await _is_moot(site, cell, loss):
+            moot.append(End(version, "removed", REPLACED))
+        elif line := _covering(version, known.get(key, ())):
+            ending = replacement(finding := finding_of(loss, line.operation), [line], found=False)
+            findings.append(end(finding, ending) if ending else finding)
+        else:
+            failed_over = version <= lost_through or _is_within(version, state.voids)
+            findings.append(finding_of(loss, state.operation if failed_over else DAMAGE))
+    await cell.findings.record(findings)
+    await rows.release(moot)
+
+
+async def _is_moot(site: Site, cell: Cell, loss: Loss) -> bool:
+    """An auditor of a release up to 0.4.0 records no end for such a loss. After a restore the epoch shows nothing."""
+    lost = loss.intent.version
+    if any(one.rolled_back >= lost for one in site.journal.state.sites.values()):
+        return False
+    history = await cell.rows.history(loss.intent.key, data=False)
+    later = (r.version for r in history if r.version > lost and not (r.deleted and r.conditional))
+    return any(epoch_of(version) == epoch_of(lost) for version in later)
+
+
+def _covering(version: Version, known: Sequence[Finding]) -> Finding | None:
+    """Up to 0.4.0 a failover recorded only the newest of a key's lost writes."""
+    later = [line for line in known if line.is_loss and line.operation != DAMAGE and line.version > version]
+    line = min(later, key=lambda line: line.version, default=None)
+    return line if line and (line.state in UNSETTLED or epoch_of(line.version) == epoch_of(version)) else None

@@ -1,0 +1,211 @@
+"""The only copy of an acknowledged write is never destroyed, and no report leaves it out."""
+
+import asyncio
+
+import pytest
+
+from siteswitch.protocol.cases import DAMAGE, Failover, Reconcile, Resolve
+from siteswitch_lab.simulation import sequences
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.sequences import FILE, PAGE, Stage
+
+_scripts = {}
+
+
+def play(script, **layout):
+    _scripts["now"] = script
+    assert run_script(_play, Layout(**layout)).offences == []
+
+
+async def _play(*cast):
+    await _scripts["now"](Stage(*cast))
+
+
+async def is_served(stage, write):
+    assert write.outcome == "acknowledged"
+    found = (await stage.clients.read(write.change.key, stage.operator.writer)).found
+    return bool(found and found.data == write.change.data)
+
+
+def lines(stage, key, operation=None):
+    found = stage.world.storage.sites[stage.operator.writer].findings()
+    return [line for line in found if line.key == key and operation in (None, line.operation)]
+
+
+def last(stage, kind):
+    return [command.operation for command in stage.operator.commands if isinstance(command.order, kind)][-1]
+
+
+def test_a_closed_line_of_a_later_put_hides_no_lost_write():
+    async def script(stage):
+        write = await sequences.close_a_later_put_and_fail_over(stage)
+        assert [line.version > write.version for line in lines(stage, FILE, DAMAGE)] == [True]
+        assert [line.version for line in lines(stage, FILE, last(stage, Failover).id)] == [write.version]
+        assert await is_served(stage, write)
+
+    play(script)
+
+
+@pytest.mark.parametrize("shards", [1, 2])
+def test_a_restore_that_erases_a_report_loses_none_of_its_writes(shards):
+    async def script(stage):
+        write = await sequences.restore_between_a_failover_and_its_rejoin(stage)
+        assert await is_served(stage, write)
+        id_ = last(stage, Failover).id
+        assert [(line.version, line.state) for line in lines(stage, PAGE, id_)] == [(write.version, "restored")]
+        assert (await stage.world.storage.sites["west"].casebook.operation(id_)).complete is False
+
+    play(script, shards=shards)
+
+
+def test_failing_back_lists_what_the_site_wrote_alone():
+    async def script(stage):
+        write = await sequences.fail_back_to_a_site_that_wrote_alone(stage)
+        assert [line.version for line in lines(stage, PAGE, last(stage, Failover).id)] == [write.version]
+        assert await is_served(stage, write)
+
+    play(script, witness=False)
+
+
+def test_a_refused_replay_is_not_given_up():
+    async def script(stage):
+        assert await is_served(stage, await sequences.give_up_while_writes_are_refused(stage))
+
+    play(script)
+
+
+@pytest.mark.parametrize("lagging", ["blobs", "rows"])
+def test_a_stranded_write_stands_in_for_its_lost_replay(lagging):
+    async def script(stage):
+        assert await is_served(stage, await sequences.lose_a_replay(stage, lagging))
+        assert [line.state for line in lines(stage, FILE)] == ["restored", "restored"]
+
+    play(script)
+
+
+def test_a_restore_of_the_writer_destroys_no_conflict():
+    async def script(stage):
+        assert await is_served(stage, await sequences.restore_beneath_a_conflict(stage))
+
+    play(script)
+
+
+@pytest.mark.parametrize("controllers", [1, 2])
+def test_of_two_choices_at_once_one_is_refused(controllers):
+    async def script(stage):
+        write = await sequences.choose_both_writes_at_once(stage)
+        [done] = [c.order.keep for c in stage.operator.commands[-2:] if c.operation.outcome == "done"]
+        assert await is_served(stage, write) == (done == "stranded")
+        assert [line.state for line in lines(stage, PAGE)] == ["restored" if done == "stranded" else "discarded"]
+
+    play(script, controllers=controllers)
+
+
+def test_only_the_last_conflict_was_already_resolved_that_way():
+    async def script(stage):
+        for keep in ("stranded", "current"):
+            await Stage(stage.world, stage.clients, stage.faults, stage.operator).conflict(PAGE)
+            assert (await stage.order(Resolve(PAGE, keep))).outcome == "done"
+        assert (await stage.order(Resolve(PAGE, "stranded"))).outcome == "refused"
+        assert (await stage.order(Resolve(PAGE, "current"))).outcome == "done"
+
+    play(script)
+
+
+def test_a_standby_without_its_controller_is_not_abandoned():
+    async def script(stage):
+        await sequences.give_up_on_a_standby_without_its_controller(stage)
+        assert (last(stage, Reconcile).outcome, stage.world.state().sites["west"].standing) == ("done", "member")
+
+    play(script)
+
+
+def test_a_standby_behind_a_slow_upload_is_not_abandoned():
+    async def script(stage):
+        with stage.without("west", "auditor"):  # Its watermarks stand still, as they do behind an open intent.
+            await stage.put(FILE, "east")
+            assert (await stage.order(Reconcile(give_up_on="west"), 60)).outcome == "done"
+        assert stage.world.state().sites["west"].standing == "member"
+
+    play(script)
+
+
+def test_a_put_in_flight_does_not_close_the_line_of_a_lost_write():
+    async def script(stage):
+        write = await sequences.lose_power_above_a_lost_write(stage)
+        assert [(line.version, line.state) for line in lines(stage, FILE)] == [(write.version, "open")]
+        assert last(stage, Reconcile).outcome == "needs_attention"
+
+    play(script)
+
+
+def test_a_put_that_never_committed_is_no_rival():
+    async def script(stage):
+        write = await stage.strand(FILE)
+        with stage.faults.hung(stage.world.storage.sites["west"].servers["blobs"]):
+            in_flight = asyncio.create_task(stage.put(FILE, "west"))
+            await asyncio.sleep(0.4)
+            with stage.faults.stopped("west"):
+                await stage.fail_over("east")
+        await in_flight
+        assert (await stage.order(sequences.cases.Rejoin("west"))).outcome == "done"
+        assert [line.state for line in lines(stage, FILE)] == ["restored", "removed"]
+        assert await is_served(stage, write)
+
+    play(script)
+
+
+async def give_up_on_files(stage, meanwhile):
+    """The last upload's bytes never reach west."""
+    with stage.faults.lagging("blobs", 60):
+        await stage.put(FILE, "east")
+        await asyncio.sleep(1)
+        await meanwhile("before")
+        with stage.faults.stopped("east"):
+            await stage.fail_over("west")
+            await meanwhile("after")
+            assert (await stage.order(Reconcile(give_up_on="east"))).outcome == "done"
+    stage.world.storage.weather.lag_seconds.clear()
+    [line] = lines(stage, FILE)
+    return line.state, line.note
+
+
+def test_bytes_that_a_later_write_made_needless_are_not_called_restored():
+    async def script(stage):
+        async def stopgap(when):
+            if when == "after":
+                await stage.put(FILE, "west")
+
+        assert await give_up_on_files(stage, stopgap) == ("removed", "a later write has replaced it")
+
+    play(script)
+
+
+def test_giving_up_says_where_the_key_was_left_in_the_end():
+    async def script(stage):
+        async def lose_a_row(when):
+            if when == "before":
+                stage.world.storage.weather.lag_seconds["rows"] = 60
+                await stage.put(FILE, "east")
+                await asyncio.sleep(0.5)
+
+        assert await give_up_on_files(stage, lose_a_row) == ("given_up", "removed")
+
+    play(script)
+
+
+def test_a_writer_that_went_back_can_give_up_on_a_site_that_is_gone():
+    async def script(stage):
+        await asyncio.sleep(1)
+        with stage.faults.stopped("west"):
+            restore = stage.back_up("east")
+            write = await stage.put(PAGE, "east")
+            await asyncio.sleep(1)
+            await restore()
+            await asyncio.sleep(5)
+            assert (await stage.order(Reconcile(give_up_on="west"), 60)).outcome == "done"
+            assert [(line.version, line.state) for line in lines(stage, PAGE)] == [(write.version, "given_up")]
+            assert (await stage.put(FILE, "east")).outcome == "acknowledged"
+
+    play(script)
