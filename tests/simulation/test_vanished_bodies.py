@@ -495,12 +495,14 @@ async def fail_every_read_of_one_body(world, clients, faults, operator):
         store.digests = digests
     await asyncio.sleep(2 * MENDED_UNREAD_S)
     audit = await operator.order(Audit())
-    assert (audit.outcome, audit.complete, audit.counts) == ("needs_attention", False, {})
+    assert (audit.outcome, audit.complete, audit.counts) == ("needs_attention", False, {"dangling": 1})
     assert "could not be read" in audit.reason
-    assert (await operator.order(Reconcile(give_up_on="west"))).outcome == "done"
-    assert not any(site.findings() for site in world.storage.sites.values())
+    await operator.order(Reconcile(give_up_on="west"))
+    states = {line.state for site in world.storage.sites.values() for line in site.findings()}
+    assert states <= {"open", "restored"}
     for store in stores:
         del store.digests
+    assert (await operator.order(Reconcile())).outcome == "done"
     assert (await clients.read(file[0], "east")).outcome == "found"
 
 

@@ -9,7 +9,7 @@ import contextlib
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.scrubbing import Walks, repair_dangling
 from siteswitch.protocol import cases
-from siteswitch.protocol.journal import State, whole_through
+from siteswitch.protocol.journal import DURABLE, State, whole_through
 from siteswitch.protocol.messages.scrubbing import Scrub, WalkName
 from siteswitch.protocol.versions import ORIGIN
 from siteswitch.runtime.faults import FAULTS
@@ -32,13 +32,15 @@ async def audit(run: Run, order: cases.Audit) -> Ended:
         return Ended("refused", "The rate must be above 0 keys a second.")
     if not run.resumed:
         run.step(cases.CHECK)
-    state = await _caught_up(run)
+    state, stuck = await _caught_up(run)
     members = _members(state)
     horizon = min((whole_through(state.sites[name].marks) for name in members), default=0)
     if horizon < ORIGIN or state.failover or site.name not in members:
         outcome: cases.Outcome = "needs_attention" if run.resumed else "refused"
         return Ended(outcome, "A failover or a full copy is under way.", "Run it again when `status` shows none.")
     both = len(members) == 2
+    if stuck:
+        operation.resume["stuck"] = stuck
     operation.resume["report"], operation.complete, operation.stores_verified = operation.id, False, False
 
     async def after_step() -> None:
@@ -55,29 +57,40 @@ async def audit(run: Run, order: cases.Audit) -> Ended:
         with contextlib.suppress(*FAULTS):
             await run.count([operation.id], by="finding")
     unlike = await table_divergences(site) if both and await has_adopted(site) else []
-    operation.complete, operation.stores_verified = both and not walks.unread and not unlike, True
+    unread = walks.total("unread")
+    operation.complete = both and not (unread or unlike or "stuck" in operation.resume)
+    operation.stores_verified = "stuck" not in operation.resume
     if order.dry_run:
         operation.counts = dict(walks.found)
         return Ended("done", " ".join([f"The audit would report {counted(walks.found.total(), 'finding')}.", *unlike]))
-    return await _verdict(run, walks.unread, unlike, both=both)
+    return await _verdict(run, unread, unlike, both=both)
 
 
 def _members(state: State) -> list[str]:
     return [name for name, site in state.sites.items() if site.standing == "member"]
 
 
-async def _caught_up(run: Run) -> State:
-    """Give the followers a moment, so that the audit covers what was written just before it."""
+async def _caught_up(run: Run) -> tuple[State, str]:
+    """Give the followers a moment, so that the audit covers what was written just before it.
+
+    Also names the stores whose watermarks have stood still meanwhile. They may have for days.
+    """
     await run.state()
     journal = run.site.journal
-    now = journal.tip.last
+    now, before = journal.tip.last, journal.state
 
     def reached() -> bool:
         members = [journal.state.sites[name] for name in _members(journal.state)]
         return all(min(site.marks.values(), default=0) >= now for site in members)
 
     await journal.changed.until(reached, _CATCH_UP_S)
-    return journal.state
+    stuck = [
+        f"{name}'s {store}"
+        for name in _members(journal.state)
+        for store in DURABLE
+        if now > journal.state.sites[name].marks.get(store, 0) == before.sites[name].marks.get(store, 0)
+    ]
+    return journal.state, " and ".join(stuck)
 
 
 async def _compare(run: Run, walks: Walks, members: list[str]) -> None:
@@ -115,8 +128,12 @@ async def _verdict(run: Run, unread: int, unlike: list[str], *, both: bool) -> E
     if unlike:
         return Ended("needs_attention", " ".join([found, *unlike]), "Then run `audit` again.")
     if unread:
-        unknown = f"Nothing is known of {unread:,} of the bodies, which could not be read."
-        return Ended("needs_attention", f"{found} {unknown}", "The auditors' logs name them. Run `check`.")
+        unknown = "Some bodies could not be read, so their bytes may or may not be whole."
+        next_step = "See `report`. Mend their store and run `reconcile`, or write or delete their keys."
+        return Ended("needs_attention", f"{found} {unknown}", next_step)
+    if stuck := run.operation.resume.get("stuck"):
+        later = f"The watermark of {stuck} stood still, so it has not judged the writes above that."
+        return Ended("needs_attention", f"{found} {later}", "`status` says why. Then run `audit` again.")
     if left:
         next_step = f"See `report`. If their data is gone, run `reconcile --give-up-on {site.peer_name}`."
         return Ended("needs_attention", found, next_step)

@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
+from typing import Literal, get_args
 
 from msgspec.structs import replace
 
@@ -19,6 +20,8 @@ from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import regardless
 from siteswitch.site import Site
 from siteswitch.site.auditors import ask_auditor
+
+Counted = Literal["unread"]
 
 _FINISHED = "finished"
 _STEP_S = 24 * 3600.0
@@ -34,11 +37,15 @@ class Walks:
     terms: Scrub
     """What all the calls have in common."""
     cursors: dict[str, str]
-    """Where each walk has got to. If the caller stores them, another controller can carry on."""
+    """Where each walk has got to, and what they have come upon. If the caller stores them, another controller can
+    carry on."""
     after_step: Callable[[], Awaitable[None]]
     keys: int = 0
     found: Counter[str] = field(default_factory=Counter)
-    unread: int = 0
+
+    def total(self, of: Counted) -> int:
+        """So far, under whichever controller. `Coverage` says what each counts."""
+        return int(self.cursors.get(f"scrub {of}", 0))
 
     async def take(self, walks: Iterable[WalkName], places: Iterable[str]) -> None:
         """To their ends, in every cell at once. One that fails lets the others finish before it raises."""
@@ -63,7 +70,8 @@ class Walks:
             coverage = await persist(partial(ask_auditor, self.site, place, turn, step, _STEP_S), _RETRY_S)
             self.cursors[name] = _FINISHED if coverage.cursor is None else f"at {coverage.cursor}"
             self.keys += coverage.keys
-            self.unread += coverage.unread
+            for of in get_args(Counted):
+                self.cursors[f"scrub {of}"] = str(self.total(of) + getattr(coverage, of))
             self.found.update(coverage.found)
             await self.after_step()
 

@@ -64,13 +64,14 @@ async def _verify(site: Site, operation: Operation) -> bool:
     horizon = pack(operation.epoch or site.journal.state.epoch, 0)
     walks = await _compare(site, operation.id, horizon, operation.resume, save)
     counts = cases.by_finding(await casebook.counts(operation.id))
-    added = counted(max(counts.total() - sum(operation.counts.values()), 0), "key")
+    listed = sum(operation.counts.values())
+    added = counted(max(counts.total() - listed, 0), "key")
     operation.reason += f" The stores have since been compared with the rows, which added {added}."
-    if walks.unread:
-        operation.reason += f" Nothing is known of {walks.unread:,} of the bodies, which could not be read."
+    if walks.total("unread"):
+        operation.reason += " Some bodies could not be read. Their keys are listed, and their bytes may yet be whole."
     operation.counts, operation.stores_verified = dict(+counts), True
     await save()
-    return bool(walks.found)
+    return bool(walks.found) or counts.total() > listed
 
 
 async def _compare(

@@ -51,7 +51,7 @@ _MOST_REST_S = 1.0
 _HOPELESS = 8
 """After so many failures, a newer body that is whole here stands in for one."""
 _ROTTED = 60
-"""After so many, which take about a minute, a finding does."""
+"""After so many, which take about a minute, a finding does. A switch waits for no more than the finding."""
 _SUSPECT_S = 30.0
 _OLD_S = 2.0
 _FOLDED_FROM = 1_000
@@ -70,9 +70,10 @@ class Backlog:
         may_copy: Callable[[], bool] = lambda: True,
         source: Source | None = None,
         skips_superseded: bool = False,
+        rotted_after: int = _ROTTED,
     ) -> None:
         self._site, self._cell, self._store = site, cell.at(Priority.RECOVERY), store
-        self._poll_s, self._may_copy = poll_s, may_copy
+        self._poll_s, self._may_copy, self._rotted_after = poll_s, may_copy, rotted_after
         self._source = source or peer_source(site, cell)
         if store != "rows" and any(kind.render_at_standby for kind in site.config.kinds.values()):
             self._source = Rendering(site.config, cell, self._source)
@@ -315,7 +316,7 @@ class Backlog:
         site, intent = self._site, write.intent
         lines = await site.stores.findings_of([intent.key], "open")
         if any(line.finding == "dangling" and line.version >= intent.version for line in lines):
-            return write.failures >= _ROTTED
+            return write.failures >= self._rotted_after
         if write.failures % _HOPELESS == 0:
             site.tasks.spawn(ask_auditor(site, site.peer_name, self._cell.index, Suspect([intent.key]), _SUSPECT_S))
         return False
@@ -416,7 +417,8 @@ class Backlogs:
     def _of(self, cell: int, store: Copied) -> Backlog:
         if (cell, store) not in self._backlogs:
             source = self._prefetches[cell] if store == "blobs" else None
-            backlog = Backlog(self._site, self._site.stores.cells[cell], store, self._poll_s, source=source)
+            cells = self._site.stores.cells
+            backlog = Backlog(self._site, cells[cell], store, self._poll_s, source=source, rotted_after=_HOPELESS)
             self._backlogs[cell, store] = backlog
             self._tasks.spawn(repeat(f"copying {store}", backlog.run, 0.05))
         return self._backlogs[cell, store]

@@ -92,10 +92,6 @@ async def examine(job: Job, heads: Sequence[Head]) -> Damage:
     return await still_named(job, await read(job, heads))
 
 
-def kinds_in(job: Job, store: BodyStore) -> list[str]:
-    return [name for name, kind in job.site.config.kinds.items() if kind.body == store]
-
-
 def judged(job: Job, store: BodyStore, heads: Sequence[Head]) -> list[Head]:
     return [head for head in heads if head.body and head.body.store == store and head.version <= job.horizon]
 
@@ -105,7 +101,7 @@ async def unlisted(job: Job, store: BodyStore) -> AsyncIterator[list[Head]]:
     low = 0
     while low < RANGES:
         inventory = await take_inventory(job, store, low)
-        async for page in pages(job.cell.rows, None, job.page_size, kinds_in(job, store)):
+        async for page in pages(job.cell.rows, None, job.page_size):
             yield inventory.sort(judged(job, store, page))[1]
         low = inventory.high
 
@@ -125,7 +121,7 @@ async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDa
     while not cursor.startswith(_READING):
         inventory, keys, believed = await take_inventory(job, store, int(cursor or 0)), 0, True
         pace = Pace(job.busy, len(job.site.stores.cells))
-        async for page in pages(job.cell.rows, None, job.page_size, kinds_in(job, store), headway):
+        async for page in pages(job.cell.rows, None, job.page_size, headway):
             listed, absent = inventory.sort(judged(job, store, page))
             believed &= await headway.step(check, sampler.pick(listed), absent)
             keys += len(listed) + len(absent)
@@ -143,6 +139,7 @@ async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDa
 
 
 async def read_all(job: Job, store: BodyStore, cursor: str, on_damage: OnDamage) -> Walk:
-    async for page in pages(job.cell.rows, key_of(cursor), min(job.page_size, _READ_PAGE), kinds_in(job, store)):
-        await on_damage(job, await examine(job, await job.unreported(judged(job, store, page))))
-        yield cursor_of(page[-1].key), len(page)
+    async for page in pages(job.cell.rows, key_of(cursor), min(job.page_size, _READ_PAGE)):
+        heads = judged(job, store, page)
+        await on_damage(job, await examine(job, await job.unreported(heads)))
+        yield cursor_of(page[-1].key), len(heads)

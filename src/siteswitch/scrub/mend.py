@@ -66,14 +66,13 @@ async def mend(job: Job, damage: Damage) -> Mended:
     async def one_page() -> AsyncIterator[list[Wanted]]:
         yield [Wanted.body(head, replace=True) for head in heads]
 
-    if asked := job.acting and can_fetch(job):
+    if job.acting and can_fetch(job):
         await fetch(
             job,
             one_page(),
             on_copy=lambda items: copied.update(item.version for item in items),
             on_failure=lambda items, _: failed.update(item.version for item in items),
         )
-    only_here = {head.version for head in heads} - copied - failed if asked else set()
     # Only if the new copy can be read was the fault in the old one.
     again = await read(job, [head for head in damage.unreadable if head.version in copied])
     copied.difference_update(head.version for head in again.gone + again.unreadable)
@@ -83,12 +82,12 @@ async def mend(job: Job, damage: Damage) -> Mended:
         log.warning("the body of %r cannot be read", head.key)
     reported = await _report(job, [head for head in heads if head.version in copied], "restored")
     opened = await _report(job, left.gone, "open")
-    rotted = [head for head in left.unreadable if head.version in only_here]
-    opened += await _report(job, rotted, "open", f"its only copy, at {job.site.name}, cannot be read")
+    opened += await _report(job, left.unreadable, "open", f"it cannot be read at {job.site.name}")
     reported += opened
     if job.acting:
         # The entry of a body too large to cache says that it is whole, and the rows that list it believe that.
-        dropped = await job.site.stores.evict([(head.key, head.version + 1) for head in left.gone], failed=set())
+        flawed = [(head.key, head.version + 1) for head in left.gone + left.unreadable]
+        dropped = await job.site.stores.evict(flawed, failed=set())
         await doubt_keys(job.site, [*dropped, *(head.key for head in opened)])
     return Mended(left.gone + left.unreadable, [head for head in left.gone if head.version in failed], reported)
 

@@ -9,6 +9,7 @@ keeps their cursors.
 import asyncio
 import contextlib
 import math
+from collections.abc import AsyncIterator
 
 from msgspec import Struct, json
 
@@ -18,11 +19,11 @@ from siteswitch.protocol.messages.scrubbing import Coverage, Listing, Scrub, Sus
 from siteswitch.protocol.trust import recorded_through
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
-from siteswitch.runtime.batcher import runs_of
+from siteswitch.runtime.batcher import batches, runs_of
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
-from siteswitch.scrub.bodies import compare_names, examine, judged, kinds_in, read_all
+from siteswitch.scrub.bodies import compare_names, examine, judged, read_all
 from siteswitch.scrub.caches import check_cache
 from siteswitch.scrub.compare import period_s
 from siteswitch.scrub.links import check_links
@@ -49,6 +50,7 @@ from siteswitch.site import Site
 from siteswitch.stores.cell import Cell
 
 _RESTING_KEYS_PER_S = 32
+_PASSED_KEYS_PER_S = 1_000
 _RESTING_BYTES_PER_S = 32 << 10
 _RESTING_LARGEST_BYTES = 4 << 20
 """A larger body would hold up the slow walk for minutes. Listings cover it, and an audit reads it."""
@@ -107,7 +109,7 @@ class Scrubber:
         if not (job := await self._job(cell, store)):
             return
         cursor, noted_at = cursor_in(await cell.rows.bookmarks(), "bytes", store) or "", clock.now()
-        async for page in pages(cell.rows, key_of(cursor), _RESTING_KEYS_PER_S, kinds_in(job, store)):
+        async for page in _slow_pages(cell, store, cursor):
             await asyncio.sleep(1 / _RESTING_KEYS_PER_S)
             if not (job := await self._job(cell, store)):
                 return
@@ -208,6 +210,15 @@ async def is_compared(site: Site) -> bool:
 
     shards = await together(cell.rows.bookmarks() for cell in site.stores.cells)
     return all(is_done(bookmarks, store) for bookmarks in shards for store in site.stores.bodies)
+
+
+async def _slow_pages(cell: Cell, store: BodyStore, cursor: str) -> AsyncIterator[list[Head]]:
+    """The heads whose bodies are in that store, a few at a time. It passes over the others at a steady pace."""
+    async for page in pages(cell.rows, key_of(cursor), _PASSED_KEYS_PER_S):
+        ours = [head for head in page if head.body and head.body.store == store]
+        for few in batches(ours, _RESTING_KEYS_PER_S):
+            yield list(few)
+        await asyncio.sleep((len(page) - len(ours)) / _PASSED_KEYS_PER_S)
 
 
 def _size(head: Head) -> int:

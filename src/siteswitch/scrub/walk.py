@@ -7,7 +7,7 @@ the cursor, and go on in another process. So every page is safe to do twice.
 import asyncio
 import math
 from collections import Counter
-from collections.abc import AsyncGenerator, AsyncIterator, Collection, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass, field
 
@@ -150,14 +150,9 @@ def key_of(cursor: str) -> Key | None:
     return json.decode(cursor, type=Key) if cursor else None
 
 
-async def pages(
-    rows: Rows, after: Key | None, size: int, kinds: Collection[str] | None = None, headway: Headway | None = None
-) -> AsyncIterator[list[Head]]:
-    """The heads in order, of these kinds or of all."""
-    for kind in [None] if kinds is None else sorted(kinds):
-        start = after if kind is None else max(after or (kind, ""), (kind, ""))
-        while page := [
-            head for head in await (headway or Headway()).step(rows.scan, start, size) if kind in (None, head.key[0])
-        ]:
-            yield page
-            start = page[-1].key
+async def pages(rows: Rows, after: Key | None, size: int, headway: Headway | None = None) -> AsyncIterator[list[Head]]:
+    """The heads in order. A kind's bodies may have been written to another store than they are now, so only a head
+    says where its body is."""
+    while page := await (headway or Headway()).step(rows.scan, after, size):
+        yield page
+        after = page[-1].key
