@@ -51,6 +51,35 @@ class _Duty:
     """It would only slow a switch."""
 
 
+class _Other:
+    """Another auditor of the site."""
+
+    def __init__(self, name: str, duties: list[_Duty]) -> None:
+        self.name, self._duties = name, duties
+        self.hear(None)
+
+    def hear(self, names: list[str] | None) -> None:
+        """The duties that it sees to. With none, it is taken to see to its own."""
+        self._names = {duty.name for duty in self._duties} if names is None else set(names)
+        self._heard_at = clock.now()
+
+    @property
+    def sees_to(self) -> set[str]:
+        return self._names if self._answers else set()
+
+    @property
+    def _answers(self) -> bool:
+        return clock.now() - self._heard_at < _SILENT_S
+
+    @property
+    def falls_short(self) -> bool:
+        """It is silent, or divides the duties otherwise, as another release does."""
+        return not self._answers or bool(self.duties_outside(self._names))
+
+    def duties_outside(self, names: set[str]) -> list[_Duty]:
+        return [duty for duty in self._duties if duty.name not in names]
+
+
 def _of_cell(site: Site, cell: Cell, publisher: upkeep.Publisher, scrubber: Scrubber) -> list[_Duty]:
     shard = f"shard {cell.index + 1}"
     return [
@@ -85,8 +114,6 @@ class Auditor:
         self._site, self._name = site, name
         everyone = list(site.config.places[site.name].auditors)
         self._place = everyone.index(name)
-        self._heard_at = {everyone[self._place - back]: clock.now() for back in range(1, len(everyone))}
-        """The others, beginning with the one before this and going backwards."""
         self._sender, self._scrubber = Sender(site), Scrubber(site)
         self._lanes: list[Follower] = []
         self._watches = [{s: watch.BodyWatch(site, cell, s) for s in cell.bodies} for cell in site.stores.cells]
@@ -94,6 +121,10 @@ class Auditor:
         """By auditor."""
         for turn, duty in self._all_duties():
             self._duties[turn % len(everyone)].append(duty)
+        self._others = [
+            _Other(everyone[self._place - back], self._duties[self._place - back]) for back in range(1, len(everyone))
+        ]
+        """Beginning with the one before this, and going backwards."""
         self._aside_until = 0.0
         self._running: dict[_Duty, asyncio.Task[None]] = {}
 
@@ -120,8 +151,8 @@ class Auditor:
         try:
             self._site.journal.watch(closely=False)
             self._site.tasks.spawn(repeat("looking for stuck work", self._complain, _COMPLAIN_S))
-            for back, name in enumerate(self._heard_at):
-                self._site.tasks.spawn(repeat(f"calling {name}", partial(self._ping, back, name), 0.3))
+            for back, other in enumerate(self._others):
+                self._site.tasks.spawn(repeat(f"calling {other.name}", partial(self._ping, back, other), 0.3))
             self._site.tasks.spawn(repeat("mending bodies", self._scrubber.mender.mend_due, 0.5))
             await repeat("sharing duties", self._share, 0.1)
         finally:
@@ -144,7 +175,7 @@ class Auditor:
                 lane.leave_copying(call.seconds)
             await self._share()
             return None
-        return self._troubles() if isinstance(call, Troubles) else [duty.name for duty in self._running]
+        return self._troubles() if isinstance(call, Troubles) else [duty.name for duty in self._mine()]
 
     def make_way(self) -> None:
         """Sweep and scrub nothing for a moment."""
@@ -164,25 +195,29 @@ class Auditor:
         for trouble in self._troubles():
             log.warning("%s", trouble.why)
 
-    async def _ping(self, back: int, name: str) -> None:
-        """One whose duties could not fall to this auditor yet is taken to be alive."""
-        if back < self._silent() + _CALLED_AHEAD:
-            await self._site.network.call(name, Ping(), _SILENT_S)
-        self._heard_at[name] = clock.now()
+    async def _ping(self, back: int, other: _Other) -> None:
+        """One whose duties could not fall to this auditor yet is taken to be at work."""
+        near = back < len(self._falling_short()) + _CALLED_AHEAD
+        other.hear(await self._site.network.call(other.name, Ping(), _SILENT_S) if near else None)
 
-    def _silent(self) -> int:
-        """How many in a row, just before this one. A duty falls to the first auditor that is alive, counting from its
-        own. So auditors that disagree on who is alive may do a duty twice, but never leave it to each other."""
-        return sum(1 for _ in takewhile(lambda at: clock.now() - at >= _SILENT_S, self._heard_at.values()))
+    def _falling_short(self) -> list[_Other]:
+        """Those in a row, just before this one."""
+        return list(takewhile(lambda other: other.falls_short, self._others))
+
+    def _mine(self) -> list[_Duty]:
+        """A duty falls to the first auditor that sees to it, counting from its own. So auditors that disagree, on who
+        is alive or on whose it is, may do a duty twice, but never leave it to each other."""
+        mine, seen_to = list(self._duties[self._place]), set[str]()
+        for other in self._falling_short():
+            seen_to |= other.sees_to
+            mine += other.duties_outside(seen_to)
+        return mine
 
     async def _share(self) -> None:
         fenced = self._site.journal.state.sites[self._site.name].standing in ("fenced", "abandoned")
         aside = clock.now() < self._aside_until
         mine = dict.fromkeys(
-            duty
-            for back in range(self._silent() + 1)
-            for duty in self._duties[self._place - back]
-            if (duty.while_fenced or not fenced) and not (duty.stands_aside and aside)
+            duty for duty in self._mine() if (duty.while_fenced or not fenced) and not (duty.stands_aside and aside)
         )
         for duty in [duty for duty in self._running if duty not in mine]:
             self._running.pop(duty).cancel()

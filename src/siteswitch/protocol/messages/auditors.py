@@ -7,7 +7,7 @@ from siteswitch.protocol.messages import Call
 
 
 class Ping(Call[list[str]]):
-    """The reply names the operations that the process is running."""
+    """The reply names the operations that a controller is running, or the duties that an auditor sees to."""
 
 
 class StandAside(Call[None]):
