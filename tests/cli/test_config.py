@@ -118,3 +118,26 @@ def test_the_manual_names_every_setting():
     sections = config.Section.__subclasses__() + config.Store.__subclasses__()
     settings = {field.name for section in sections for field in msgspec.structs.fields(section)}
     assert {name for name in settings if not re.search(rf"[`.]{name}\b", manual)} == set()
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        *(("siteswitch@db.east", f"siteswitch:{word}@db.east") for word in ("hun/ter2", "12/hunter2", "a/b?hunter2")),
+        *(("?sslmode=", f"?{name}=hunter2&sslmode=") for name in ("password", "pass%77ord", "sslpassword")),
+        ("https://s3.east", "https://key:hunter2@s3.east"),
+    ],
+)
+def test_a_secret_in_a_url_is_refused_and_not_quoted(tmp_path, old, new):
+    assert "may hold no secret" in (words := complaint(tmp_path, (old, new)))
+    assert "ter2" not in words
+
+
+def test_a_user_s_name_may_have_an_at_sign():
+    config.RowsConfig(primary="postgresql://db1:5432,[::1]:5432/app?user=ann@corp", password=config.Secret(""))
+
+
+def test_the_order_in_which_a_file_lists_its_nodes_means_nothing():
+    names = ["auditor-2", "auditor-10"]
+    for order in (names, names[::-1]):
+        assert list(config.Place({}, auditors=dict.fromkeys(order, config.Node("host:1"))).auditors) == names

@@ -4,8 +4,10 @@ A node's name is its identity. Its address is only how the reader of this file r
 places may have files that differ in addresses and in nothing else.
 """
 
+import re
 from pathlib import Path
 from typing import Annotated, Any, Literal
+from urllib.parse import parse_qsl
 
 from msgspec import Meta, Struct, field
 
@@ -25,6 +27,23 @@ RowsUrl = Annotated[
 Endpoint = Annotated[str, Meta(pattern=r"^\w+://\S+$", description='a URL such as "https://s3.example.org"')]
 SiteUrl = Annotated[str, Meta(pattern=r"(?i)^((https?:)?//\S+)?\Z", description='a URL such as "https://example.org"')]
 """A client would take a bare host for a relative path, and be redirected to another key."""
+
+
+_SECRET_PARAMETERS = {"password", "sslpassword", "oauth_client_secret", "scram_client_key", "scram_server_key"}
+_HOSTS = re.compile(r"((\[[^\]]*\]|[^:,]*)(:[0-9]*)?(,|\Z))*")
+
+
+def _holds_secret(url: str) -> bool:
+    """A password may have a `/`, a `?` or an `@` of its own, which makes its beginning pass for a port."""
+    before, _, query = (rest := url.partition("://")[2]).partition("?")
+    hosts = before.partition("/")[0].rpartition("@")[2]
+    user = (before if _HOSTS.fullmatch(hosts) else rest).rpartition("@")[0]
+    names = {name.strip().lower() for name, _ in parse_qsl(query, keep_blank_values=True)}
+    return ":" in user or not names.isdisjoint(_SECRET_PARAMETERS)
+
+
+def _naturally(name: str) -> tuple[list[str | int], str]:
+    return [int(part) if index % 2 else part for index, part in enumerate(re.split("([0-9]+)", name))], name
 
 
 class Section(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -54,6 +73,10 @@ class RowsConfig(Store, frozen=True):
     blobs: "BlobsConfig | None" = None
     """The shard's own blob store, in place of the site's."""
 
+    def __post_init__(self) -> None:
+        if any(map(_holds_secret, filter(None, (self.primary, self.replica)))):
+            raise ValueError("a URL may hold no secret. Give the password as `password` instead")
+
 
 class ContentConfig(Store, frozen=True):
     hosts: list[Address]
@@ -73,6 +96,10 @@ class BlobsConfig(Store, frozen=True):
     secret_key: Secret
     ca_file: Path | None = None
     """Trusted for `https` endpoints, besides the system's authorities."""
+
+    def __post_init__(self) -> None:
+        if any(map(_holds_secret, self.endpoints)):
+            raise ValueError("an endpoint may hold no secret. Give the keys as `access_key` and `secret_key` instead")
 
 
 class CacheConfig(Store, frozen=True):
@@ -102,6 +129,12 @@ class Place(Section, frozen=True):
     content: ContentConfig | None = None
     blobs: BlobsConfig | None = None
     cache: CacheConfig | None = None
+
+    def __post_init__(self) -> None:
+        """These share their work by their order, which must not depend on how each machine's file lists them."""
+        for nodes in (self.scribes, self.auditors, self.controllers):
+            for name in sorted(nodes, key=_naturally):
+                nodes[name] = nodes.pop(name)
 
     def buckets(self) -> dict[str, BlobsConfig]:
         """Every blob store of the site, by its key in the file."""
