@@ -9,6 +9,7 @@ import pytest
 from siteswitch.payload import CHUNK_BYTES, Payload
 from siteswitch.protocol.versions import pack
 from siteswitch.stores.base import NEAREST_BYTES
+from siteswitch.stores.stamps import stamp_in
 
 AWKWARD_NAMES = ["x", "x/y", "/", ".", "..", "a b+c%2F?#=41", "\0\n'\"", "é" * 127, "\0" * 255, "X"]
 
@@ -81,14 +82,36 @@ async def test_a_scan_resumes_behind_any_page(bodies, kind):
     rest = [found async for _, page in bodies.scan(pages[0][0]) for found in page if found[0][0] == kind]
     assert len(pages) > 1
     assert sorted(pages[0][1] + rest) == sorted(((kind, str(number)), 1) for number in range(1100))
-    if hasattr(bodies, "list_quickly"):
+    if hasattr(bodies, "list_stamps"):
         listed = []
 
         async def take(page):
             listed.extend(page)
 
-        await bodies.list_quickly(take)
+        await bodies.list_stamps(take)
         assert sorted(found for found in listed if found[0][0] == kind) == sorted(pages[0][1] + rest)
+
+
+async def test_a_listing_gives_the_stamp_that_a_write_or_a_read_saw(bodies, kind):
+    if not hasattr(bodies, "list_stamps"):
+        pytest.skip("its listings give only names")
+    stamps = []
+    for data in (b"one", b"two", bytes(9 << 20)):
+        object_, payload, listed = ((kind, "stamped"), 1), Payload(data), {}
+
+        async def take(page, listed=listed):
+            listed.update(page)
+
+        bodies.sightings.take()
+        await bodies.put(object_, payload, replace=True)
+        records = [bodies.sightings.take()]
+        for read in (bodies.get(object_), bodies.digests([object_])):
+            await read
+            records.append(bodies.sightings.take())
+        await bodies.list_stamps(take)
+        assert [(len(data), stamp_in(record[object_], payload.digest)) for record in records] == [listed[object_]] * 3
+        stamps.append(listed[object_][1])
+    assert len(set(stamps)) == 3
 
 
 async def test_the_parts_of_a_scan_hold_each_object_once(bodies, kind):

@@ -5,6 +5,7 @@ import random
 from bisect import bisect_right
 
 import pytest
+from msgspec.structs import replace
 
 from siteswitch.protocol.keys import Body, Head
 from siteswitch.scrub.compare import HASH_BYTES, RANGES, Inventory, Sampler, Tally, hash_of, period_s
@@ -63,7 +64,7 @@ async def test_listings_side_by_side_give_each_name_once_and_waste_few_pages(nam
         most_running = max(most_running, running)
         await asyncio.sleep(0)
         running -= 1
-        return names[(start := bisect_right(names, after)) : start + 100]
+        return dict.fromkeys(names[(start := bisect_right(names, after)) : start + 100])
 
     async def take(page):
         taken.extend(page)
@@ -71,3 +72,10 @@ async def test_listings_side_by_side_give_each_name_once_and_waste_few_pages(nam
     await s3_listing.in_ranges(page_after, take)
     assert sorted(taken) == names
     assert most_running > 2 and pages < 1.25 * 400
+
+
+def test_a_sample_has_bodies_of_every_size():
+    heads = [
+        replace(head, body=Body("blobs", 1 << number % 31, b"")) for number, head in enumerate(heads_of("x" * 300))
+    ]
+    assert {head.body.size for head in Sampler(0).pick(heads)} >= {1 << power for power in range(20, 31)}

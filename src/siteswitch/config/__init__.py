@@ -2,7 +2,7 @@
 
 from siteswitch.config.loading import load
 from siteswitch.config.mistakes import ConfigError
-from siteswitch.config.secrets import Secret, authority
+from siteswitch.config.secrets import Authority, Secret, authority
 from siteswitch.config.settings import (
     Address,
     Adopt,
@@ -29,6 +29,7 @@ from siteswitch.config.settings import (
 __all__ = [
     "Address",
     "Adopt",
+    "Authority",
     "BlobsConfig",
     "BodyStore",
     "Bucket",

@@ -1,6 +1,8 @@
 """Passwords, tokens and certificates, which are read only when they are needed."""
 
+import contextlib
 import os
+import ssl
 from pathlib import Path
 
 from siteswitch.config.mistakes import ConfigError
@@ -40,3 +42,23 @@ def authority(ca_file: Path) -> str:
     if "CERTIFICATE-----" not in text:  # Given none, `ssl` would trust the machine's own authorities.
         raise ConfigError(f"The `ca_file` {ca_file} holds no certificate. Save it as PEM, in UTF-8.")
     return text
+
+
+class Authority:
+    """A store's `ca_file` as it is now. While the file cannot be used, as in mid-copy, the last good one serves."""
+
+    def __init__(self, ca_file: Path | None) -> None:
+        self._file = ca_file
+        self._stamp: tuple[int, int, int] | None = None
+        self._text: str | None = None
+
+    def get(self) -> str | None:
+        if self._file and self._text is None:
+            self._text = authority(self._file)
+        elif self._file:
+            with contextlib.suppress(OSError, ConfigError):
+                if (stamp := ((found := self._file.stat()).st_ino, found.st_mtime_ns, found.st_size)) != self._stamp:
+                    self._stamp, text = stamp, authority(self._file)
+                    ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(cadata=text)
+                    self._text = text
+        return self._text

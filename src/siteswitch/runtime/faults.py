@@ -23,3 +23,8 @@ def in_plain_words(error: BaseException) -> str:
     if isinstance(error, OSError) and error.errno and error.errno > 0 and type(error).__module__ == "builtins":
         return os.strerror(error.errno).lower()
     return str(error) or ("no answer came in time" if isinstance(error, TimeoutError) else "the call was broken off")
+
+
+def no_room(error: OSError) -> StoreError:
+    """A large body waits in a temporary file. Nothing is known of a body that cannot."""
+    return StoreError(f"a temporary file could not be written: {in_plain_words(error)}")

@@ -4,6 +4,7 @@ Each store lists in an order of its own, so listings are never merged. They are 
 to a body. A set that would outgrow its limit keeps only a range of the hashes, and the rest take another round.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from hashlib import blake2b
 
@@ -16,6 +17,8 @@ RANGES = 256
 _LEAST_SAMPLE = 128
 _SAMPLE_ONE_IN = 500
 _SAMPLE_BYTES = 4 << 20
+"""Of the small bodies in each page."""
+_LARGE_BYTES = 1 << 20
 _RESTING_NAMES_PER_S = 25
 _LEAST_PERIOD_S = 600
 _MOST_PERIOD_S = _LEAST_PERIOD_S << 7
@@ -24,6 +27,13 @@ _MOST_PERIOD_S = _LEAST_PERIOD_S << 7
 def hash_of(key: Key, version: Version) -> bytes:
     """Among 11 million bodies, one that is missing passes for another less than once in a million million."""
     return blake2b(f"{key[0]}\0{key[1]}\0{version}".encode(), digest_size=HASH_BYTES).digest()
+
+
+def stamped_hash(hashed: bytes, size: int, stamp: bytes = b"") -> bytes:
+    """A second hash for an object whose listing gives its size and stamp. It is in the same range and bucket as that of
+    its name. With no stamp, it is the beginning of that hash, which only the size decides."""
+    sized = blake2b(b"%b%d" % (hashed, size), digest_size=HASH_BYTES).digest()
+    return hashed[:2] + sized[:3] + (stamp and blake2b(sized + stamp, digest_size=3).digest())
 
 
 class Tally:
@@ -69,16 +79,39 @@ class Inventory:
                 (listed if hashed in self._buckets.get(hashed[0] << 8 | hashed[1], b"") else unlisted).append(head)
         return listed, unlisted
 
+    def shows(self, head: Head, stamp: bytes) -> bool:
+        """Whether its body is listed with the right size, and with this stamp if there is one."""
+        assert head.body
+        hashed = stamped_hash(hash_of(head.key, head.version), head.body.size, stamp)
+        return hashed in self._buckets.get(hashed[0] << 8 | hashed[1], b"")
+
 
 class Sampler:
-    """Picks the listed bodies to read: all of the first few, and then one in many. A listing can outlive the bytes."""
+    """Picks the listed bodies to read: all of the first few, and then one in many. A listing can outlive the bytes.
+
+    Stores keep large bodies in other ways than small ones. So each doubling of their size has a sample of its own.
+    """
 
     def __init__(self, turn: int) -> None:
         self._turn = turn
         """Each pass picks others."""
         self._seen = self._picked = 0
+        self._large_seen = Counter[int]()
 
     def pick(self, heads: Sequence[Head]) -> list[Head]:
+        by_size: dict[int, list[Head]] = {}
+        for head in heads:
+            if head.body:
+                by_size.setdefault((head.body.size // _LARGE_BYTES).bit_length(), []).append(head)
+        picked = self._pick_small(by_size.pop(0, []))
+        for size, large in by_size.items():
+            before = self._large_seen[size]
+            self._large_seen[size] += len(large)
+            if not before or before // _SAMPLE_ONE_IN < self._large_seen[size] // _SAMPLE_ONE_IN:
+                picked.append(large[self._turn % len(large)])
+        return picked
+
+    def _pick_small(self, heads: Sequence[Head]) -> list[Head]:
         self._seen += len(heads)
         due = max(_LEAST_SAMPLE + self._seen // _SAMPLE_ONE_IN - self._picked, 0)
         stride, picked, room = max(len(heads) // max(due, 1), 1), list[Head](), _SAMPLE_BYTES

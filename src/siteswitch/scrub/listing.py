@@ -13,13 +13,14 @@ from siteswitch.protocol.messages.scrubbing import Listing
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import together
-from siteswitch.scrub.compare import Inventory, Tally, hash_of
+from siteswitch.scrub.compare import Inventory, Tally, hash_of, stamped_hash
 from siteswitch.scrub.pace import AT_ONCE, MOST_WHEN_SHARED, URGENT, Pace
 from siteswitch.scrub.walk import Job
 from siteswitch.site import Site
 from siteswitch.site.auditors import ask_auditor
 from siteswitch.stores.base import ObjectId
 from siteswitch.stores.cell import Cell
+from siteswitch.stores.stamps import Listed
 
 Page = tuple[str, list[ObjectId | str]]
 
@@ -34,6 +35,10 @@ def sharing(site: Site, cell: Cell, store: BodyStore) -> list[int]:
     """The cells whose bodies are in the same store as this one's."""
     own = site.stores.cells[cell.index].bodies[store]
     return [other.index for other in site.stores.cells if other.bodies[store] is own]
+
+
+def has_stamps(cell: Cell, store: BodyStore) -> bool:
+    return hasattr(cell.bodies[store], "list_stamps") and not hasattr(cell.bodies[store], "scan_part")
 
 
 def _listers(site: Site, cell: Cell, store: BodyStore) -> list[int]:
@@ -77,14 +82,19 @@ async def _tally(site: Site, cell: Cell, store: BodyStore, low: int, busy: float
                 tally.add(cell_of(item[0]), hash_of(*item))
         await pace.rest(len(page))
 
+    async def take_stamps(page: Listed) -> None:
+        for object_, (size, stamp) in page.items():
+            tally.add(cell_of(object_[0]), stamped_hash(hash_of(*object_), size, stamp))
+        await take(list(page))
+
     async def take_piece(piece: int, pieces: int) -> None:
         async for _, page in own_part(site, cell, store, "", piece, pieces, skim=True):
             await take(page)
 
     if hasattr(bodies, "scan_part"):
         await together(take_piece(piece, pieces) for piece in range(pieces))
-    elif hasattr(bodies, "list_quickly"):
-        await bodies.list_quickly(take)
+    elif has_stamps(cell, store):
+        await bodies.list_stamps(take_stamps)  # type: ignore[attr-defined]
     else:
         await take_piece(0, 1)
     return tally

@@ -29,7 +29,7 @@ from acsylla.errors import (  # type: ignore[import-untyped]
     CassException,
 )
 
-from siteswitch.config import ContentConfig, authority, split_address
+from siteswitch.config import Authority, ContentConfig, split_address
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
@@ -124,8 +124,9 @@ class _Host:
         self._consistency = consistency
         self._address = address
         self._config = config
-        self._clusters: dict[str, Any] = {}
-        """By IP address. Each holds four descriptors until it is destroyed, so every session uses the same one."""
+        self._authority = Authority(config.ca_file)
+        self._clusters: dict[tuple[str, str | None], Any] = {}
+        """By IP address and authority. Each holds four descriptors until it is destroyed, so sessions share them."""
         self._session = self._new_session()
         self._dropped: dict[Connection[Any], asyncio.Task[None]] = {}
         self._prepared: dict[str, Any] = {}
@@ -137,9 +138,10 @@ class _Host:
     async def _open(self) -> Any:
         host, port = split_address(self._address)
         found = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
-        if (ip := str(found[0][4][0])) not in self._clusters:
-            self._clusters[ip] = self._cluster(ip, port)
-        session = await self._clusters[ip].create_session()
+        ip, authority = str(found[0][4][0]), self._authority.get()
+        if (ip, authority) not in self._clusters:
+            self._clusters[ip, authority] = self._cluster(ip, port, authority)
+        session = await self._clusters[ip, authority].create_session()
         _unfreed[id(session)] = session
         try:
             # LOCAL_QUORUM means the coordinator's datacenter, so a host of the other site would verify the wrong copy.
@@ -151,8 +153,7 @@ class _Host:
             raise
         return session
 
-    def _cluster(self, ip: str, port: int) -> Any:
-        ca_file = self._config.ca_file
+    def _cluster(self, ip: str, port: int, authority: str | None) -> Any:
         return acsylla.create_cluster(
             [ip],
             port,
@@ -163,8 +164,8 @@ class _Host:
             coalesce_delay_us=0,  # Otherwise its thread wakes six more times after each request.
             username=self._config.user,
             password=self._config.password.reveal(),
-            ssl_enabled=ca_file is not None,
-            ssl_trusted_cert=authority(ca_file) if ca_file else None,
+            ssl_enabled=authority is not None,
+            ssl_trusted_cert=authority,
             ssl_verify_flags="PEER_IDENTITY",
             protocol_version=4,
             consistency=self._consistency,

@@ -7,17 +7,18 @@ import os
 import random
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from datetime import timedelta
-from functools import cache, cached_property, partial
+from functools import cache, partial
 from typing import TypeVar
 
 import obstore
 from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
-from siteswitch.config import BlobsConfig, authority
+from siteswitch.config import Authority, BlobsConfig
 from siteswitch.payload import CHUNK_BYTES, Payload
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.faults import no_room
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import each
 from siteswitch.stores import s3_checks, s3_listing
@@ -26,8 +27,11 @@ from siteswitch.stores.endpoints import Endpoints, failed
 from siteswitch.stores.object_names import name_of, object_of
 from siteswitch.stores.ownership import Ownership
 from siteswitch.stores.s3_small import SmallObjects
+from siteswitch.stores.stamps import Listed, Sightings, stamp_of
 
 Answer = TypeVar("Answer")
+_Found = tuple[bytes | AsyncIterator[bytes] | None, str | None]
+"""A small object whole, or a large one as a stream from the first node that answered, and its ETag."""
 
 _BEACON = s3_checks.RESERVED
 _OWNER = f"{_BEACON}-owner"
@@ -99,19 +103,28 @@ class S3Bodies:
         self.ownership = Ownership(self._name, f"remove its object {_OWNER}")
         self._large_digests = asyncio.Semaphore(_LARGE_READS_AT_ONCE)
         self._small = SmallObjects(config)
+        self.sightings = Sightings()
+        self._authority = Authority(config.ca_file)
+        self._opened: tuple[str | None, Endpoints[S3Store]] | None = None
 
-    @cached_property
+    @property
     def _nodes(self) -> Endpoints[S3Store]:
+        """A client trusts for good what it was made with, so a new authority takes new clients."""
+        authority = self._authority.get()
+        if not self._opened or self._opened[0] != authority:
+            self._opened = authority, self._open(authority)
+        return self._opened[1]
+
+    def _open(self, authority: str | None) -> Endpoints[S3Store]:
         if _first_user() != os.getpid():  # The library's threads stay with the parent, and every call would hang.
             raise RuntimeError(
                 "This process was forked from one that had already used the blob store. "
                 'Fork before the first read or write of a file, or start workers with "spawn".'
             )
-        return Endpoints(self._name, map(self._client, self._config.endpoints), _ERRORS)
+        return Endpoints(self._name, (self._client(url, authority) for url in self._config.endpoints), _ERRORS)
 
-    def _client(self, endpoint: str) -> S3Store:
-        ca_file = self._config.ca_file
-        trusted: obstore.store.ClientConfig = {"root_certificate": authority(ca_file)} if ca_file else {}
+    def _client(self, endpoint: str, authority: str | None) -> S3Store:
+        trusted: obstore.store.ClientConfig = {"root_certificate": authority} if authority else {}
         credential: obstore.store.S3Credential = {
             "access_key_id": self._config.access_key.reveal(),
             "secret_access_key": self._config.secret_key.reveal(),
@@ -148,16 +161,16 @@ class S3Bodies:
         """The object is new each time, since a bucket that has reached its quota may still let one be replaced."""
         stored, payload = f"{_BEACON}-trial/{name.encode().hex()}", Payload(os.urandom(_TRIAL_BYTES))
         await self._write(stored, payload)
-        found = await self._read(stored)
+        found, _ = await self._read(stored)
         await self._call(lambda store: obstore.delete_async(store, stored))
         if found != payload.read():
             raise StoreError(f"{self._name} did not return an object that it had just stored")
 
     async def put(self, object_: ObjectId, payload: Payload, *, replace: bool = False) -> None:
-        await self._write(name_of(object_), payload)
+        self.sightings.note(object_, payload.digest, await self._write(name_of(object_), payload))
 
     async def get(self, object_: ObjectId) -> Payload | None:
-        return await _again_if_broken(partial(self._get, name_of(object_)))
+        return await _again_if_broken(partial(self._get, object_))
 
     async def get_nearest(self, objects: Sequence[ObjectId]) -> list[Payload | None]:
         await self.ownership.vet(self.owner)
@@ -183,7 +196,7 @@ class S3Bodies:
 
         async def digest(object_: ObjectId) -> bytes | None:
             try:
-                return await self._digest(name_of(object_))
+                return await _again_if_broken(partial(self._digest, object_))
             except Unreadable as error:
                 broken[object_] = error
                 return None
@@ -201,6 +214,8 @@ class S3Bodies:
         sizes = await each(objects, self.size, _LOOKS_AT_ONCE)
         present = [object_ for object_, size in zip(objects, sizes, strict=True) if size is not None]
         await each(present, remove_one, _REMOVALS_AT_ONCE)
+        for object_ in present:
+            self.sightings.note(object_, None)
 
     async def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
         while after != s3_listing.END:
@@ -208,17 +223,20 @@ class S3Bodies:
             if page := [object_of(name) or name for name in names if not name.startswith(_BEACON)]:
                 yield after, page
 
-    async def list_quickly(self, take: Callable[[list[ObjectId | str]], Awaitable[None]]) -> None:
+    async def list_stamps(self, take: Callable[[Listed], Awaitable[None]]) -> None:
         headway = Headway()
 
-        def page_after(after: str) -> Awaitable[list[str]]:
-            request = partial(s3_listing.our_page, after=after)
-            return headway.step(self._call, request, s3_listing.PAGE * 400)
+        def page_after(after: str) -> Awaitable[dict[str, "obstore.ObjectMeta"]]:
+            return headway.step(self._call, partial(s3_listing.our_page, after=after), s3_listing.PAGE * 400)
 
-        await s3_listing.in_ranges(page_after, lambda names: take([object_of(name) or name for name in names]))
+        async def take_page(page: dict[str, "obstore.ObjectMeta"]) -> None:
+            found = ((object_of(name), meta) for name, meta in page.items())
+            await take({object_: (meta["size"], stamp_of(meta["e_tag"])) for object_, meta in found if object_})
+
+        await s3_listing.in_ranges(page_after, take_page)
 
     async def beacon(self, name: str = "") -> Version:
-        found = await self._read(_BEACON + name)
+        found, _ = await self._read(_BEACON + name)
         return int(found) if isinstance(found, bytes) and found.isdigit() else 0
 
     async def set_beacon(self, version: Version, name: str = "") -> None:
@@ -236,21 +254,22 @@ class S3Bodies:
 
     async def close(self) -> None:
         self._small.close()
-        if nodes := self.__dict__.pop("_nodes", None):
-            await nodes.close()
+        opened, self._opened = self._opened, None
+        if opened:
+            await opened[1].close()
 
     async def _call(self, request: Callable[[S3Store], Awaitable[Answer]], sent_bytes: int = 0) -> Answer:
         await self.ownership.vet(self.owner)
         return await _patiently(partial(self._nodes.call, request, sent_bytes))
 
-    async def _write(self, name: str, payload: Payload) -> None:
-        """In Garage an upload displaces an earlier one of its name just before it ends. If it then breaks off, or is
-        cancelled, neither is left."""
+    async def _write(self, name: str, payload: Payload) -> str | None:
+        """Returns its ETag. In Garage an upload displaces an earlier one of its name just before it ends. If it then
+        breaks off, or is cancelled, neither is left."""
         in_parts = payload.size > _PART_BYTES
 
-        async def write(store: S3Store) -> None:
+        async def write(store: S3Store) -> str | None:
             source = payload.chunks() if in_parts else payload.read()
-            await obstore.put_async(
+            result = await obstore.put_async(
                 store,
                 name,
                 source,
@@ -258,21 +277,22 @@ class S3Bodies:
                 chunk_size=_PART_BYTES,
                 max_concurrency=_PARTS_AT_ONCE,
             )
+            return result["e_tag"]
 
         await self.ownership.vet(self.owner)
-        await _patiently(partial(self._nodes.call_unbroken, write, lambda store: _open(store, _BEACON), payload.size))
+        probe = partial(_open, name=_BEACON)
+        return await _patiently(partial(self._nodes.call_unbroken, write, probe, payload.size))
 
-    async def _read(self, name: str) -> bytes | AsyncIterator[bytes] | None:
-        """A small object whole, or a large one as a stream from the first node that answered."""
-
-        async def read(store: S3Store) -> bytes | AsyncIterator[bytes] | None:
+    async def _read(self, name: str) -> _Found:
+        async def read(store: S3Store) -> _Found:
             response = await _open(store, name)
             if response is None:
-                return None
+                return None, None
+            etag = response.meta["e_tag"]
             if response.meta["size"] > CHUNK_BYTES // 8:
-                return self._chunks(response.stream(CHUNK_BYTES))
+                return self._chunks(response.stream(CHUNK_BYTES)), etag
             try:
-                return bytes(await response.bytes_async())
+                return bytes(await response.bytes_async()), etag
             except _ERRORS as error:
                 raise Unreadable(str(failed(self._name, error))) from error
 
@@ -285,20 +305,26 @@ class S3Bodies:
         except _ERRORS as error:
             raise Unreadable(str(failed(self._name, error))) from error
 
-    async def _get(self, name: str) -> Payload | None:
-        found = await self._read(name)
-        if isinstance(found, bytes):
-            return Payload(found)
-        return None if found is None else await Payload.gather(found)
+    async def _get(self, object_: ObjectId) -> Payload | None:
+        found, etag = await self._read(name_of(object_))
+        if found is None:
+            return None
+        try:
+            payload = Payload(found) if isinstance(found, bytes) else await Payload.gather(found)
+        except OSError as error:
+            raise no_room(error) from error
+        self.sightings.note(object_, payload.digest, etag)
+        return payload
 
-    async def _digest(self, name: str) -> bytes | None:
-        return await _again_if_broken(partial(self._read_digest, name))
-
-    async def _read_digest(self, name: str) -> bytes | None:
-        found = await self._read(name)
-        if not isinstance(found, AsyncIterator):
-            return await _hash(found)
-        if self._large_digests.locked():
+    async def _digest(self, object_: ObjectId) -> bytes | None:
+        found, etag = await self._read(name := name_of(object_))
+        large = isinstance(found, AsyncIterator)
+        if large and self._large_digests.locked():
             found = None  # A server gives up on an answer that nobody reads.
-        async with self._large_digests:
-            return await _hash(found or await self._read(name))
+        async with self._large_digests if large else contextlib.nullcontext():
+            if large and not found:
+                found, etag = await self._read(name)
+            digest = await _hash(found)
+        if digest:
+            self.sightings.note(object_, digest, etag)
+        return digest

@@ -8,6 +8,7 @@ foreign ones before them, or after them.
 import asyncio
 from collections.abc import Awaitable, Callable
 from os.path import commonprefix
+from typing import TypeVar
 
 import obstore
 from obstore.exceptions import InvalidPathError
@@ -15,6 +16,8 @@ from obstore.store import S3Store
 
 from siteswitch.runtime.tasks import together
 from siteswitch.stores.object_names import PREFIX
+
+T = TypeVar("T")
 
 PAGE = 1000
 END = "\U0010ffff"
@@ -26,11 +29,11 @@ _NO_MORE = END, END
 async def next_page(store: S3Store, after: str) -> tuple[str, list[str]]:
     """The cursor that follows, and the names, of which there may be none."""
     if PREFIX <= after < _PAST_OURS:
-        names = await our_page(store, after)
+        names = list(await our_page(store, after))
         return names[-1] if names else _PAST_OURS, names
     bound = PREFIX if after < PREFIX else END
     try:
-        listed = await _list(store, None, after)
+        listed = list(await _list(store, None, after))
     except InvalidPathError as error:
         return bound, [str(error).split('"')[1]]
     names = [name for name in listed if name < bound]
@@ -38,7 +41,7 @@ async def next_page(store: S3Store, after: str) -> tuple[str, list[str]]:
 
 
 async def in_ranges(
-    page_after: Callable[[str], Awaitable[list[str]]], take: Callable[[list[str]], Awaitable[None]]
+    page_after: Callable[[str], Awaitable[dict[str, T]]], take: Callable[[dict[str, T]], Awaitable[None]]
 ) -> None:
     """Gives each of the harness's names once, in no order, from several listings side by side.
 
@@ -51,8 +54,8 @@ async def in_ranges(
 
     async def walk(after: str, through: str) -> None:
         nonlocal unfinished
-        while names := await page_after(after):
-            await take([name for name in names if name <= through])
+        while names := list(page := await page_after(after)):
+            await take({name: page[name] for name in names if name <= through})
             if (after := names[-1]) >= through:
                 break
             cut = commonprefix([names[0], after])[:-1] + "~"  # noqa: RUF071
@@ -71,11 +74,11 @@ async def in_ranges(
     await together(work() for _ in range(_RANGES_AT_ONCE))
 
 
-async def our_page(store: S3Store, after: str) -> list[str]:
+async def our_page(store: S3Store, after: str) -> "dict[str, obstore.ObjectMeta]":
     return await _list(store, PREFIX, after if after != PREFIX else "")
 
 
-async def _list(store: S3Store, prefix: str | None, after: str) -> list[str]:
+async def _list(store: S3Store, prefix: str | None, after: str) -> "dict[str, obstore.ObjectMeta]":
     async for page in obstore.list(store, prefix, offset=after or None, chunk_size=PAGE):
-        return [item["path"] for item in page if item["path"] != after]
-    return []
+        return {item["path"]: item for item in page if item["path"] != after}
+    return {}

@@ -11,11 +11,11 @@ NO_CONTENT = hashlib.sha256().digest()
 
 
 def tls_for(config: BlobsConfig) -> ssl.SSLContext:
-    return _trusting(authority(config.ca_file) if config.ca_file else None)
+    return trusting(authority(config.ca_file) if config.ca_file else None)
 
 
 @lru_cache(maxsize=4)
-def _trusting(certificate: str | None) -> ssl.SSLContext:
+def trusting(certificate: str | None) -> ssl.SSLContext:
     """Loading the system's authorities holds the event loop for 20 ms or more."""
     tls = ssl.create_default_context()
     if certificate:

@@ -9,18 +9,18 @@ import hashlib
 import hmac
 import math
 import random
-import ssl
 import time
 from typing import cast
 from urllib.parse import quote, urlsplit
 
 import httptools
 
-from siteswitch.config import BlobsConfig, authority
+from siteswitch.config import Authority, BlobsConfig
 from siteswitch.runtime import clock
 from siteswitch.runtime.breaker import Breaker
 from siteswitch.stores.base import NEAREST_BYTES
 from siteswitch.stores.endpoints import PATIENCE_SECONDS, REST_SECONDS, SILENCE_SECONDS
+from siteswitch.stores.s3_signing import trusting
 
 _MOST_CONNECTIONS = 256
 _NO_CONTENT = hashlib.sha256().hexdigest()
@@ -88,10 +88,9 @@ class _Fetch(asyncio.Protocol):
 class _Node:
     def __init__(self, config: BlobsConfig, endpoint: str) -> None:
         url = urlsplit(endpoint)
-        self._config, self._secure = config, url.scheme == "https"
+        self._authority, self._secure = Authority(config.ca_file), url.scheme == "https"
         self._address = url.hostname or "", url.port or (443 if self._secure else 80)
         self._prefix, self._signer = f"{url.path.rstrip('/')}/{config.bucket}/", _Signer(config, url.netloc)
-        self._tls: ssl.SSLContext | None = None
         self._idle: list[_Fetch] = []
         self._asked: dict[_Fetch, tuple[float, asyncio.Future[bytes | None]]] = {}
         self._opening, self._answered_at, self._watching = 0, -math.inf, False
@@ -112,15 +111,12 @@ class _Node:
     async def _open(self) -> _Fetch | None:
         if len(self._asked) + self._opening >= _MOST_CONNECTIONS:
             return None
-        if self._secure and not self._tls:
-            self._tls = ssl.create_default_context()
-            if self._config.ca_file:
-                self._tls.load_verify_locations(cadata=authority(self._config.ca_file))
+        tls = trusting(self._authority.get()) if self._secure else None
         self._opening += 1
         try:
             async with asyncio.timeout(SILENCE_SECONDS):
                 loop = asyncio.get_running_loop()
-                return (await loop.create_connection(lambda: _Fetch(self), *self._address, ssl=self._tls))[1]
+                return (await loop.create_connection(lambda: _Fetch(self), *self._address, ssl=tls))[1]
         except OSError:
             self.breaker.failed()
             return None

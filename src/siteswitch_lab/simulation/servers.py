@@ -47,6 +47,8 @@ class Remote:
     """No simulated store adopts an application's tables."""
     get_nearest = skim_part = None
     """Nor has any more than one replica."""
+    sightings = list_stamps = None
+    """Nor does a listing give more than names."""
     get_and_tickets = None
     """Faults can come between the two calls."""
 
