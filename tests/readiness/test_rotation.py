@@ -44,7 +44,10 @@ def test_a_new_authority_fails_no_request_and_the_old_one_is_then_refused(lab, o
         write_key()
         operator.until(lambda: "expires in 29 days" in operator.check())
         lab.folder.ca_file.write_bytes(authority.cert_pem.bytes())
-        certify(lab, authority, days=90)()
+        write_key = certify(lab, authority, days=90)
+        operator.until(lambda: "The earlier one stays in use" in operator.check())
+        assert "expires in 29 days" in operator.check()
+        write_key()
         lab.restart("west-scribe-0", "west-web-0")  # Everybody must connect to these anew, and they to everybody.
         operator.sees_all_well()
     finally:

@@ -45,7 +45,7 @@ def check(session: Session, offline: bool, rolling: bool) -> None:
     file = Process(str(session.path), "", "", "", shared_settings(config), local_settings(config, controller=True))
     problems += readiness.of_file(file, processes, config.node_names())
     if rolling:
-        problems = [problem for problem in problems if problem.where != readiness.CONFIGURATION]
+        problems = readiness.while_rolling(problems, processes)
     outcome = "needs_attention" if problems else "done"
     result = {"outcome": outcome, "problems": msgspec.to_builtins(problems), "processes": list(map(_view, processes))}
     session.finish(result, wording.check)
@@ -63,14 +63,15 @@ def _check_from_here(session: Session, silence: NoContact) -> tuple[list[Problem
     """So that the stores can be put in order before any node has been started."""
     import asyncio
 
-    from siteswitch.controller import check
     from siteswitch.operations.survey import Survey
+    from siteswitch.site import programs
     from siteswitch.site.wiring import open_site
 
     async def ask() -> tuple[list[Problem], list[Process]]:
         async with open_site(session.config, session.via or session.config.first_writer) as site:
             site.journal.watch()
-            return await check.check(site.config, Survey(site, ""))
+            problems, processes = await Survey(site, "").check()
+        return [*problems, *programs.of_renderers(site.config), *programs.of_hooks(site.config)], processes
 
     first = Problem("controllers", str(silence), "Start them with `siteswitch serve`.")
     try:

@@ -52,7 +52,8 @@ def _confirmed(session: Session, type_: str, order: Json, word: str) -> Json:
     if answer != word:
         raise Failure("refused", f"The answer was not {word}. Nothing changed.")
     # What was agreed to holds only for the epoch that it was shown in.
-    return order | {"expect_epoch": rehearsal["epoch"]} if order.get("expect_epoch", 0) is None else order
+    unbound = word in session.config.sites and order.get("expect_epoch") is None
+    return order | {"expect_epoch": rehearsal["epoch"]} if unbound else order
 
 
 @click.command(epilog=examples("switch --to west --dry-run", "switch --to west --why 'power work in east'"))

@@ -8,7 +8,6 @@ from functools import partial
 from typing import Any
 
 from siteswitch.controller import hooks, inspect
-from siteswitch.controller.check import check
 from siteswitch.controller.dispatch import perform
 from siteswitch.controller.lagging import lagging
 from siteswitch.controller.orphans import Orphans
@@ -122,6 +121,11 @@ class Controller:
         return self.site
 
     async def _start_here(self, id_: str, order: AnyOrder, who: str, only_copy: bool, part_of: str = "") -> Operation:
+        if order.dry_run and id_ not in self._runs:  # It leaves no record, so it would never meet another order's.
+            with contextlib.suppress(*FAULTS):
+                async with asyncio.timeout(1):
+                    if earlier := await self._casebook.operation(id_):
+                        return earlier
         run = self._runs.get(id_) or self._launch(self._new_run(id_, order, who, part_of))
         await run.changed.until(lambda: run.holder or run.operation.outcome, _CLAIM_S + 1)
         if run.holder and not run.claimed:
@@ -287,7 +291,7 @@ class Controller:
         return await lagging(self._site)
 
     async def check(self) -> tuple[list[Problem], list[Process]]:
-        return await check(self._site.config, self._survey)
+        return await self._survey.check()
 
     async def _guards(self, call: Guards) -> tuple[list[Problem], list[Process]]:
         guards, vanished = await self._roll.guards(roll_call=call.roll_call)

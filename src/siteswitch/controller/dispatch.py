@@ -4,11 +4,14 @@ import asyncio
 import contextlib
 import logging
 
+from msgspec import UNSET
+
 from siteswitch.operations import conflicts, lost_target, turns
 from siteswitch.operations.abort import abort
 from siteswitch.operations.audit import audit
 from siteswitch.operations.backups import lost_journal
 from siteswitch.operations.failover import failover
+from siteswitch.operations.moves import expect_epoch
 from siteswitch.operations.reconcile import reconcile
 from siteswitch.operations.rejoin import rejoin
 from siteswitch.operations.run import Ended, Run
@@ -47,6 +50,8 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
         async with contextlib.nullcontext() if order.dry_run else repairing:
             if isinstance(order, cases.Rejoin):
                 return await rejoin(run, order)
+            if order.expect_epoch is not UNSET and not run.operation.begun:
+                expect_epoch(await run.state(), order.expect_epoch)
             return await reconcile(run, order)
     except Ended as ending:
         return ending

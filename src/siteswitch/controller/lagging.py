@@ -3,13 +3,14 @@
 It takes the journal's intents above the watermarks and looks for each in the stores, so its cost follows the lag.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import Lagging, LaggingWrite
 from siteswitch.protocol.journal import DURABLE, Intent, Lane, Store
 from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.tips import Tips, newest, voting
+from siteswitch.protocol.transactions import rows_of
 from siteswitch.protocol.versions import Version
 from siteswitch.replication import watch
 from siteswitch.replication.bodies import missing_bodies
@@ -33,21 +34,28 @@ async def lagging(site: Site) -> Lagging:
     async def check_through(tips: Tips) -> None:
         while tips and ledger.read < newest(tips).last and len(writes) < _MOST:
             batch = await journal.read_toward(ledger, tips)
-            writes.extend(await _lacking(stores, marks, batch.committed, committed=True))
+            committed = [*batch.committed, *(one.intent for one in batch.transactions)]
+            writes.extend(await _lacking(stores, marks, _keyed(committed), committed=True))
 
     await journal.refresh_nearest()
     near = journal.places[site.name]
     await check_through({keeper: tip for keeper, tip in voting(journal.tips).items() if keeper in near})
     await check_through(tips := await survey)
-    writes += await _lacking(stores, marks, list(ledger.open.values()), committed=False)
+    writes += await _lacking(stores, marks, _keyed(ledger.open.values()), committed=False)
     unsure = "a site may have gone on alone" if journal.decisive(tips) else "fewer than two places answer"
     doubts = [
         not site.knows_every_write(tips) and f"{unsure}, so there may be newer writes",
         any(marks[store] < start for store in DURABLE) and f"{site.name} is being copied in full",
         any(store not in trusted for store in DURABLE) and f"a store at {site.name} may have lost older writes unseen",
+        await stores.flaw(),
         len(writes) >= _MOST and f"the list ends at {_MOST:,} writes",
     ]
     return Lagging(sorted(writes, key=lambda write: write.version)[:_MOST], "; ".join(d for d in doubts if d))
+
+
+def _keyed(intents: Iterable[Intent]) -> list[Intent]:
+    """A transaction counts as a write of each of its rows."""
+    return [write for intent in intents for write in (rows_of(intent) if intent.names else [intent])]
 
 
 async def _lacking(

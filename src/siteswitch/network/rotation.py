@@ -10,6 +10,7 @@ import logging
 import signal
 import ssl
 from collections.abc import Callable
+from weakref import WeakSet
 
 from siteswitch.config import Config, ConfigError, Tls, load
 
@@ -39,13 +40,18 @@ class Renewed:
         self._paths, self._make = [path for path in (tls.ca_file, tls.cert_file, tls.key_file) if path], make
         self._stamps = self._read_stamps()
         self._context = make()
+        self.tls, self.loaded, self.misfit = tls, self._read_certificates(), ""
+        """The certificate and the authorities that are in use, and why those in the files are not."""
+        _RENEWED.add(self)
 
     def get(self) -> ssl.SSLContext:
         if (stamps := self._read_stamps()) != self._stamps:
             self._stamps = stamps
             try:
                 self._context = self._make()
+                self.loaded, self.misfit = self._read_certificates(), ""
             except ConfigError as error:
+                self.misfit = str(error)
                 log.warning("the earlier certificate stays in use: %s", error)
         return self._context
 
@@ -59,7 +65,23 @@ class Renewed:
         first.sni_callback = choose
         return first
 
+    def _read_certificates(self) -> list[bytes]:
+        with contextlib.suppress(OSError):  # They have changed again, which the next look will see.
+            return [path.read_bytes() for path in (self.tls.cert_file, self.tls.ca_file) if path]
+        return []
+
     def _read_stamps(self) -> list[tuple[int, int, int]]:
         with contextlib.suppress(OSError):
             return [((found := path.stat()).st_ino, found.st_mtime_ns, found.st_size) for path in self._paths]
         return []
+
+
+_RENEWED = WeakSet[Renewed]()
+
+
+def in_use(tls: Tls) -> list[Renewed]:
+    """This process's contexts, as a new connection would find them."""
+    contexts = [renewed for renewed in _RENEWED if renewed.tls == tls]
+    for renewed in contexts:
+        renewed.get()
+    return contexts

@@ -52,6 +52,7 @@ class Survey:
         self._nodes = {node: Latest(tasks, partial(self._describe, node)) for node in config.node_names()}
         self._answers = {of: Latest(tasks, partial(self.ask, of, "routine")) for of in config.sites}
         self._lost_journal = Latest(tasks, partial(lost_journal, site))
+        self._unlike_tables = Latest(tasks, self._compare_tables)
         self._parts = {of: list(parts_of(site.stores_of(of)).values()) for of in config.sites}
 
     def start(self) -> None:
@@ -59,6 +60,7 @@ class Survey:
 
     async def _refresh(self) -> None:
         await self._lost_journal.get(_STORES_S)
+        await self._unlike_tables.get(_NODES_S)
         for latest in self._nodes.values():
             await latest.get(_NODES_S)
         for answers in self._answers.values():
@@ -67,12 +69,26 @@ class Survey:
     async def verdict(self, of: str) -> Verdict:
         """From what was found in the last seconds. Bad news is confirmed first, if that is quick."""
         latest = self._answers[of]
-        if not self._judge(of, latest.value).ready:
+        if not self._judge(of, self._routine(of)).ready:
             await asyncio.gather(
                 *(self._nodes[node].get(0, _BRIEF_S / 3) for node in self._roles(of) if node in self.silent()),
                 latest.get(0, _BRIEF_S if self._probers(of) else 0, _FIRST_S),
+                self._unlike_tables.get(0, _BRIEF_S if self._unlike_tables.value else 0),
             )
-        return self._judge(of, latest.value)
+        return self._judge(of, self._routine(of))
+
+    def _routine(self, of: str) -> Answers | None:
+        answers = self._answers[of].value
+        return answers and Answers(_without_flaws(answers.problems, self._unlike_tables.value or []))
+
+    async def _compare_tables(self) -> list[Problem]:
+        """As a switch would find them. While a site cannot say, which is a problem already, the last word stands."""
+        if not (state := self._state()) or any(site.standing != "member" for site in state.sites.values()):
+            return []
+        with contextlib.suppress(ConfigError, *FAULTS):
+            adopted = await has_adopted(self._site)
+            return _blockers(await table_divergences(self._site, leaving=state.writer) if adopted else [])
+        return self._unlike_tables.value or []
 
     async def hindrances(self, of: str) -> list[Problem]:
         """What keeps its stores or its guards from serving, though the writes that were tried went through.
@@ -221,7 +237,11 @@ class Survey:
             found = await table_divergences(self._site, leaving=leaving) if adopted else []
         except (ConfigError, *FAULTS) as error:
             found = [f"The two sites' tables could not be compared: {str(error).rstrip('.') or 'no answer'}."]
-        return [Problem("adopt.tables", sentence, "", "blocker") for sentence in found]
+        return _blockers(found)
+
+
+def _blockers(divergences: list[str]) -> list[Problem]:
+    return [Problem("adopt.tables", sentence, "", "blocker") for sentence in divergences]
 
 
 def _without_flaws(problems: list[Problem], tables: list[Problem]) -> list[Problem]:

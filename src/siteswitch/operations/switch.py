@@ -17,6 +17,9 @@ from siteswitch.protocol.moves import Checked
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist
 
+_LEAST_ROUND_TRIPS = 4.5
+"""See `_budget_s` in `scribe/handoff.py`."""
+
 
 async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
     await start_over_if_unbegun(run)
@@ -168,4 +171,7 @@ async def _predict_pause(run: Run, order: cases.Switch, observer: Observer) -> E
         if pause_s > order.max_pause_s or observer.stuck(order.to, store):
             return Ended("refused", lag, "A switch would wait for it, and abort if it did not catch up.")
         return Ended("done", f"{lag} A switch would drain first, then pause writes for up to {pause_s:.1f} s.")
+    if order.max_pause_s < (least_s := _LEAST_ROUND_TRIPS * run.site.journal.round_trip_s):
+        why = f"A pause of {order.max_pause_s:g} s is too short to cross the link and, if need be, go back."
+        return Ended("refused", why, f"Allow more than {least_s:.2f} s, or the switch would abort.")
     return Ended("done", f"{order.to} is caught up. A switch would pause writes for about {pause_s:.2f} s.")

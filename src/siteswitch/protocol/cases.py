@@ -101,6 +101,8 @@ class Rejoin(Order, frozen=True):
 
 class Reconcile(Order, frozen=True):
     give_up_on: str | None = None
+    expect_epoch: int | UnsetType = UNSET
+    """It is left out unless given, so that a controller of 0.4.0 can read the order."""
 
 
 class Resolve(Order, frozen=True):

@@ -29,6 +29,8 @@ _NO_LEASE_S = 4.0
 _EXPIRY_DAYS = 30
 _NAMED = 3
 _RESTART = "Give every machine the same file, and restart the processes one at a time."
+_UPGRADE = "Upgrade the auditors of both sites, or undo the change."
+"""`check --rolling` knows the problem by these words, whichever release's controller has found it."""
 _WITHOUT = {
     "keeper": "it cannot open an epoch",
     "scribe": "it cannot record writes",
@@ -223,6 +225,12 @@ def of_processes(processes: Sequence[Process], reference: Process, silent: Colle
                 found[words, "Correct that address, and restart them.", True].append(process.name)
     for (words, fix, blocks), names in found.items():
         yield Problem(CONFIGURATION, f"{words} {_some(names)}.", fix, "blocker" if blocks else "warning")
+    sayers: dict[tuple[str, str, str], list[str]] = defaultdict(list)
+    for process in processes:
+        for own in process.own_problems:
+            sayers[own.where, own.problem, own.fix].append(process.name)
+    for (where, problem, fix), names in sayers.items():
+        yield Problem(where, f"{problem} So says {_some(names)}.", fix)
     days = {each.name: each.days_left for each in processes if each.days_left is not None}
     if expiring := [name for name in days if days[name] < _EXPIRY_DAYS]:
         problem = f"That of {_some(expiring)}, or its authority, expires in {max(0, min(days.values()))} days."
@@ -251,7 +259,13 @@ def of_shapes(where: str, shapes: Mapping[str, Mapping[str, str]]) -> Iterator[P
             problem = (
                 f"The {part} is {here.get(part, 'missing')} at {one}, and {there.get(part, 'missing')} at {other}."
             )
-            yield Problem(where, problem, "Upgrade the auditors of both sites, or undo the change.")
+            yield Problem(where, problem, _UPGRADE)
+
+
+def while_rolling(problems: Iterable[Problem], processes: Iterable[Process]) -> list[Problem]:
+    """Less those that end once every process has been restarted with the same file and release."""
+    upgrading = len({process.version for process in processes if process.role == "auditor"}) > 1
+    return [found for found in problems if found.where != CONFIGURATION and not (upgrading and found.fix == _UPGRADE)]
 
 
 def _differing(one: Mapping[str, str], other: Mapping[str, str]) -> str:

@@ -23,7 +23,7 @@ from siteswitch.replication.pace import Pace
 from siteswitch.replication.source import Source
 from siteswitch.runtime import metrics
 from siteswitch.runtime.batcher import runs_of
-from siteswitch.runtime.faults import FAULTS, Busy, Fault
+from siteswitch.runtime.faults import FAULTS, Busy, Fault, no_room
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import Tasks, together
 from siteswitch.runtime.window import Window
@@ -217,6 +217,8 @@ class _Transfer:
             progress.absent.append(item)
         except FAULTS as error:
             self._fail([item], error)
+        except OSError as error:
+            self._fail([item], no_room(error))
         else:
             await self._put(item, payload, progress)
         finally:

@@ -3,21 +3,22 @@
 import contextlib
 from datetime import UTC, datetime
 from importlib import metadata
-from pathlib import Path
 
 from cryptography import x509
 
 from siteswitch.config import Config, ConfigError, load
 from siteswitch.config.fingerprint import Digests, local_settings, nodes_key, shared_settings
 from siteswitch.network.calls import Network, Unreachable
+from siteswitch.network.rotation import in_use
+from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.messages.readiness import Describe, Process
 from siteswitch.runtime.latest import Latest
 from siteswitch.runtime.tasks import Tasks, together
+from siteswitch.site import programs
 
 VERSION = metadata.version("siteswitch")
 ANSWER_S = 2.5
 _AGAIN_S = 1.0
-_EXPIRY_S = 10.0
 
 
 async def describe(network: Network, config: Config, node: str, local: Digests) -> Process | str:
@@ -33,6 +34,17 @@ async def describe(network: Network, config: Config, node: str, local: Digests) 
     return process if process.name == node else f"its address, {at.address}, leads to {process.name}"
 
 
+def _days_left(chain: bytes, authorities: bytes) -> int | None:
+    """Of a certificate, or of its authority if that comes first. Of several authorities, the newest counts."""
+
+    def ends(text: bytes) -> list[datetime]:
+        return [each.not_valid_after_utc for each in x509.load_pem_x509_certificates(text)]
+
+    with contextlib.suppress(ValueError):
+        return (min(*ends(chain), max(ends(authorities))) - datetime.now(UTC)).days
+    return None
+
+
 class Introspection:
     def __init__(self, config: Config, name: str, place: str, role: str, network: Network, tasks: Tasks) -> None:
         self._config, self._network = config, network
@@ -40,7 +52,7 @@ class Introspection:
         self._shared, self.local = shared_settings(config), self._local_settings(config)
         self._tokens = dict(config.tokens)
         self._stamp, self._in_file = (0, 0), Digests()
-        self._expiry = Latest(tasks, self._read_expiry)
+        self._files = Latest(tasks, self._look_at_files)
         self._doubted: list[str] = []
         self._unreachable = Latest(tasks, self._try_doubted)
 
@@ -60,23 +72,23 @@ class Introspection:
             self._tokens, self.local = dict(self._config.tokens), self._local_settings(self._config)
         identity = self._name, self._place, self._role, VERSION
         process = Process(*identity, self._shared, self.local, self._changes(), unreachable or {})
-        process.days_left = await self._expiry.get(_EXPIRY_S, _AGAIN_S) if self._config.tls.cert_file else None
+        process.days_left, process.own_problems = await self._files.get(_AGAIN_S, _AGAIN_S) or (None, [])
         return process
 
-    async def _read_expiry(self) -> int | None:
-        """Of its certificate, or of the authority if that comes first. Of several authorities, the newest counts."""
-
-        def ends(path: Path | None) -> list[datetime]:
-            return (
-                [each.not_valid_after_utc for each in x509.load_pem_x509_certificates(path.read_bytes())]
-                if path
-                else []
-            )
-
-        with contextlib.suppress(OSError, ValueError):  # The files may be in mid-copy.
-            tls = self._config.tls
-            return (min(*ends(tls.cert_file), max(ends(tls.ca_file))) - datetime.now(UTC)).days
-        return None
+    async def _look_at_files(self) -> tuple[int | None, list[Problem]]:
+        """The days that the certificates in use have left, and what is wrong with those files and its programs."""
+        config, contexts = self._config, in_use(self._config.tls) if self._config.tls.cert_file else []
+        fix = "Make the files that `tls` names fit each other. Until then the process could not be restarted."
+        problems = [
+            Problem("certificate", f"The earlier one stays in use: {misfit}", fix)
+            for misfit in {context.misfit for context in contexts if context.misfit}
+        ]
+        if self._role == "controller":
+            problems += [*programs.of_renderers(config), *programs.of_hooks(config)]
+        elif self._role == "auditor" and any(kind.render_at_standby for kind in config.kinds.values()):
+            problems += programs.of_renderers(config)
+        days = (_days_left(*loaded) for loaded in {tuple(context.loaded) for context in contexts} if loaded)
+        return min((left for left in days if left is not None), default=None), problems
 
     async def _try_doubted(self) -> dict[str, str]:
         doubted, config = self._doubted, self._config

@@ -26,7 +26,9 @@ class Process(Struct):
     problems: list[Problem] = []
     """What a guard has found in its stores, with its own credentials."""
     days_left: int | None = None
-    """Until its certificate expires."""
+    """Until the certificate that it uses expires."""
+    own_problems: list[Problem] = []
+    """With what its own machine gives it: its certificate's files, its hooks and its renderers."""
 
 
 class Describe(Call[Process]):

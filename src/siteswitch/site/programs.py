@@ -1,31 +1,24 @@
-"""`check`: the survey of both sites, and what only the machine that runs it can try."""
+"""What is wrong with the programs that the configuration names. Only the machine that would run one can tell."""
 
 import pkgutil
 import shutil
 from collections.abc import Iterator
 
 from siteswitch.config import Config, ConfigError
-from siteswitch.operations.survey import Survey
 from siteswitch.protocol.cases import Problem
-from siteswitch.protocol.messages.readiness import Process
 
 
-async def check(config: Config, survey: Survey) -> tuple[list[Problem], list[Process]]:
-    problems, processes = await survey.check()
-    return [*problems, *_renderers(config), *_hooks(config)], processes
-
-
-def _renderers(config: Config) -> Iterator[Problem]:
+def of_renderers(config: Config) -> Iterator[Problem]:
     for name, kind in config.kinds.items():
         try:
             if kind.render:
                 pkgutil.resolve_name(kind.render)
-        except (ImportError, AttributeError, ValueError) as error:
+        except Exception as error:  # Loading it runs the application's code.
             fix = "Write it as `module:function`, and install that module beside the nodes."
             yield Problem(f"kinds.{name}.render", f"It cannot be loaded: {error}.", fix)
 
 
-def _hooks(config: Config) -> Iterator[Problem]:
+def of_hooks(config: Config) -> Iterator[Problem]:
     for name, hook in config.hooks.items():
         try:
             if hook.url:
