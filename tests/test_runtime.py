@@ -6,6 +6,7 @@ from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
 from siteswitch.runtime.breaker import Breaker
 from siteswitch.runtime.faults import StoreError
+from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import Tasks
 from siteswitch.runtime.window import Window
 from siteswitch_lab.simulation.loop import VirtualLoop
@@ -26,6 +27,26 @@ def test_a_cancelled_call_fails_its_batch_and_the_next_is_sent():
         return await outcomes(map(Batcher(Tasks(), send, at_once=1, size=2).submit, range(4)))
 
     assert VirtualLoop().run(main()) == [StoreError, StoreError, 2, 3]
+
+
+def test_a_loop_outlives_a_stray_cancellation_and_ends_on_its_own():
+    runs = []
+
+    async def work():
+        runs.append(len(runs))
+        if len(runs) == 1:
+            raise asyncio.CancelledError
+        await asyncio.sleep(3600)
+
+    async def main():
+        looping = asyncio.create_task(repeat("a loop", work, 0))
+        await asyncio.sleep(1)
+        looping.cancel()
+        await asyncio.wait([looping], timeout=10)
+        return looping.cancelled()
+
+    assert VirtualLoop().run(main())
+    assert runs == [0, 1]
 
 
 def test_nobody_waits_for_a_batcher_whose_owner_has_stopped():

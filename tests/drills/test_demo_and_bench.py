@@ -19,3 +19,4 @@ def test_bench_emergency_finds_and_repairs_dangling_rows(judged):
     result = judged("bench", "emergency", "--rate", "50", "--stall-s", "5")
     assert result["findings"]["dangling"] > 0
     assert "open" not in result["findings_at_the_end"]
+    assert sum(result["findings_at_the_end"].values()) >= sum(result["findings"].values())

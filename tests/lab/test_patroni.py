@@ -70,9 +70,9 @@ async def test_a_shard_outlives_the_loss_of_its_new_primary_while_the_old_one_is
     for moment in ("Removing data directory", "replica has been created"):
         old, new = names(lab)
         seen = lab.log(old).stat().st_size
-        # The old primary dies with a little log that the new one lacks.
+        # The old primary dies with 50 MB of log that the new one lacks.
         os.kill(await query(lab, "SELECT pid FROM pg_stat_replication"), signal.SIGSTOP)
-        await query(lab, "SELECT pg_logical_emit_message(false, 'unsent', 'unsent', true)")
+        await query(lab, "SELECT pg_logical_emit_message(false, 'unsent', repeat('x', 50000000), true)")
         lab.kill(old)
         lab.start(old)
         await until(lambda: moment.encode() in lab.log(old).read_bytes()[seen:])  # noqa: B023

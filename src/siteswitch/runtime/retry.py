@@ -19,7 +19,10 @@ async def repeat(name: str, work: Callable[[], Awaitable[object]], pause_s: floa
     while True:
         try:
             await work()
-        except Exception as error:
+        except (Exception, asyncio.CancelledError) as error:
+            # A store's driver may let out a cancellation that was not meant for this task.
+            if isinstance(error, asyncio.CancelledError) and (task := asyncio.current_task()) and task.cancelling():
+                raise
             if clock.now() >= quiet_until:
                 quiet_until = clock.now() + 10
                 log.warning("%s failed and will be retried: %r", name, error, exc_info=not isinstance(error, FAULTS))
