@@ -7,7 +7,7 @@ from playwright.sync_api import expect
 
 from siteswitch.operations.conflicts import Side, Sides
 from siteswitch.payload import Payload
-from siteswitch.protocol.cases import Audit, Failover, Finding, Operation, Rejoin, ResolveAll, Step, Switch
+from siteswitch.protocol.cases import Audit, Failover, Finding, Operation, Rejoin, Step, Switch
 from siteswitch.protocol.versions import pack
 from siteswitch.stores.base import StoreError
 
@@ -268,19 +268,6 @@ def test_the_focus_outlasts_every_redraw(page, pair):
     pair.east.operations["s1"] = Operation("s1", Switch(to="west"), "somebody", 2e9, outcome="done")
     expect(page.get_by_role("main")).to_contain_text("by somebody", timeout=15_000)
     expect(page.locator("summary", has_text="Failover")).to_be_focused()
-
-
-def test_all_conflicts_are_settled_at_once_only_on_a_typed_word(page, pair):
-    pair.east.lose(["A", "B"], state="conflict")
-    open_screen(page, pair, "Conflicts")
-    page.get_by_role("button", name="Settle all as current").click()
-    dialog = page.get_by_role("dialog")
-    expect(dialog).to_contain_text("The script says done.")
-    expect(dialog.get_by_role("button", name="Settle all")).to_be_disabled()
-    dialog.get_by_label("Type current").fill("current")
-    dialog.get_by_role("button", name="Settle all").click()
-    expect(dialog).to_contain_text("By oncall")
-    assert pair.east.orders() == [ResolveAll("current")]
 
 
 def test_a_phone_shows_a_whole_line_of_the_report_and_a_few_of_forty_shards_problems(page, pair):

@@ -99,14 +99,12 @@ def test_a_report_says_what_each_write_did_and_conflicts_are_settled_in_bulk(mod
     assert printed(lab, "conflicts", "show", "page", "Kept", "--diff").splitlines()[-3:] == [" one", "-later", "+2"]
     assert printed(lab, "conflicts", "show", "page", "Kept") == "one\n2"
 
-    def settle(*options):
-        code, result = lab.run("conflicts", "resolve", "--all", *options)
-        return code, result["counts"]
+    def settle(title):
+        keep = "current" if title.startswith("Talk:1") else "stranded"
+        return lab.run("conflicts", "resolve", "page", title, "--keep", keep)[0]
 
-    assert settle("--keep", "stranded", "--dry-run") == (5, {"restored": 41, "conflict": 1})
-    assert settle("media", "--keep", "current") == (0, {})
-    assert settle("page", "--search", "talk:1", "--keep", "current") == (0, {"discarded": 11})
-    assert settle("--keep", "stranded") == (5, {"restored": 30, "conflict": 1})
+    with ThreadPoolExecutor(4) as pool:
+        assert list(pool.map(settle, [*talk, "Kept", "Changed"])) == [0] * 41 + [3]
     served = [wiki.get("west", title) for title in ("Talk:1", "Talk:2", "Kept", "Changed")]
     assert served == ["one\nlater", "one\n2", "one\n2", 404]
     _, *groups = lab.run("report")[1]["summary"]

@@ -82,7 +82,6 @@ for _type, _summary in (
     (cases.Failover, "Move the writer in an emergency, and report what may be lost."),
     (cases.Rejoin, "Bring the old site back as the standby, then reconcile."),
     (cases.Reconcile, "Repair what can be repaired now."),
-    (cases.ResolveAll, "Settle every conflict that matches, in one way."),
     (cases.Audit, "Compare all stores in both sites."),
     (cases.Abort, "End a switch that is still draining."),
 ):

@@ -102,31 +102,14 @@ def show(session: Session, diff: bool | None, **conflict: Any) -> None:
         _pass_on(session.at_writer().download("/api/conflict/stranded", **conflict))
 
 
-@conflicts.command(
-    epilog=examples(
-        "conflicts resolve page 'Main Page' --keep stranded",
-        "conflicts resolve page --all --search Talk: --keep current",
-    )
-)
-@click.argument("kind", required=False)
-@click.argument("key", required=False)
-@click.option(
-    "--all", "all_", is_flag=True, help="Every conflict, or every one of KIND. It counts them and asks first."
-)
-@click.option("--search", metavar="TEXT", help="With --all: only keys that contain this.")
-@click.option("--dry-run", is_flag=True, help="With --all: only count them.")
+@conflicts.command(epilog=examples("conflicts resolve page 'Main Page' --keep stranded"))
+@click.argument("kind")
+@click.argument("key")
 @click.option("--keep", required=True, type=click.Choice(["current", "stranded"]))
 @_version
 @click.option("--expect-version", metavar="V", help="Refuse unless this is the key's current version.")
 @why_option
 @with_session
-def resolve(session: Session, all_: bool, search: str | None, dry_run: bool, **order: Any) -> None:
+def resolve(session: Session, **order: Any) -> None:
     """Keep what is current, or put the stranded write in its place."""
-    if not all_:
-        if order["key"] is None or search is not None or dry_run:
-            raise click.UsageError("Give KIND and KEY, or else --all. Only --all takes --search and --dry-run.")
-        give(session, "resolve", order)
-    elif {order.pop(name) for name in ("key", "version", "expect_version")} != {None}:
-        raise click.UsageError("--all takes no KEY and no version.")
-    else:
-        give(session, "resolve-all", order | {"search": search or "", "dry_run": dry_run}, confirm=order["keep"])
+    give(session, "resolve", order)

@@ -83,8 +83,7 @@ def order(operation: Json) -> str:
     if "site" in given:
         words.append(given["site"])
     if "keep" in given:
-        which = [given["kind"] or "", escaping.name(given.get("key") or given["search"])]
-        words += [*filter(None, which), "keeping", given["keep"]]
+        words += [given["kind"], escaping.name(given["key"]), "keeping", given["keep"]]
     if given.get("give_up_on"):
         words += ["giving up on", given["give_up_on"]]
     if given.get("confirm_down"):

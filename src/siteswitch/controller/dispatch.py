@@ -43,8 +43,6 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
                 return await audit(run, order)
             case cases.Resolve():
                 return await conflicts.resolve(run, order)
-            case cases.ResolveAll():
-                return await conflicts.resolve_all(run, order)
         if isinstance(order, cases.Rejoin) and (joined := await turns.join_earlier_rejoin(run, order)):
             return joined
         async with contextlib.nullcontext() if order.dry_run else repairing:

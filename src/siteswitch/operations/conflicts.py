@@ -2,19 +2,18 @@
 
 import asyncio
 import contextlib
-from collections import Counter
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
 from msgspec import UNSET
 
 from siteswitch.guard.errors import GuardError, OutcomeUnknown
 from siteswitch.operations import claims
-from siteswitch.operations.run import Ended, Run, counted
+from siteswitch.operations.run import Ended, Run
 from siteswitch.payload import Payload
 from siteswitch.protocol import cases
 from siteswitch.protocol.cases import Finding
-from siteswitch.protocol.findings import Ending, by_key, end, search, was_kept
+from siteswitch.protocol.findings import Ending, end, was_kept
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
@@ -22,12 +21,10 @@ from siteswitch.recovery.accounts import expect_whole
 from siteswitch.recovery.repair.means import Means, repair_writer, request_for
 from siteswitch.recovery.repair.rows import keep_row
 from siteswitch.runtime.faults import FAULTS
-from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import load_body
 
-_PAGE, _AT_ONCE = 1000, 32
 _PULL_S = 3.0
 
 
@@ -161,51 +158,6 @@ async def _record(site: Site, conflicts: Sequence[Finding], *, kept: bool) -> No
         "restored" if kept else "discarded", f"the operator kept the {'stranded' if kept else 'current'} write"
     )
     await site.stores.casebook.record([end(conflict, ending) for conflict in conflicts])
-
-
-async def resolve_all(run: Run, order: cases.ResolveAll) -> Ended:
-    """A row may need its parent first, so it goes over those that were refused again, for as long as that helps."""
-    await _begin(run)
-    settled, refusals = 0, Counter[str]()
-    while True:
-        before, refusals = settled, Counter()
-        async for page in _matching(run.site, order):
-            settled += await _settle_page(run, order, page, refusals)
-            run.advance(settled)
-        if order.dry_run or not refusals or settled == before:
-            break
-    left = refusals.total()
-    state = "restored" if order.keep == "stranded" else "discarded"
-    run.operation.counts = dict(+Counter({state: settled, "conflict": left}))
-    if settled and not order.dry_run:
-        with contextlib.suppress(*FAULTS):
-            await run.colleagues.exchange()
-    done = f"The {order.keep} write {'would be' if order.dry_run else 'is'} kept in {counted(settled, 'conflict')}."
-    if not left:
-        return Ended("done", done if settled else "No conflict matches.")
-    why = f"{done} That leaves {left:,}, most often for this reason: {refusals.most_common(1)[0][0]}"
-    return Ended("needs_attention", why, "`conflicts list` has them.")
-
-
-async def _matching(site: Site, order: cases.ResolveAll) -> AsyncIterator[list[Finding]]:
-    after = None
-    while page := await site.stores.casebook.findings(None, ["conflict"], after=after, limit=_PAGE, each=True):
-        yield search((line for line in page if order.kind in (None, line.key[0])), order.search)
-        after = page[-1].key, page[-1].operation
-
-
-async def _settle_page(run: Run, order: cases.ResolveAll, page: list[Finding], refusals: Counter[str]) -> int:
-    """Returns how many it settled, and counts the others by their reason."""
-
-    async def settle(conflicts: list[Finding]) -> int:
-        try:
-            await _settle(run, cases.Resolve(conflicts[0].key, order.keep, dry_run=order.dry_run), conflicts)
-        except Ended as refusal:
-            refusals[refusal.happened] += len(conflicts)
-            return 0
-        return len(conflicts)
-
-    return sum(await each(by_key(page).values(), settle, _AT_ONCE))
 
 
 def _require_expected(order: cases.Resolve, head: Head | None) -> None:

@@ -113,14 +113,6 @@ class Resolve(Order, frozen=True):
     """The key's current version, as the operator saw it. A key that has no row here is at 0."""
 
 
-class ResolveAll(Order, frozen=True, tag="resolve-all"):
-    """Settles every conflict, or those of one kind, or those whose key contains `search`."""
-
-    keep: Literal["current", "stranded"]
-    kind: str | None = None
-    search: str = ""
-
-
 class Audit(Order, frozen=True):
     keys_per_s: float = 20_000
 
@@ -129,7 +121,7 @@ class Abort(Order, frozen=True):
     """Ends a switch that is still draining."""
 
 
-AnyOrder = Switch | Failover | Rejoin | Reconcile | Resolve | ResolveAll | Audit | Abort
+AnyOrder = Switch | Failover | Rejoin | Reconcile | Resolve | Audit | Abort
 
 
 CHECK, DRAIN, FENCE, DRAIN_THE_REST, OPEN = "check", "drain", "fence", "drain the rest", "open the new epoch"

@@ -4,7 +4,6 @@ import { get, order, save } from "./api.js";
 import { changedWords, diff } from "./diff.js";
 import { REFRESH_MS, count, every, field, h, inOrder, keyName, loader, moment, notice, plural, put, refresher, visible } from "./dom.js";
 import { verdict } from "./operation.js";
-import { orderButton } from "./orders.js";
 import { latest } from "./writes.js";
 
 const CONTEXT_LINES = 3;
@@ -103,7 +102,6 @@ export function conflicts(session) {
       page.conflicts.map(choice),
       after && h("button.plain", { onclick: () => turnTo(null) }, "Back to the first"),
       page.next && h("button.plain", { onclick: () => turnTo(page.next) }, "Next 50"),
-      (after || page.conflicts.length > 1) && ["current", "stranded"].map((side) => orderButton("resolveAll", side)),
     ]];
   });
   const update = () => !busy && isDue() && load();

@@ -12,9 +12,9 @@ const budgetOf = ({ order }) => Math.min(order.max_pause_s ?? BUDGET_SECONDS, BU
 export function title({ type, order, dry_run }) {
   const subject = order.to ? ` to ${order.to}` : order.site ? ` ${order.site}` : "";
   return [
-    capital(type.replace("-", " ")) + subject,
+    capital(type) + subject,
     order.give_up_on && `, giving up on ${order.give_up_on}`,
-    order.keep && [(order.key ?? order.search) && [" ", keyName(order.key ?? order.search)], `, keeping ${order.keep}`],
+    order.keep && [" ", keyName(order.key), `, keeping ${order.keep}`],
     dry_run && " (dry run)",
   ];
 }

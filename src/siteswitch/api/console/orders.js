@@ -31,11 +31,6 @@ const ORDERS = {
     label: `Rejoin ${site}`, style: "primary", body: { site },
     about: `Saves the writes stranded in ${site}, makes it the standby, then repairs what can be repaired.`,
   }),
-  resolveAll: (keep) => ({
-    type: "resolve-all", label: `Settle all as ${keep}`, style: "danger", rehearse: true, body: { keep },
-    about: keep === "current" ? "Discards every stranded write for good, on this page and the others."
-      : "Puts every stranded write in place of the later edit of its key, on this page and the others. Deleted keys stay deleted.",
-  }),
   reconcile: () => ({ label: "Reconcile", about: "Repairs what can be repaired now. It never overwrites a newer write." }),
   audit: () => ({ label: "Audit", about: "Compares all stores in both sites. Its findings become the latest report." }),
   abort: () => ({ label: "Abort the switch", about: "Ends the switch if it is still draining. The old site goes on writing." }),
