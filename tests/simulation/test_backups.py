@@ -9,7 +9,7 @@ import pytest
 from steps import FILE, PAGE, write
 
 from siteswitch.protocol.cases import Failover, Rejoin, Switch
-from siteswitch_lab.simulation.clients import FILES, KEYS
+from siteswitch_lab.simulation.clients import FILES, KEYS, PAGES
 from siteswitch_lab.simulation.layout import SITES, Layout
 from siteswitch_lab.simulation.run import run_script
 
@@ -71,6 +71,83 @@ async def undo_a_delete(to, world, clients, faults, operator):
 @pytest.mark.parametrize("to", ["east", "west"])
 def test_restored_sites_open_only_on_the_operators_word_and_then_serve_the_backup(to):
     assert run_script(partial(undo_a_delete, to), Layout(shards=2)).offences == []
+
+
+async def go_on_from(backups, world, clients, faults, operator):
+    """The runbook's steps, up to the rejoin. The promises do not cover what came before."""
+    with faults.stopped("east", "west", "witness"):
+        await asyncio.sleep(4)
+        for restore in backups:
+            restore()
+        for name in world.disks:
+            world.disks[name] = world.new_disk()
+    await asyncio.sleep(5)
+    assert (await operator.order(Failover("east", accept_backup=True))).writer == "east"
+
+
+def remember(world, clients):
+    """Returns what makes the judge forget all that is written from now on."""
+    history = copy.deepcopy(clients.record), copy.copy(world.storage.committed), set(world.storage.tombstones)
+
+    def forget():
+        clients.record, world.storage.committed, world.storage.tombstones = history
+
+    return forget
+
+
+async def restore_a_later_standby(world, clients, faults, operator):
+    faults.loses_data, (east, west), again = True, world.storage.sites.values(), PAGES[2]
+    await write(clients, PAGE, links=())
+    await asyncio.sleep(3)
+    backups = [back_up(east)]
+    for name in world.named("west", "auditor"):  # Or they would retire the puts within a second.
+        world.kill(name)
+    for key, deleted in (FILE, False), (FILE, True), (PAGE, True), (again, False), (again, True), (again, False):
+        last = await write(clients, key, deleted=deleted, links=())
+    await asyncio.sleep(1)
+    backups.append(back_up(west))
+    for name in world.named("west", "auditor"):
+        world.start(name)
+    await go_on_from(backups, world, clients, faults, operator)
+    guard = world.services["east-web-0"]
+    await world.ask("east-web-0", guard.get(*PAGE), 5)  # East's backup has it, and now so has its cache.
+    assert (await operator.order(Rejoin("west"))).outcome == "done"
+    for site in SITES:
+        assert [(await clients.read(key, site)).outcome for key in (FILE, PAGE)] == ["absent", "absent"]
+        assert (await clients.read(again, site)).found.data == world.storage.committed[last].revision.data
+    assert {finding.state for finding in east.findings() if finding.key == FILE} <= {"removed"}
+
+
+def test_the_deletes_of_a_later_backup_stand_at_both_sites_and_no_put_beneath_them_is_replayed():
+    assert run_script(restore_a_later_standby, Layout()).offences == []
+
+
+async def restore_from_the_history_that_was_given_up(site, world, clients, faults, operator):
+    faults.loses_data, storage = True, world.storage.sites[site]
+    first = {key: await write(clients, key, links=()) for key in (FILE, PAGE)}
+    await asyncio.sleep(3)
+    backups, forget = [back_up(one) for one in world.storage.sites.values()], remember(world, clients)
+    await write(clients, FILE, deleted=True)
+    for _ in range(5):
+        await write(clients, PAGE, links=())
+    await asyncio.sleep(5)
+    abandoned = copy.deepcopy(storage.rows[0].tables)
+    assert not abandoned.revisions.keys() & first.values()
+    await go_on_from(backups, world, clients, faults, operator)
+    forget()
+    assert (await operator.order(Rejoin("west"))).outcome == "done"
+    await asyncio.sleep(3)
+    await faults.restore(storage.servers["rows"][0], abandoned)
+    await asyncio.sleep(10)
+    assert (await operator.order(Switch("west"))).outcome == "done"
+    for one in world.storage.sites.values():
+        assert {key: one.shard(key).head(key).version for key in first} == first
+        assert all(one.is_whole(one.shard(key).head(key)) for key in first)
+
+
+@pytest.mark.parametrize("site", SITES)
+def test_a_backup_of_a_history_that_was_given_up_is_copied_afresh(site):
+    assert run_script(partial(restore_from_the_history_that_was_given_up, site), Layout()).offences == []
 
 
 async def restore_both_to_before_the_journal(world, clients, faults, operator):

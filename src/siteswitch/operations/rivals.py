@@ -4,13 +4,17 @@ That epoch voided a range of its own, which may hold writes that this site kept.
 in a history that is not the journal's, and its database will never take those versions.
 """
 
+from itertools import product
+
 from siteswitch.protocol.election import rival_voids
 from siteswitch.protocol.journal import LANES, Intent, State
+from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.ledger import Ledger
+from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.transactions import rows_of
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.source import CellSource
-from siteswitch.replication.tombstones import lose
+from siteswitch.replication.tombstones import lose, objects_of
 from siteswitch.replication.transfer import Wanted, copy
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
@@ -18,6 +22,7 @@ from siteswitch.stores.cell import Cell
 from siteswitch.stores.losses import pages_of_losses
 
 _PAGE = 5_000
+_CLEARED_S = 10.0
 
 
 async def _rival_voids(cell: Cell, state: State) -> list[tuple[Version, Version]]:
@@ -39,6 +44,21 @@ async def rewind_to_fork(site: Site, state: State) -> None:
             await cell.rows.rewind("tombstones", max(published.get("tombstones", 0), site.journal.tip.start))
 
     await together(map(rewind, site.peer.cells if state.voids else ()))
+    await _take_voided_deletes(site, state)
+
+
+async def _take_voided_deletes(site: Site, state: State) -> None:
+    """The other site's deletes in a void range stand, but are in no journal, so nothing else would bring them here
+    and evict their keys. They must be here before any of its puts is replayed."""
+    failed: set[str] = set()
+    for cell, (after, below) in product(site.stores.cells, state.voids):
+        while page := await site.peer.rows[cell.index].between(after, below, _PAGE):
+            deletes, after = [intent for intent in page if intent.deleted], page[-1].version
+            await cell.rows.copy_in([Revision(delete.key, delete.version, deleted=True) for delete in deletes])
+            await site.stores.evict(objects_of(deletes), failed)
+    if failed:
+        versions = await together(site.journal.amend(Distrust(site.name, name)) for name in sorted(failed))
+        await site.journal.await_cleared(max(versions), state.voters, _CLEARED_S)
 
 
 async def hand_over_voided(site: Site, state: State) -> None:

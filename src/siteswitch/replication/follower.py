@@ -24,6 +24,7 @@ from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.messages.transfers import Left
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version, epoch_of, sequence_of
 from siteswitch.replication import watch
+from siteswitch.replication.abandoned import abandoned_ranges, start_afresh
 from siteswitch.replication.backlog import Backlog, Backlogs
 from siteswitch.replication.progress import Tally
 from siteswitch.replication.stream import OVERDUE_S
@@ -172,6 +173,9 @@ class Follower:
                     await self._rows.rewind(lane, 0)  # Findings that stood for what it lacks were ended without it.
                     return
                 if _yields_to_failover(site, lane, self._shard):
+                    return
+                if lane == "tombstones" and batch.state and await abandoned_ranges(site, self._rows, batch.state.voids):
+                    await start_afresh(self._rows, self._shard)
                     return
                 await self._apply(batch, adopted)
                 if backlog is not None:

@@ -17,6 +17,7 @@ from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import ORIGIN, Version
 from siteswitch.replication import watch
+from siteswitch.replication.abandoned import abandoned_ranges
 from siteswitch.replication.bodies import body_size
 from siteswitch.replication.progress import Tally
 from siteswitch.replication.transfer import Wanted
@@ -131,10 +132,13 @@ async def _take_rows(site: Site, cell: Cell, mark: Version, tally: Tally) -> Non
     rows, source = cell.rows, site.peer.rows[cell.index]
     log.warning("copying shard %d from %s", cell.index, site.peer_name)
     voids = sorted({*site.journal.state.voids, *await source.voids()})
+    abandoned = await abandoned_ranges(site, rows, voids)
     async for losses in pages_of_losses(source, _PAGE):
         await rows.strand(losses)
         await rows.release(await moot_among(site, source, losses))
     for above, below in voids:  # After the losses, which keep their stranded writes.
+        if (above, below) in abandoned:
+            await rows.erase(above, below)
         await rows.void(above, below)
     request = b""
     while requests := await source.requests(request, 10 * _PAGE):
