@@ -10,7 +10,7 @@ from steps import FILE, PAGE, refuse, until, write
 
 from siteswitch.guard import Payload
 from siteswitch.guard.errors import Unavailable
-from siteswitch.protocol.cases import Failover, Switch
+from siteswitch.protocol.cases import DAMAGE, Failover, Finding, Reconcile, Switch
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -165,3 +165,23 @@ async def restart_under_load(again, world, clients, faults, operator):
 @pytest.mark.parametrize("again", [False, True], ids=["once", "twice"])
 def test_a_restarted_database_is_checked_in_seconds_though_many_writes_wait_for_a_jammed_store(again):
     assert run_script(partial(restart_under_load, again), Layout(web_processes=1)).offences == []
+
+
+async def repair_in_the_middle_of_a_full_copy(world, clients, faults, operator):
+    faults.loses_data, east = True, world.storage.sites["east"]
+    [rows], [casebook] = east.rows, east.casebooks
+    *_, version = [await write(clients, FILE, deleted=deleted) for deleted in (False, True, False)]
+    await asyncio.sleep(2)
+    copy_in = rows.copy_in
+    rows.copy_in = lambda revisions: copy_in(revisions) if all(r.deleted for r in revisions) else refuse()
+    rows.restore(Tables(marks={lane: [0] * len(marks) for lane, marks in rows.tables.marks.items()}))
+    await until(lambda: rows.head(FILE))
+    await casebook.record([Finding(DAMAGE, FILE, version, "dangling", ("blobs",))])
+    await operator.order(Reconcile())
+    assert [finding.state for finding in east.findings()] == ["open"]
+    del rows.copy_in
+
+
+def test_a_key_is_not_taken_for_deleted_while_a_full_copy_has_brought_only_its_older_tombstone():
+    """Seen in seed 505492701."""
+    assert run_script(repair_in_the_middle_of_a_full_copy, Layout()).offences == []

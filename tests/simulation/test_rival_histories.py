@@ -7,7 +7,7 @@ from functools import partial
 import pytest
 from steps import until, write
 
-from siteswitch.protocol.cases import Failover, Rejoin
+from siteswitch.protocol.cases import Failover, Rejoin, Switch
 from siteswitch.protocol.versions import NEWER_THAN_ANY
 from siteswitch_lab.simulation.application import transact
 from siteswitch_lab.simulation.clients import FILES, PAGES
@@ -184,3 +184,31 @@ async def return_after_two_places_have_deleted(lone, orders, restarts, world, cl
 @pytest.mark.parametrize(("orders", "restarts"), [(9, False), (3, True)], ids=["told often", "restarted"])
 def test_a_site_that_wrote_alone_never_overrules_two_places(lone, orders, restarts):
     assert run_script(partial(return_after_two_places_have_deleted, lone, orders, restarts), Layout()).offences == []
+
+
+async def edit_alone_a_key_that_the_others_had_deleted(lone, world, clients, faults, operator):
+    other = world.config.peer_of(lone)
+    if operator.writer != other:
+        assert (await operator.order(Switch(other))).outcome == "done"
+    await write(clients, DELETED, other)
+    await asyncio.sleep(1)
+    with faults.lagging("rows", 600), contextlib.ExitStack() as later:
+        with contextlib.ExitStack() as away:
+            with faults.stopped(lone):
+                await write(clients, DELETED, other, deleted=True)
+                away.enter_context(faults.stopped(other, "witness"))
+            await asyncio.sleep(3)
+            await operator.order(Failover(lone, confirm_down=(other, "witness"), accept_missed_deletes=True))
+            edit = await write(clients, DELETED, lone)
+            later.enter_context(faults.stopped(lone))
+        await asyncio.sleep(4)
+        assert (await operator.order(Failover(other, confirm_down=(lone,)))).writer == other
+    await asyncio.sleep(8)
+    await operator.order(Rejoin(lone))
+    assert {(await clients.read(DELETED, site)).outcome for site in SITES} == {"absent"}
+    assert ("conflict", edit) in {(f.state, f.stranded) for f in world.storage.sites[other].findings()}
+
+
+@pytest.mark.parametrize("lone", SITES)
+def test_a_put_from_a_history_that_missed_the_delete_is_a_conflict_though_its_version_is_higher(lone):
+    assert run_script(partial(edit_alone_a_key_that_the_others_had_deleted, lone), Layout()).offences == []

@@ -82,6 +82,14 @@ def was_deleted_unseen(case: Case, voids: Iterable[tuple[Version, Version]]) -> 
     return any(above < case.finding.version < last_delete < below for above, below in voids)
 
 
+def missed_a_delete(case: Case, voids: Sequence[tuple[Version, Version]]) -> bool:
+    """Its site went on alone, under an epoch that voided the key's newest delete unseen, and was then voided itself.
+    Its version is the higher, and yet it must not replace that delete. `voids` are those of both sites."""
+    last_delete, version = case.head.last_delete if case.head else 0, case.finding.version
+    openings = [below for above, below in voids if above < last_delete < below]
+    return any(above < opened < version < below for opened in openings for above, below in voids)
+
+
 def _may_be_forgotten(version: Version, state: State) -> bool:
     """Whether a site that may have made this write has gone backwards since. It may be the writer once more."""
     voided = any(above < version < below for above, below in state.voids)

@@ -10,11 +10,13 @@ from siteswitch.protocol.cases import Failover, Finding
 from siteswitch.protocol.findings import OPEN, Ending, end
 from siteswitch.protocol.lost_writes import REPLACED, left_at
 from siteswitch.protocol.messages.scribes import Distrust
+from siteswitch.recovery.accounts import expect_whole
 from siteswitch.recovery.repair.dangling import Mended, make_whole
 from siteswitch.recovery.repair.listing import Listing, with_whole_links
 from siteswitch.recovery.repair.means import Means
 from siteswitch.recovery.repair.stranded import Replay, replay_write, settle_lost
 from siteswitch.site import Site
+from siteswitch.stores.base import StoreError
 
 _RESTORED, _REPLACED = Ending("restored"), Ending("removed", REPLACED)
 
@@ -41,11 +43,17 @@ async def restore_keys(means: Means, findings: Sequence[Finding]) -> Repaired:
 
 
 async def repair_page(means: Means, replay: Replay, mend: Mend, findings: Sequence[Finding]) -> Repaired:
+    """In a database that is being made whole, a key may be absent or show an older tombstone."""
+    site = means.site
+    cells = [site.stores.cells[index] for index in sorted({site.stores.shard_index(f.key) for f in findings})]
+    lives = [(await expect_whole(site, cell)).life for cell in cells]
     settled = await settle_lost(means, [finding for finding in findings if finding.is_loss], replay)
     settled += [finding for finding in findings if not finding.is_loss]
     theirs = await found_elsewhere(means.site, settled)
     mended = await mend(settled, bool(theirs))
     settled = await _say_what_is_left(means, settled, mended)
+    if lives != [(await expect_whole(site, cell)).life for cell in cells]:
+        raise StoreError("a database has restarted during the repair")
     return conclude(settled if means.peer else await _without_peer(means, settled, theirs), mended)
 
 

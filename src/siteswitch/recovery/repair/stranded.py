@@ -21,6 +21,7 @@ from siteswitch.protocol.journal import Intent, Loss, State
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.lost_writes import DELETED, GIVEN_UP, Case
 from siteswitch.protocol.originals import is_original
+from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.accounts import expect_whole
 from siteswitch.recovery.repair.means import Means, request_for, runs_of_rows
@@ -88,6 +89,8 @@ async def _gather(means: Means, keys: list[Key], losses: dict[Version, Loss]) ->
     known = await stores.findings_of(keys)
     ends = {one.version: one for one in await rows.ends([line.version for line in known if line.state == "open"])}
     voids, heads = await rows.voids(), await stores.heads(keys)
+    if voids and means.peer:
+        voids = sorted({*voids, *await means.peer.shard(keys[0]).voids()})
     return _Evidence(means.site.journal.state, voids, losses, ends, stranded, by_key(known), heads)
 
 
@@ -103,8 +106,10 @@ async def _settle(means: Means, finding: Finding, evidence: _Evidence, replay: R
     if not revision and (ending := lost_writes.with_nothing_stranded(case, with_peer=with_peer, state=evidence.state)):
         return ending
     intent = loss.intent if loss else Intent(key, version)
-    if (revision := revision or _repeated_by(intent, evidence)) and (ending := await replay(revision, intent)):
-        return ending
+    if revision := revision or _repeated_by(intent, evidence):
+        blind = not is_row(key) and lost_writes.missed_a_delete(case, evidence.voids)
+        if ending := await (_keep_as_conflict(means, revision) if blind else replay(revision, intent)):
+            return ending
     if with_peer and case.head and case.head.last_delete > version:  # Its own site has swept its row or its body.
         return DELETED
     return GIVEN_UP if means.give_up else OPEN
@@ -122,7 +127,6 @@ def _repeated_by(intent: Intent, evidence: _Evidence) -> Revision | None:
 
 
 async def replay_write(means: Means, revision: Revision, intent: Intent) -> Ending | None:
-    stores = means.site.stores
     body = await means.body_of(revision)
     if revision.body and body is None:
         return None
@@ -135,11 +139,18 @@ async def replay_write(means: Means, revision: Revision, intent: Intent) -> Endi
             return Ending(
                 "restored", "it was only a copy of the adopted bucket's file, and the key has a later version"
             )
-        if revision.body and body:
-            await stores.bodies[revision.body.store].put((revision.key, revision.version), body)
-        await stores.copy_in([revision])
-        return conflict_over(revision.version)
+        return await _keep_as_conflict(means, revision, body)
     return Ending("restored", f"{show(revision.version)} was replayed") if receipt else OPEN
+
+
+async def _keep_as_conflict(means: Means, revision: Revision, body: Payload | None = None) -> Ending | None:
+    stores = means.site.stores
+    if revision.body:
+        if (body := body or await means.body_of(revision)) is None:
+            return None
+        await stores.bodies[revision.body.store].put((revision.key, revision.version), body)
+    await stores.copy_in([revision])
+    return conflict_over(revision.version)
 
 
 async def _write_over_original(means: Means, write: Write, body: Payload | None) -> Receipt | None:
