@@ -117,7 +117,7 @@ async def test_repeating_a_commit_is_never_refused(writer):
 async def test_stranding_forgets_only_the_request_of_that_very_write(writer):
     await commit(writer, revision(A, 5), request=b"resent")
     await writer.strand([loss(A, 1, b"resent")])
-    assert await writer.requests(b"", 10) == [(b"resent", v(5))]
+    assert await writer.requests(b"", 10) == [(b"resent", v(5), v(5))]
 
 
 async def test_settling_blocks_a_late_commit(writer):
@@ -219,7 +219,7 @@ async def test_applying_adds_tombstones_and_requests_but_not_those_of_losses(wri
     await writer.copy_in([tombstone(A, 2)])
     await writer.apply(intents)
     assert await writer.holds([(A, v(2))]) == {v(2)}
-    assert await writer.requests(b"", 10) == [(b"b", v(3))]
+    assert await writer.requests(b"", 10) == [(b"b", v(3), v(3))]
     assert await writer.requests(b"b", 10) == []
     assert await commit(writer, revision(B, 6), request=b"b") == Verdict(Result.DUPLICATE, v(3))
     assert (await commit(writer, revision(C, 7), request=b"lost")).committed
@@ -465,3 +465,11 @@ async def test_erasing_a_range_uncovers_what_lay_beneath_and_makes_no_loss(rows)
     await rows.erase(v(1), v(6))
     assert ((await head(rows, A)).version, await head(rows, B), await versions(rows, C)) == (v(1), None, [v(6)])
     assert (await rows.losses(0, 10), await rows.garbage("content", 10)) == ([], [])
+
+
+async def test_a_request_that_was_copied_with_its_version_is_forgotten_when_its_write_is_lost(writer):
+    await commit(writer, revision(A, 5), request=b"replayed", origin=v(2))
+    assert await writer.requests(b"", 10) == [(b"replayed", v(5), v(2))]
+    await writer.apply([Intent(("", ""), v(7), request=b"copied", origin=v(7))])
+    await writer.strand([loss(B, 7, b"copied")])
+    assert (await commit(writer, revision(B, 8), request=b"copied")).committed

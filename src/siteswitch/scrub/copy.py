@@ -142,7 +142,8 @@ async def _take_rows(site: Site, cell: Cell, mark: Version, tally: Tally) -> Non
         await rows.void(above, below)
     request = b""
     while requests := await source.requests(request, 10 * _PAGE):
-        await rows.apply([Intent(("", ""), request=hashed, origin=version) for hashed, version in requests])
+        # Each keeps its write's version, so that it is forgotten if that write turns out to be lost.
+        await rows.apply([Intent(("", ""), v, request=hashed, origin=answer) for hashed, v, answer in requests])
         request = requests[-1][0]
 
     async def wanted() -> AsyncIterator[list[Wanted]]:

@@ -145,8 +145,8 @@ class Rows(Protocol):
         `origin or version`, move those of their revisions that are here among the stranded writes, and give it the
         head of its highest revision left, or none."""
 
-    async def requests(self, after: bytes, limit: int) -> list[tuple[bytes, Version]]:
-        """The remembered requests, in byte order."""
+    async def requests(self, after: bytes, limit: int) -> list[tuple[bytes, Version, Version]]:
+        """The remembered requests, in byte order. Each has the version of its write, and what a resend is told."""
 
     async def remembered(self, requests: Sequence[bytes]) -> set[bytes]:
         """Those of these requests that are remembered."""

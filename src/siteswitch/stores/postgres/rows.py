@@ -262,10 +262,10 @@ class PostgresRows:
                      FROM jsonb_array_elements($1) l))"""
         await _side_by_side((self._primary.bulk(sql, part) for part in parts), one_statement=whole)
 
-    async def requests(self, after: bytes, limit: int) -> list[tuple[bytes, Version]]:
-        sql = """SELECT DISTINCT ON (request) request, answer FROM remembered
+    async def requests(self, after: bytes, limit: int) -> list[tuple[bytes, Version, Version]]:
+        sql = """SELECT DISTINCT ON (request) request, version, answer FROM remembered
                  WHERE request > $2 ORDER BY request, version LIMIT $1"""
-        return [(request, answer) for request, answer in await self._page(sql, limit, after)]
+        return [(row[0], row[1], row[2]) for row in await self._page(sql, limit, after)]
 
     async def remembered(self, requests: Sequence[bytes]) -> set[bytes]:
         return {

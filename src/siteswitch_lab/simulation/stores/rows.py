@@ -46,7 +46,8 @@ class Tables:
     """Tombstones that `apply` added, and whose own rows have not arrived."""
     own_deletes: set[Version] = field(default_factory=set)
     """Those that committed here."""
-    requests: dict[bytes, tuple[Version, float]] = field(default_factory=dict)
+    requests: dict[bytes, tuple[Version, float, Version]] = field(default_factory=dict)
+    """What a resend is told, when it was remembered, and the version of its write."""
     refused: set[Version] = field(default_factory=set)
     losses: dict[Version, Loss] = field(default_factory=dict)
     sealing_keys: set[bytes] = field(default_factory=set)
@@ -191,14 +192,15 @@ class MemoryRows:
                 continue
             if intent.deleted:
                 self._add(Revision(intent.key, intent.version, True, conditional=bool(intent.expected)), early=True)
-            self._remember(intent.request, intent.origin or intent.version)
+            self._remember(intent.request, intent.version, intent.origin)
 
     async def strand(self, losses: Sequence[Loss]) -> None:
         for loss in losses:
             self._lose(loss)
 
-    async def requests(self, after: bytes, limit: int) -> list[tuple[bytes, Version]]:
-        return sorted((request, first[0]) for request, first in self.tables.requests.items() if request > after)[:limit]
+    async def requests(self, after: bytes, limit: int) -> list[tuple[bytes, Version, Version]]:
+        found = ((request, version, answer) for request, (answer, _, version) in self.tables.requests.items())
+        return sorted(one for one in found if one[0] > after)[:limit]
 
     async def remembered(self, requests: Sequence[bytes]) -> set[bytes]:
         return self.tables.requests.keys() & requests
@@ -390,7 +392,7 @@ class MemoryRows:
             self.outbox.append(revision)
             if revision.deleted:
                 self.tables.own_deletes.add(revision.version)
-            self._remember(write.request, write.origin or revision.version)
+            self._remember(write.request, revision.version, write.origin)
         return verdict
 
     def _judge(self, write: Write, version: Version) -> Verdict:
@@ -452,9 +454,9 @@ class MemoryRows:
         del self.tables.revisions[revision.version]
         self.tables.versions[revision.key].remove(revision.version)
 
-    def _remember(self, request: bytes | None, version: Version) -> None:
+    def _remember(self, request: bytes | None, version: Version, origin: Version) -> None:
         if request is not None:
-            self.tables.requests.setdefault(request, (version, _now()))
+            self.tables.requests.setdefault(request, (origin or version, _now(), version))
 
     def _discard_body(self, key: Key, version: Version, body: Body | None, *, again: bool = True) -> None:
         if body:
