@@ -506,7 +506,7 @@ async def fail_every_read_of_one_body(world, clients, faults, operator):
     assert (await clients.read(file[0], "east")).outcome == "found"
 
 
-def test_a_failed_read_is_no_finding_and_no_clean_audit():
+def test_a_failed_read_is_listed_but_not_given_up_and_is_no_clean_audit():
     assert offences(fail_every_read_of_one_body) == []
 
 

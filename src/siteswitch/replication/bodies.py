@@ -16,7 +16,7 @@ from siteswitch.stores.base import Garbage, Rows
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.damage import record_damage
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.wholeness import Flaw, flaws, is_whole
+from siteswitch.stores.wholeness import Flaw, flaws, flaws_of_each, is_whole
 
 
 def body_size(write: Intent | Revision | Head | None) -> int:
@@ -52,7 +52,7 @@ async def missing_bodies(stores: Stores, store: BodyStore, intents: Sequence[Int
     """Those that cannot be served from there."""
 
     async def look(_: Rows, part: list[Intent]) -> dict[Version, Flaw]:
-        return await flaws(stores.cell(part[0].key).at(Priority.RECOVERY).bodies[store], part)
+        return await flaws_of_each(stores.cell(part[0].key).at(Priority.RECOVERY).bodies[store], part)
 
     flawed = set[Version]().union(*await stores.by_shard(intents, lambda intent: intent.key, look))
     return [intent for intent in intents if intent.version in flawed]

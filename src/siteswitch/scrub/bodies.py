@@ -4,7 +4,6 @@ A listing is quick, but shows only which names are there. So a sample is read to
 a read confirms a difference, and a read that fails confirms nothing.
 """
 
-import asyncio
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
@@ -17,15 +16,13 @@ from siteswitch.scrub.compare import RANGES, Sampler
 from siteswitch.scrub.listing import take_inventory
 from siteswitch.scrub.pace import Pace
 from siteswitch.scrub.walk import Job, Walk, cursor_of, key_of, pages
-from siteswitch.stores.base import Bodies, Busy, StoreError
-from siteswitch.stores.wholeness import flaws
+from siteswitch.stores.base import StoreError
+from siteswitch.stores.wholeness import flaws_of_each
 
 log = logging.getLogger(__name__)
 _READING = "reading "
 """Begins the cursor of a comparison whose sample has failed."""
 _READ_PAGE = 500
-_TRIES = 3
-_AGAIN_S = 0.3
 
 
 @dataclass
@@ -46,29 +43,11 @@ async def read(job: Job, heads: Sequence[Head]) -> Damage:
     """Raises if a whole store fails."""
     damage = Damage()
     for store, bodies in job.cell.bodies.items():
-        await _read(bodies, [head for head in heads if head.body and head.body.store == store], damage)
-    return damage
-
-
-async def _read(bodies: Bodies, heads: Sequence[Head], damage: Damage, tries: int = _TRIES) -> None:
-    """A batch that fails is halved, so that one body cannot stop a walk."""
-    try:
-        found = await flaws(bodies, heads)
-    except Busy:
-        raise
-    except StoreError:
-        await bodies.beacon()
-        if len(heads) > 1:
-            for half in (heads[: len(heads) // 2], heads[len(heads) // 2 :]):
-                await _read(bodies, half, damage)
-        elif tries > 1:
-            await asyncio.sleep(_AGAIN_S)
-            await _read(bodies, heads, damage, tries - 1)
-        else:
-            damage.unreadable += heads
-    else:
-        for head in (head for head in heads if head.version in found):
+        ours = [head for head in heads if head.body and head.body.store == store]
+        found = await flaws_of_each(bodies, ours)
+        for head in (head for head in ours if head.version in found):
             (damage.unreadable if found[head.version] == "unreadable" else damage.gone).append(head)
+    return damage
 
 
 async def still_named(job: Job, damage: Damage) -> Damage:

@@ -10,7 +10,7 @@ from siteswitch.protocol.keys import Body, Head, Key, Link, Revision
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import runs_of
 from siteswitch.runtime.tasks import each
-from siteswitch.stores.base import Bodies, ObjectId, Unreadable
+from siteswitch.stores.base import Bodies, Busy, ObjectId, StoreError, Unreadable
 from siteswitch.stores.sharded import Stores
 
 Flaw = Literal["absent", "corrupt", "unreadable"]
@@ -18,6 +18,8 @@ Flaw = Literal["absent", "corrupt", "unreadable"]
 _SHARED_ABOVE_BYTES = 1 << 20
 _RUN_BYTES = 8 << 20
 _FETCHED_AT_ONCE_BYTES = 256 << 10
+_TRIES = 3
+_AGAIN_S = 0.3
 
 
 async def load_body(stores: Stores, object_: ObjectId, body: Body) -> Payload | None:
@@ -54,6 +56,23 @@ async def flaws(bodies: Bodies, writes: Sequence[Intent | Head | Revision]) -> d
         if write.body and digest != write.body.digest:
             found.setdefault(write.version, "corrupt" if digest else "absent")
     return found
+
+
+async def flaws_of_each(bodies: Bodies, writes: Sequence[Intent | Head], tries: int = _TRIES) -> dict[Version, Flaw]:
+    """As `flaws`, but it raises only if the whole store fails. A batch that fails is halved, and a body whose every
+    read fails is unreadable, so that it cannot hold up the others."""
+    try:
+        return await flaws(bodies, writes)
+    except Busy:
+        raise
+    except StoreError:
+        await bodies.beacon()
+    if half := len(writes) // 2:
+        return await flaws_of_each(bodies, writes[:half]) | await flaws_of_each(bodies, writes[half:])
+    if tries == 1:
+        return {write.version: "unreadable" for write in writes}
+    await asyncio.sleep(_AGAIN_S)
+    return await flaws_of_each(bodies, writes, tries - 1)
 
 
 def verified(heads: Iterable[Head], marks: dict[Lane, Version]) -> list[Head]:
