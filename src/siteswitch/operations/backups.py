@@ -68,9 +68,10 @@ async def accept_old_databases(run: Run, order: Failover) -> Ended | None:
     run.operation.complete = False
     await together(accept_backup(site.stores.rows[shard], life, with_peer=with_peer) for shard, life in own.items())
     deadline = clock.now() + _WHOLE_S
-    while clock.now() < deadline and not await _are_whole(site, own):
+    while not (whole := await _are_whole(site, own)) and clock.now() < deadline:
         await asyncio.sleep(_POLL_S)
-    happened = f"{shards} went on from the backups. Nothing lists what came between them and the journal's start."
+    doing = "went on from the backups" if whole else "will go on from the backups once the auditors have caught up"
+    happened = f"{shards} {doing}. Nothing lists what came between the backups and the journal's start."
     next_step = "Once `status` shows both sites ready, read `report --operation damage` for the rest, and run `audit`."
     return Ended("needs_attention", happened, next_step)
 
