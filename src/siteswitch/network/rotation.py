@@ -40,7 +40,8 @@ class Renewed:
         self._paths, self._make = [path for path in (tls.ca_file, tls.cert_file, tls.key_file) if path], make
         self._stamps = self._read_stamps()
         self._context = make()
-        self.tls, self.loaded, self.misfit = tls, self._read_certificates(), ""
+        self.tls, self.misfit = tls, ""
+        self.loaded = self._read_certificates()
         """The certificate and the authorities that are in use, and why those in the files are not."""
         _RENEWED.add(self)
 
