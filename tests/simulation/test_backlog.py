@@ -9,9 +9,11 @@ from msgspec import structs
 
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Switch
+from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Condition
 from siteswitch.replication import backlog, follower, rendering, stream
 from siteswitch.replication.progress import what_is_left
+from siteswitch.replication.source import Nowhere
 from siteswitch.runtime import metrics
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -249,3 +251,27 @@ async def swamp_the_standbys_content_with_its_own_stream(world, clients, faults,
 
 def test_a_standby_whose_store_is_late_for_other_reasons_keeps_up_with_what_arrives():
     assert run_script(swamp_the_standbys_content_with_its_own_stream, Layout(), 0).offences == []
+
+
+async def lack_a_great_many_rows(world, clients, faults, operator):
+    site, under_way, most = world.services["east-auditor-0"]._site, [], []
+
+    async def settle(*_, **__):
+        under_way.append(None)
+        most.append(len(under_way))
+        await asyncio.sleep(1)
+        under_way.pop()
+
+    async def work():
+        absent = backlog.Backlog(site, site.stores.cells[0], "rows", 0.01, source=Nowhere())
+        running = asyncio.create_task(absent.run())
+        await absent.ensure([Intent(("page", str(n)), (9 << 43) + n) for n in range(8_000)], age_s=60)
+        running.cancel()
+
+    backlog.settle_absent_rows = settle  # The script has a process of its own.
+    await world.ask("east-auditor-0", work(), 120)
+    assert max(most) == 2 < len(most)
+
+
+def test_rows_that_neither_site_has_are_settled_a_few_groups_at_a_time():
+    assert run_script(lack_a_great_many_rows, Layout()).offences == []

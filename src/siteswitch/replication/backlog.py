@@ -53,6 +53,8 @@ _HOPELESS = 8
 _ROTTED = 60
 """After so many, which take about a minute, a finding does. A switch waits for no more than the finding."""
 _SUSPECT_S = 30.0
+_SETTLED_AT_ONCE = 2
+"""Groups of absent rows. More would wait for the connections to the other site until all their calls timed out."""
 _OLD_S = 2.0
 _FOLDED_FROM = 1_000
 """With so many bodies waiting, only the newest of each key is copied."""
@@ -90,6 +92,7 @@ class Backlog:
         self._page = _PAGE[store] // _SHRINKING
         """How many are looked for at once. It doubles after a success."""
         self._breaker = Breaker(poll_s or 0.05, _MOST_REST_S)
+        self._settling = asyncio.Semaphore(_SETTLED_AT_ONCE)
         self._added = Signal()
         self.changed = Signal()
         self.failure = ""
@@ -340,7 +343,8 @@ class Backlog:
         standing = site.journal.state.sites[site.peer_name].standing
         try:
             if self._store == "rows":
-                await settle_absent_rows(site, self._cell, intents, with_peer=standing in ("member", "rejoining"))
+                async with self._settling:
+                    await settle_absent_rows(site, self._cell, intents, with_peer=standing in ("member", "rejoining"))
             else:
                 await record_dangling(site, self._cell, self._store, intents, abandoned=standing == "abandoned")
         except BaseException as error:  # Even a driver's cancellation must not leave them out of every queue.
