@@ -389,6 +389,12 @@ async def test_scanning_follows_byte_order_and_includes_tombstones(rows):
     assert [found.key for found in await rows.scan(None, 3) + await rows.scan(keys[2], 10)] == keys
 
 
+async def test_a_stamp_is_kept_until_it_is_replaced_or_removed(rows):
+    for records in ({1: b"a", 2: b"b", 3: b"c"}, {1: b"new", 2: None, 4: None}, {}):
+        await rows.set_stamps(records)
+    assert await rows.stamps([1, 2, 3, 4]) == {1: b"new", 3: b"c"}
+
+
 async def test_a_bookmark_keeps_its_last_value(rows):
     assert await rows.bookmarks() == {}
     for name, value in [("a", "1"), ("b", "é"), ("a", "")]:

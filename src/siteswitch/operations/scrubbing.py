@@ -6,7 +6,6 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Literal, get_args
 
 from msgspec.structs import replace
 
@@ -20,8 +19,6 @@ from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import regardless
 from siteswitch.site import Site
 from siteswitch.site.auditors import ask_auditor
-
-Counted = Literal["unread"]
 
 _FINISHED = "finished"
 _STEP_S = 24 * 3600.0
@@ -43,8 +40,8 @@ class Walks:
     keys: int = 0
     found: Counter[str] = field(default_factory=Counter)
 
-    def total(self, of: Counted) -> int:
-        """So far, under whichever controller. `Coverage` says what each counts."""
+    def total(self, of: str) -> int:
+        """How many bodies were `unread`, or were compared in one of the ways in `Coverage`, under any controller."""
         return int(self.cursors.get(f"scrub {of}", 0))
 
     async def take(self, walks: Iterable[WalkName], places: Iterable[str]) -> None:
@@ -70,8 +67,8 @@ class Walks:
             coverage = await persist(partial(ask_auditor, self.site, place, turn, step, _STEP_S), _RETRY_S)
             self.cursors[name] = _FINISHED if coverage.cursor is None else f"at {coverage.cursor}"
             self.keys += coverage.keys
-            for of in get_args(Counted):
-                self.cursors[f"scrub {of}"] = str(self.total(of) + getattr(coverage, of))
+            for of, bodies in {"unread": coverage.unread, **coverage.compared}.items():
+                self.cursors[f"scrub {of}"] = str(self.total(of) + bodies)
             self.found.update(coverage.found)
             await self.after_step()
 

@@ -67,6 +67,10 @@ async def _verify(site: Site, operation: Operation) -> bool:
     listed = sum(operation.counts.values())
     added = counted(max(counts.total() - listed, 0), "key")
     operation.reason += f" The stores have since been compared with the rows, which added {added}."
+    operation.reason += (
+        f" Bodies compared by name: {walks.total('name'):,}; by size: {walks.total('size'):,}; by the ETag that they "
+        f"had when last verified: {walks.total('stamp'):,}. Reads of their bytes: {walks.total('bytes'):,}."
+    )
     if walks.total("unread"):
         operation.reason += " Some bodies could not be read. Their keys are listed, and their bytes may yet be whole."
     operation.counts, operation.stores_verified = dict(+counts), True

@@ -59,6 +59,8 @@ class Follower:
         self.name = f"the {_WORK.get(lane) or f'copying of {lane}'} in shard {shard + 1}"
         self._site, self._feed, self.lane, self._shard, self._slice = site, feed, lane, shard, slice_
         self._rows, self._part = site.stores.rows[shard], slice_ * len(site.stores.rows) + shard
+        cell = site.stores.cells[shard]
+        self._same_store = next((watch.SameStore(site, cell, store) for store in cell.bodies if store == lane), None)
         self._mark: Version = 0
         self._through: Version = 0
         """Every write up to here is done, or in the backlog."""
@@ -128,6 +130,8 @@ class Follower:
         await asyncio.sleep(self._rest_s)
         try:
             record = await watch.admitted(site, site.stores.cells[self._shard])
+            if self._same_store:
+                await self._same_store.check(record)
             self._mark = record.marks[lane][self._slice]
             if self._mark != self._collected[0] or clock.now() - self._collected[1] > _REREAD_S:
                 try:

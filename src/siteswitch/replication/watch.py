@@ -7,6 +7,7 @@ cell's mark. Everything here is safe to do twice, from any process.
 import asyncio
 import contextlib
 import logging
+import random
 from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
@@ -25,8 +26,9 @@ from siteswitch.protocol.trust import (
     observe,
     recorded_through,
 )
-from siteswitch.protocol.versions import ORIGIN, Version, show
+from siteswitch.protocol.versions import NEWER_THAN_ANY, ORIGIN, Version, show
 from siteswitch.replication.commits import CommitSearch
+from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.site.notices import doubt_cell
@@ -188,6 +190,35 @@ async def stored_mark(cell: Cell, store: BodyStore) -> Version:
     return await cell.bodies[store].beacon(_name(cell)) or await cell.bodies[store].beacon()
 
 
+async def _tokens(cell: Cell, store: BodyStore) -> tuple[int, int]:
+    """That of the store which the cell's watermark speaks for, or 0 if none is named yet, and that of this one."""
+    bookmarks, own = await asyncio.gather(cell.rows.bookmarks(), cell.bodies[store].beacon(f"{_name(cell)}-token"))
+    return int(bookmarks.get(f"token {store}", 0)), own
+
+
+class SameStore:
+    """While a site's bucket is being changed its auditors have different ones, and only the watched one counts."""
+
+    def __init__(self, site: Site, cell: Cell, store: BodyStore) -> None:
+        self._site, self._cell, self._store = site, cell, store
+        self._awaited: Version | None = NEWER_THAN_ANY
+        """A copy has the original's token. So this store must once be seen to get a watermark from the watch."""
+
+    async def check(self, record: Record) -> None:
+        """`record` has the incarnation in which work will raise the watermark."""
+        cell, store = self._cell, self._store
+        watched, own = await _tokens(cell, store)
+        if self._awaited is not None and (mark := record.mark(store)) >= self._site.journal.tip.start:
+            self._awaited, began = min(self._awaited, mark), clock.now()
+            while not (arrived := await stored_mark(cell, store) >= self._awaited) and clock.now() - began < WATCH_S:
+                await asyncio.sleep(WATCH_S / 10)
+            if not arrived:
+                raise StoreError(f"the watermark has not reached this auditor's store for {store}")
+            self._awaited = None
+        if watched not in (0, own):
+            raise StoreError(f"this auditor has another store for {store} than the one that keeps the watermark")
+
+
 class BodyWatch:
     """Copies one cell's watermark into its body store, and takes the watermark back if the store turns out older.
 
@@ -201,6 +232,7 @@ class BodyWatch:
         """What the store is known to have held. Only an empty store holds less than 1."""
         self._watched_in = ""
         """The database's life, for as long as the store has not been out of sight."""
+        self._named = False
         self._hurried = asyncio.Event()
 
     def hurry(self) -> None:
@@ -226,12 +258,30 @@ class BodyWatch:
         if await self._took_back(record, found, start):
             self._expected, self._watched_in = found, record.life
             return
+        if await self._named_anew(record, found, start):
+            return
         if mark < start:  # A full copy moves no mark. A count that rises shows a store that goes back under it.
             mark = found + 1 if found < ORIGIN else 1
         self._expected, self._watched_in = min(found, mark), record.life  # The write may or may not land.
         if mark != found:
             await cell.bodies[store].set_beacon(mark, _name(cell))
         self._expected = mark
+
+    async def _named_anew(self, record: Record, found: Version, start: Version) -> bool:
+        """Makes the watermark speak for this store, and stops work that may be under way in another.
+
+        Each process gives it a new token, since a copy of a bucket has the original's.
+        """
+        cell, store = self._cell, self._store
+        watched, own = await _tokens(cell, store)
+        if self._named and watched == own != 0:
+            return False
+        await cell.bodies[store].set_beacon(token := random.randrange(1, 1 << 62), f"{_name(cell)}-token")
+        await cell.rows.set_bookmark(f"token {store}", str(token))
+        if changed := bool(watched and (watched != own or recorded_through(record.state(store, start)))):
+            await cell.rows.rewind(store, found)
+        self._named = True
+        return changed
 
     async def _took_back(self, record: Record, found: Version, start: Version) -> bool:
         cell, store = self._cell, self._store

@@ -1,7 +1,8 @@
 """Finds the bodies that a cell's rows name and its stores lack.
 
-A listing is quick, but shows only which names are there. So a sample is read too, and everything if that fails. Only
-a read confirms a difference, and a read that fails confirms nothing.
+A listing is quick, but shows only which names are there, and at most whether their sizes and stamps have changed. So a
+sample is read too, and everything if that fails. Only a read confirms a difference, and a read that fails confirms
+nothing.
 """
 
 import logging
@@ -12,11 +13,12 @@ from siteswitch.config import BodyStore
 from siteswitch.protocol.keys import Head
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import together
-from siteswitch.scrub.compare import RANGES, Sampler
-from siteswitch.scrub.listing import take_inventory
+from siteswitch.scrub.compare import RANGES, Inventory, Sampler
+from siteswitch.scrub.listing import has_stamps, take_inventory
 from siteswitch.scrub.pace import Pace
 from siteswitch.scrub.walk import Job, Walk, cursor_of, key_of, pages
 from siteswitch.stores.base import StoreError
+from siteswitch.stores.stamps import stamp_in
 from siteswitch.stores.wholeness import flaws_of_each
 
 log = logging.getLogger(__name__)
@@ -85,16 +87,28 @@ async def unlisted(job: Job, store: BodyStore) -> AsyncIterator[list[Head]]:
         low = inventory.high
 
 
+async def _sort_by_stamp(job: Job, inventory: Inventory, heads: list[Head]) -> tuple[list[Head], list[Head]]:
+    """Those that are listed as they were when last verified, and the others."""
+    records, same, changed = await job.cell.rows.stamps([head.version for head in heads]), list[Head](), list[Head]()
+    job.compared.update(size=len(heads), stamp=len(records))
+    for head in heads:
+        assert head.body
+        stamp = stamp_in(records[head.version], head.body.digest) if head.version in records else b""
+        (same if stamp is not None and inventory.shows(head, stamp) else changed).append(head)
+    return same, changed
+
+
 async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDamage) -> Walk:
     """It can resume only between the rounds of a listing, or once it is reading everything."""
     sampler, headway = Sampler(job.listed_after), Headway()
 
-    async def check(listed: list[Head], absent: list[Head]) -> bool:
+    async def check(listed: list[Head], absent: list[Head], changed: list[Head]) -> bool:
         """Whether the listing can still be believed."""
-        damage = await examine(job, await job.unreported(absent + listed))
+        damage = await examine(job, wanted := await job.unreported(absent + listed + changed))
         if unsure := set(absent).intersection(damage.unreadable):
             raise StoreError(f"the {store} store neither lists {min(h.key for h in unsure)}, nor says that it is gone")
         await on_damage(job, damage)
+        job.compared.update(bytes=len(wanted))
         return set(listed).isdisjoint(damage.gone + damage.unreadable)
 
     while not cursor.startswith(_READING):
@@ -102,8 +116,12 @@ async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDa
         pace = Pace(job.busy, len(job.site.stores.cells))
         async for page in pages(job.cell.rows, None, job.page_size, headway):
             listed, absent = inventory.sort(judged(job, store, page))
-            believed &= await headway.step(check, sampler.pick(listed), absent)
-            keys += len(listed) + len(absent)
+            keys += (count := len(listed) + len(absent))
+            job.compared.update(name=count)
+            changed: list[Head] = []
+            if listed and has_stamps(job.cell, store):
+                listed, changed = await headway.step(_sort_by_stamp, job, inventory, listed)
+            believed &= await headway.step(check, sampler.pick(listed), absent, changed)
             await pace.rest(len(page))
         if not believed:
             log.warning("the %s of shard %d list bodies that they lack, so all are read", store, job.cell.index + 1)
@@ -121,4 +139,5 @@ async def read_all(job: Job, store: BodyStore, cursor: str, on_damage: OnDamage)
     async for page in pages(job.cell.rows, key_of(cursor), min(job.page_size, _READ_PAGE)):
         heads = judged(job, store, page)
         await on_damage(job, await examine(job, await job.unreported(heads)))
+        job.compared.update(bytes=len(heads))
         yield cursor_of(page[-1].key), len(heads)

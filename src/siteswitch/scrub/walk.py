@@ -59,6 +59,7 @@ class Job:
     """The pace of a comparison of names."""
     found: Counter[str] = field(default_factory=Counter)
     unread: int = 0
+    compared: Counter[str] = field(default_factory=Counter)
 
     @property
     def page_size(self) -> int:
@@ -78,7 +79,7 @@ class Job:
                 if reached is None or clock.now() - began >= _STEP_S:
                     cursor = reached
                     break
-        return Coverage(cursor, keys, dict(self.found), self.unread)
+        return Coverage(cursor, keys, dict(self.found), self.unread, dict(self.compared))
 
     async def confirm(self, *cells: Cell, through: Version = 0) -> None:
         """Call this after reading these cells' rows, at either site, and before acting on what they said.

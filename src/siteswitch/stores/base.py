@@ -5,7 +5,7 @@ may or may not have taken effect. Every method is safe to repeat, takes empty an
 bounded time. "Absent" is only ever a definite answer from the store, never a guess after a failure.
 """
 
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import Literal, Protocol
 
 from msgspec import Struct
@@ -242,6 +242,12 @@ class Rows(Protocol):
         """In one snapshot, `named` if a head, a revision, a stranded write or an unreleased loss needs the body, and
         `leaving` if it is below a tombstone and not yet retired, or is due for removal."""
 
+    async def stamps(self, versions: Sequence[Version]) -> dict[Version, bytes]:
+        """The records of those of these versions' bodies that have one. They stay at this site."""
+
+    async def set_stamps(self, records: Mapping[Version, bytes | None]) -> None:
+        """None removes a record."""
+
     async def bookmarks(self) -> dict[str, str]:
         """The scrubber's notes of where it has got to, by name. They stay at this site, and go back with the shard."""
 
@@ -291,7 +297,8 @@ class Bodies(Protocol):
 
         A store that can divide its objects evenly may also have `scan_part(part, parts, after)`, which is the same for
         one of so many parts. Cells that share the store then share the work of listing it. Or it may have
-        `list_quickly(take)`, which awaits `take` with each page of the harness's own objects, and cannot be resumed.
+        `list_stamps(take)`, which awaits `take` with each page of the harness's own objects, with their sizes and
+        stamps, and cannot be resumed. It then also has `sightings`: see `stamps.py`.
         `skim_part` is a cheaper `scan_part` that may leave objects out, as when it asks one replica.
         """
 

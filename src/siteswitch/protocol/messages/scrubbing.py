@@ -42,6 +42,8 @@ class Coverage(Struct, frozen=True):
     """By finding."""
     unread: int
     """Bodies that could not be read, of which nothing is known."""
+    compared: dict[str, int] = {}
+    """How many bodies were compared by their `name`, their `size`, their `stamp` and their `bytes`."""
 
 
 class Scrub(Call[Coverage]):

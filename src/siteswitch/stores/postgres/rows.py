@@ -1,7 +1,7 @@
 """`Rows` on PostgreSQL. The rules live in the database, in sql/, so that each call is one statement."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from functools import partial
 from itertools import groupby
 from typing import Any
@@ -391,6 +391,17 @@ class PostgresRows:
     async def claims(self, bodies: Sequence[Garbage]) -> list[Claim | None]:
         sql = "SELECT claim(version, key, store) FROM unnest($1::body_name[])"
         return [row[0] for row in await self._batch(sql, [columns.from_garbage(item) for item in bodies])]
+
+    async def stamps(self, versions: Sequence[Version]) -> dict[Version, bytes]:
+        return {row[0]: row[1] for row in await self._batch("SELECT * FROM stamps WHERE version = ANY ($1)", versions)}
+
+    async def set_stamps(self, records: Mapping[Version, bytes | None]) -> None:
+        sql = """WITH given AS (SELECT * FROM unnest($1::bigint[], $2::bytea[]) g (version, record)),
+                      gone AS (DELETE FROM stamps
+                               WHERE version = ANY (ARRAY(SELECT version FROM given WHERE record IS NULL)))
+                 INSERT INTO stamps AS s SELECT * FROM given WHERE record IS NOT NULL ORDER BY version
+                 ON CONFLICT (version) DO UPDATE SET record = excluded.record WHERE s.record <> excluded.record"""
+        await self._batch(sql, list(records), list(records.values()))
 
     async def bookmarks(self) -> dict[str, str]:
         return {row[0]: row[1] for row in await self._primary.fetch("TABLE bookmarks")}

@@ -1,7 +1,7 @@
 """One shard of the relational store. `replicate` is one step of logical replication, taken when the caller chooses."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -55,6 +55,7 @@ class Tables:
     stranded: dict[Version, Revision] = field(default_factory=dict)
     voids: list[tuple[Version, Version]] = field(default_factory=list)
     garbage: dict[Garbage, Sweep] = field(default_factory=dict)
+    stamps: dict[Version, bytes] = field(default_factory=dict)
     bookmarks: dict[str, str] = field(default_factory=dict)
 
 
@@ -330,6 +331,14 @@ class MemoryRows:
 
     async def claims(self, bodies: Sequence[Garbage]) -> list[Claim | None]:
         return [self._claim(item) for item in bodies]
+
+    async def stamps(self, versions: Sequence[Version]) -> dict[Version, bytes]:
+        return {version: self.tables.stamps[version] for version in versions if version in self.tables.stamps}
+
+    async def set_stamps(self, records: Mapping[Version, bytes | None]) -> None:
+        self.tables.stamps = {
+            version: record for version, record in {**self.tables.stamps, **records}.items() if record
+        }
 
     async def bookmarks(self) -> dict[str, str]:
         return dict(self.tables.bookmarks)

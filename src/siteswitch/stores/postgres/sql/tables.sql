@@ -165,6 +165,9 @@ CREATE INDEX ON later_sweeps (store, due);
 -- Which object of an adopted bucket a version stood for, where no revision says so. See protocol/originals.py.
 CREATE TABLE originals (key bytea, version bigint, data bytea NOT NULL, PRIMARY KEY (key, version));
 
+-- What this site's store said of each body when it was last read or written. See stores/stamps.py.
+CREATE TABLE stamps (version bigint PRIMARY KEY, record bytea NOT NULL);
+
 -- Where the scrubber has got to.
 CREATE TABLE bookmarks (name text PRIMARY KEY, value text NOT NULL);
 

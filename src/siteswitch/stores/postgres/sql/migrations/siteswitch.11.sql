@@ -1,0 +1,1 @@
+CREATE TABLE stamps (version bigint PRIMARY KEY, record bytea NOT NULL);
