@@ -28,6 +28,7 @@ from siteswitch.runtime import clock
 from siteswitch.runtime.retry import repeat
 from siteswitch.scrub.copy import full_copy
 from siteswitch.scrub.scrubber import Scrubber
+from siteswitch.scrub.stamps import record_stamps
 from siteswitch.site import Site
 from siteswitch.site.ownership import claim_stores
 from siteswitch.stores.cell import Cell
@@ -153,6 +154,7 @@ class Auditor:
             self._site.tasks.spawn(repeat("looking for stuck work", self._complain, _COMPLAIN_S))
             for back, other in enumerate(self._others):
                 self._site.tasks.spawn(repeat(f"calling {other.name}", partial(self._ping, back, other), 0.3))
+            self._site.tasks.spawn(repeat("recording stamps", partial(record_stamps, self._site), 0.2))
             self._site.tasks.spawn(repeat("mending bodies", self._scrubber.mender.mend_due, 0.5))
             await repeat("sharing duties", self._share, 0.1)
         finally:

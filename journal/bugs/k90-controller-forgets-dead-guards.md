@@ -1,0 +1,14 @@
+# K90: a restarted controller forgot that its site's guards had died
+
+**Found by.** An independent check of faults that the project's records had only reasoned.
+
+**How it showed.** A switch to a site with no live web process was `done`.
+
+**Cause.** The roll of guards was kept only in memory.
+
+**Fix.** The controller keeps one guard's name in the database. This was mended in the work that followed 0.4.0, before
+the bug was listed.
+
+**Cost.** None.
+
+**Test.** See the tests of `controller/roll.py`.
