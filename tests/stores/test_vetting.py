@@ -111,7 +111,9 @@ async def test_no_schema_is_made_under_a_running_pg_restore(make):
     await restoring.execute("RESET application_name")
     await rows.install(2)
     await restoring.execute("SET application_name = pg_restore")  # As for one of the application's own tables.
+    await server.sql("DROP PUBLICATION siteswitch")
     await rows.install(2)
+    assert await server.sql("SELECT count(*) FROM pg_publication") == 0
     await restoring.close()
 
 

@@ -27,7 +27,10 @@ FROM pg_replication_slots WHERE database = current_database() AND starts_with(sl
 CREATE FUNCTION keep_publishing() RETURNS void LANGUAGE plpgsql SET lock_timeout = '1s' AS $$
 BEGIN
     IF NOT EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
-                   WHERE pubname = 'siteswitch' AND pubinsert AND prrelid = 'revisions'::regclass) THEN
+                   WHERE pubname = 'siteswitch' AND pubinsert AND prrelid = 'revisions'::regclass)
+        -- `pg_restore --clean` drops it first, and makes it again.
+        AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'pg_restore' AND datname = current_database())
+    THEN
         PERFORM pg_advisory_xact_lock(21335, -3);
         DROP PUBLICATION IF EXISTS siteswitch;
         CREATE PUBLICATION siteswitch FOR TABLE revisions WHERE (source = 'commit') WITH (publish = 'insert');
