@@ -123,7 +123,7 @@ async def test_the_standby_shows_no_part_of_a_transaction_that_trades_many_uniqu
     assert await looking == set(expected)
 
 
-async def leave_two_undecided(app, statements, later):
+async def leave_two_undecided(app, statements, later, **options):
     """The first one's guard dies just after the commit. The second builds on it, and so cannot be acknowledged."""
 
     async def die(*_, **__):
@@ -142,7 +142,7 @@ async def leave_two_undecided(app, statements, later):
         waiting = asyncio.create_task(commit(healthy, later))
         await asyncio.sleep(0.5)
         assert not waiting.done()
-        await asyncio.to_thread(lose_the_writer, app)
+        await asyncio.to_thread(lose_the_writer, app, **options)
         await waiting
 
 
@@ -169,7 +169,7 @@ async def test_a_site_that_was_given_up_on_undoes_them_and_refuses_whatever_may_
         await early.execute("INSERT INTO cards (note) SELECT owner FROM accounts WHERE owner = 'given up'")
         bring_it_back(app)
         await asyncio.to_thread(app.switch)
-        with pytest.raises(guard.Unavailable, match="takes no writes"):
+        with pytest.raises(guard.Unavailable, match="began before"):
             await opened.commit(early)
     assert await app.agree(*TABLES) == before
 
@@ -281,7 +281,8 @@ async def test_columns_that_are_added_meanwhile_keep_no_row_out_and_no_undone_va
         """ALTER TABLE posts ADD stars integer NOT NULL DEFAULT 3, ADD tags text[] DEFAULT '{a,b}', ADD mood text;
            ALTER TABLE posts ALTER stars DROP DEFAULT, ALTER tags DROP DEFAULT"""
     )
-    await leave_two_undecided(app, *(f"UPDATE posts SET stars = 5, mood = 'lost' WHERE id = {n}" for n in (1, 2)))
+    lost = (f"UPDATE posts SET stars = 5, mood = 'lost' WHERE id = {n}" for n in (1, 2))
+    await leave_two_undecided(app, *lost, outcome="needs_attention")  # `adopt` has not compared the new columns.
     app.lab.resume(*auditors)
     await app.write("UPDATE posts SET words = 'new' WHERE id = 2")
     bring_it_back(app)
@@ -298,7 +299,7 @@ async def test_adopt_does_not_overwrite_a_value_that_arrived_under_its_column_s_
     await app.everywhere("ALTER TABLE drafts RENAME words TO text")
     app.lab.resume(*auditors)
     await app.until(lambda: app.rows(app.standby, "TABLE siteswitch_tables.unplaced"))
-    lose_the_writer(app)
+    lose_the_writer(app, outcome="needs_attention")
     with pytest.raises(guard.Unavailable):
         await app.write("UPDATE drafts SET text = text || '!' WHERE id = 1")
     reason = bring_it_back(app, outcome="needs_attention")["reason"]

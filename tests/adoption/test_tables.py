@@ -28,7 +28,7 @@ SCHEMA = """
     CREATE TRIGGER count_visit AFTER INSERT ON posts FOR EACH ROW EXECUTE FUNCTION count_visit();
     CREATE TABLE log (line text)"""
 ODD = '"Odd ""name"" %s"'
-MIGRATED = f"""{SCHEMA}; ALTER TABLE posts DROP length, ADD stars int NOT NULL, ADD luck float8;
+MIGRATED = f"""{SCHEMA}; ALTER TABLE posts DROP length, ADD stars int NOT NULL, ADD luck float8 DEFAULT random();
     ALTER TABLE posts RENAME words TO body"""
 TABLES = "users", "posts", ODD
 ADOPT = '\n[adopt]\ntables = ["users", "post*", "Odd*"]\n'
@@ -221,19 +221,15 @@ async def test_an_acknowledged_delete_is_never_read_at_a_lagging_or_cut_off_site
 
 
 async def test_a_site_whose_table_keeps_a_deleted_row_serves_nothing(app):
-    await app.sql(
-        "west",
-        """CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''kept''; END';
-           CREATE TRIGGER keep BEFORE DELETE ON users FOR EACH ROW EXECUTE FUNCTION keep();
-           ALTER TABLE users ENABLE ALWAYS TRIGGER keep""",
-    )
+    await app.sql("west", "CREATE PUBLICATION keep FOR TABLE users WITH (publish = 'delete')")
+    await app.sql("west", "ALTER TABLE users REPLICA IDENTITY NOTHING")
     async with app.guard("west") as standby:
         await app.write("DELETE FROM users WHERE id = 3000", "UPDATE users SET visits = 77 WHERE id = 3001")
-        with pytest.raises(guard.Unavailable, match="row 3000 of users does not fit: kept"):
+        with pytest.raises(guard.Unavailable, match="row 3000 of users does not fit: cannot delete"):
             await standby.expect_read()
         await app.until(lambda: app.rows("west", "SELECT FROM siteswitch_tables.unplaced WHERE name = '3001'"))
         assert await app.rows("west", "SELECT FROM users WHERE visits = 77 AND id = 3001") == []
-        await app.sql("west", "DROP FUNCTION keep CASCADE")
+        await app.sql("west", "DROP PUBLICATION keep")
         await app.until(standby.expect_read)
     await app.agree("users")
 

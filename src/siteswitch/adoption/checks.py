@@ -11,7 +11,7 @@ async def chosen_tables(job: Job, *, both: bool) -> dict[str, dict[str, Table]]:
     layouts = {
         name: await patiently(at.layout) for name, at in reversed(job.sites.items()) if both or name == site.name
     }
-    ours = layouts[site.name]
+    ours, theirs = layouts[site.name], layouts[site.peer_name].adopted if site.peer_name in layouts else {}
     problems = [
         f"No table at {site.name} matches `{pattern}`. Correct `adopt.tables`."
         for pattern in patterns
@@ -22,6 +22,11 @@ async def chosen_tables(job: Job, *, both: bool) -> dict[str, dict[str, Table]]:
         if kind.startswith(TABLE):
             if (name := table_of(kind)) in ours.tables and ours.tables[name].oid == adopted.oid:
                 names.add(name)
+            elif adopted.oid is None and kind in theirs and theirs[kind].is_complete and not adopted.whole:
+                if name in ours.tables:  # The writer was restored to before its adoption, and is to receive it.
+                    names.add(name)
+                else:
+                    problems.append(f"{site.name} has no table {name}. Run the application's migrations there.")
             elif adopted.oid is None and not adopted.whole:
                 fix = f"Switch back to {site.peer_name}, or run `adopt --remove {name}`."
                 problems.append(f"{site.name} writes, and has no copy of {name}. {fix}")

@@ -2,20 +2,13 @@
 
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
-from functools import partial
 
-from siteswitch.adoption import buckets, tables
-from siteswitch.adoption.job import Job, Refusal, patiently
+from siteswitch.adoption import buckets, removal, tables
+from siteswitch.adoption.job import Job, Refusal
 from siteswitch.config import Config
-from siteswitch.guard.errors import Unavailable
 from siteswitch.protocol.transactions import TABLE, table_of
-from siteswitch.protocol.versions import Version
 from siteswitch.recovery.repair.means import repair_writer
-from siteswitch.runtime.tasks import together
 from siteswitch.site.wiring import open_site
-from siteswitch.stores.postgres.tables import Tables
-
-_PAGE = 1_000
 
 
 @asynccontextmanager
@@ -58,6 +51,8 @@ async def observe(job: Job) -> None:
 async def adopt(job: Job, *, overwrite_standby: bool) -> None:
     _need_standby(job, "member")
     await _check(job)
+    await job.await_whole()
+    await job.follow_releases()
     plan = await tables.plan(job, overwrite_standby=overwrite_standby)
     await buckets.announce(job)
     await tables.adopt(job, plan)
@@ -65,8 +60,9 @@ async def adopt(job: Job, *, overwrite_standby: bool) -> None:
 
 
 async def remove(job: Job, names: Sequence[str]) -> None:
-    """With no names, everything. The writer stops making revisions first, and they are forgotten last."""
+    """With no names, everything."""
     _need_standby(job, "member", "abandoned")
+    await job.await_whole()
     sites = job.sites
     known = {kind for at in sites.values() for kind in [*await at.adopted(), *(await at.standing()).unfilled]}
     kinds = sorted(kind for kind in known if not names or table_of(kind) in names)
@@ -74,6 +70,7 @@ async def remove(job: Job, names: Sequence[str]) -> None:
         raise Refusal(
             f"Not adopted: {', '.join(unknown)}. Adopted: {', '.join(sorted(map(table_of, known))) or 'nothing'}."
         )
+    await removal.check_writer(job, kinds)
     unsettled = await job.site.stores.casebook.findings(None, ["open", "conflict"], limit=1_000_000)
     if waiting := sorted({table_of(finding.key[0]) for finding in unsettled if finding.key[0] in kinds}):
         raise Refusal(f"{', '.join(waiting)} has stranded writes. Run `reconcile`, and see `conflicts list`.")
@@ -94,28 +91,4 @@ async def remove(job: Job, names: Sequence[str]) -> None:
             job.tables[table_of(kind)] = {}
         elif not await buckets.give_back(job, kind):
             kinds.remove(kind)
-    for site, at in reversed(sites.items()):
-        if site != job.site.name:
-            await job.await_standby()
-        for kind in kinds if await at.installed() else ():
-            await patiently(partial(at.call, "let_go", kind))
-    await patiently(partial(_expect_followed, job, job.site.journal.tip.last))
-    await together(_forget(job, at, kinds) for at in sites.values())
-
-
-async def _expect_followed(job: Job, version: Version) -> None:
-    """The writer's own auditors would put back the revisions of any transactions that they have not passed."""
-    marks = await job.site.stores.marks()
-    if min(marks["rows"], marks["tombstones"]) < version:
-        raise Unavailable(f"{job.site.name}'s auditors have not verified the last transactions.")
-
-
-async def _forget(job: Job, at: Tables, kinds: list[str]) -> None:
-    if (await at.standing()).unfilled:
-        await patiently(at.install)  # Its database was lost, and has only the revisions back.
-    for kind in kinds if await at.installed() else ():
-        after = ""
-        while after := await patiently(partial(at.call, "forget_page", kind, after, _PAGE)):
-            job.progress(f"Forgetting the revisions of {table_of(kind)}")
-    if not await at.adopted():
-        await patiently(at.uninstall)
+    await removal.let_go(job, kinds)

@@ -2,6 +2,8 @@
 
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
+from functools import partial
+from itertools import permutations
 from typing import Any, TypeVar
 
 from siteswitch.guard.errors import InvalidRequest, OutcomeUnknown, Unavailable
@@ -10,15 +12,18 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.operations.peer import await_marks
 from siteswitch.protocol.journal import Lane
 from siteswitch.protocol.versions import Version
+from siteswitch.replication.adoptions import announce, await_rows, follow_releases
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist
 from siteswitch.site import Site
-from siteswitch.stores.base import NotSent
+from siteswitch.stores.base import NotSent, StoreError
 from siteswitch.stores.postgres.tables import Tables
 
 T = TypeVar("T")
 
 _RETRY_S = 60.0
+LOCK_S = 3600.0
+"""For a call that waits for a table's lock, or works through the whole table."""
 
 
 class Refusal(Exception):
@@ -65,6 +70,45 @@ class Job:
         """Until it has verified every write so far."""
         await self.site.journal.survey()
         await await_marks(self.site, self.site.journal.tip.last, _RETRY_S)
+
+    async def await_writer(self) -> Version:
+        """Until its own database is seen to hold every write so far. Returns the version that it waited for."""
+        await self.site.journal.survey()
+        version = self.site.journal.tip.last
+        if tables := self.site.stores.tables():
+            await await_rows(self.site, tables, version, _RETRY_S)
+        return version
+
+    async def await_whole(self) -> None:
+        """What a database lacks while it is being refilled would be taken for deleted, or be lost with the adoption."""
+        try:
+            await self.await_writer()
+        except StoreError as error:
+            raise Refusal(f"{self.site.name}'s database is not whole yet: {error}. See `status`.") from error
+
+    async def behind(self) -> Tables | None:
+        """The database that was restored to before an adoption or a removal that the other has, if any."""
+        generations = {tables: await patiently(tables.generation) for tables in self.sites.values()}
+        return next((tables for tables, held in generations.items() if held < max(generations.values())), None)
+
+    async def follow_releases(self) -> None:
+        if behind := await self.behind():
+            await self.await_standby()
+            await patiently(partial(follow_releases, behind, self.there if behind is self.here else self.here))
+
+    async def share_numbers(self) -> None:
+        for own, other in permutations(self.sites.values(), 2):
+            await patiently(partial(own.take_numbers, other))
+
+    async def publish(self, *, raised: bool) -> None:
+        """Tells the journal how the tables stand, once both databases do. `raised` begins a generation of adoptions."""
+        journal = self.site.journal
+        await journal.survey()
+        held = [await patiently(tables.generation) for tables in self.sites.values()]
+        generation = max(journal.state.adoptions.generation, *held, journal.tip.last * raised)
+        for tables in self.sites.values():
+            await patiently(partial(tables.set_generation, generation))
+        await patiently(partial(announce, self.site, self.here))
 
     async def pace(self, lane: Lane, sent: Version) -> None:
         """Keeps a copy from running far ahead of the standby."""

@@ -4,7 +4,6 @@ The copy gives a revision to every row that is not as its head says. So it keeps
 running it again resumes it, audits it, or carries a schema change's new values across.
 """
 
-import json
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
@@ -12,7 +11,7 @@ from functools import partial
 from typing import Any
 
 from siteswitch.adoption.checks import chosen_tables
-from siteswitch.adoption.job import Job, Refusal, patiently
+from siteswitch.adoption.job import LOCK_S, Job, Refusal, patiently
 from siteswitch.guard import transactions
 from siteswitch.guard.carrying import Transactions
 from siteswitch.guard.transactions import check_name
@@ -31,7 +30,6 @@ _PAGE = 5_000
 _FIRST_PAGE = 50
 _PAGE_BYTES = 16 << 20
 _CHUNKS = 10
-_MENDED_AT_ONCE = 200
 _CHUNKS_AT_ONCE = 5
 _CARRY_S = 30.0
 _PAGES_AHEAD = 3
@@ -50,7 +48,6 @@ async def observe(job: Job) -> None:
                 await patiently(partial(job.there.expect_copy, TABLE + table.name))
             await _take(job, job.site.name, table, enforce=False)
         job.tables[table.name] = {}
-    await patiently(partial(job.here.call, "let_owners_dump"))
     job.bypasses = await job.here.bypasses()
 
 
@@ -62,6 +59,8 @@ class Plan:
     """The tables whose rows at the writer are the truth, as opposed to a copy that is yet to be filled."""
     overwritten: set[str]
     """The tables whose stray rows at the standby may go."""
+    begins_any: bool
+    """Some table's first copy has yet to be audited."""
 
 
 async def plan(job: Job, *, overwrite_standby: bool) -> Plan:
@@ -90,7 +89,8 @@ async def plan(job: Job, *, overwrite_standby: bool) -> Plan:
         raise Refusal("Lost writes are still open, and could become conflicts. Run `reconcile` first.")
     if half := [name for name in from_writer if known(writer, name, "enforced") and not known(writer, name, "whole")]:
         raise Refusal(f"{writer} began to write before it had a copy of {half[0]}. Switch back to {standby} first.")
-    return Plan(chosen, from_writer, from_writer if overwrite_standby else set())
+    begins_any = not all(any(known(site, name, "is_complete") for site in adopted) for name in chosen[writer])
+    return Plan(chosen, from_writer, from_writer if overwrite_standby else set(), begins_any)
 
 
 async def adopt(job: Job, plan: Plan) -> None:
@@ -102,16 +102,24 @@ async def adopt(job: Job, plan: Plan) -> None:
             await _take(job, site, table, enforce=True, source=site == writer and name in plan.from_writer)
         await patiently(partial(tables.call, "let_owners_dump"))
         await patiently(tables.place_again)  # A migration may just have made room.
-    for name in chosen[writer]:
-        floors = json.dumps({})
-        for tables in (job.here, job.there):
-            floors = await patiently(partial(tables.call, "interleave", TABLE + name, floors))
-    for name in chosen[writer]:
-        await _copy(job, TABLE + name)
+    await job.share_numbers()
+    await job.publish(raised=plan.begins_any)
+    # As they are before the copy, so that a table which changes meanwhile stays unverified.
+    described = {site: await patiently(tables.descriptions) for site, tables in job.sites.items()}
+    await chosen_tables(job, both=True)
+    for kind in (TABLE + name for name in chosen[writer]):
+        await _copy(job, kind, rekeyed=described[writer][kind].rekeyed and table_of(kind) in plan.from_writer)
     job.tell(f"Waiting for {standby} to hold the copy")
     await job.await_standby()
     for name in chosen[writer]:
-        await _audit(job, TABLE + name, spare=name not in plan.overwritten)
+        there = described[standby][kind := TABLE + name]
+        # A new key gives the standby's copies of the rows names of its own making.
+        renamed = (there.rekeyed or described[writer][kind].rekeyed) and not there.unwatched
+        if await _audit(job, kind, spare=not (name in plan.overwritten or (renamed and name in plan.from_writer))):
+            for site, tables in job.sites.items():
+                await patiently(partial(tables.mark_whole, kind))
+                await patiently(partial(tables.mark_verified, kind, described[site][kind]))
+    await job.publish(raised=False)
     for name in chosen[writer]:  # Only now, since the audits may have put their parents back.
         for constraint, rows in (await job.here.orphans(TABLE + name)).items():
             job.problems.append(f"{rows:,} rows of {name} break the foreign key {constraint}. Correct or delete them.")
@@ -124,7 +132,7 @@ async def adopt(job: Job, plan: Plan) -> None:
 async def _take(job: Job, site: str, table: Table, *, enforce: bool, source: bool = False) -> None:
     parity = job.site.config.parity_of(site)
     take = partial(
-        job.at(site).call, "take", str(table.oid), TABLE + table.name, enforce, source, parity, timeout_s=3600
+        job.at(site).call, "take", str(table.oid), TABLE + table.name, enforce, source, parity, timeout_s=LOCK_S
     )
     await patiently(take)
 
@@ -141,7 +149,7 @@ async def _compared(tables: Tables, kind: str) -> AsyncIterator[tuple[int, list[
         yield rows, differing, headless
 
 
-async def _copy(job: Job, kind: str) -> None:
+async def _copy(job: Job, kind: str, *, rekeyed: bool) -> None:
     tally = job.tables[table_of(kind)] = {"rows": 0, "copied": 0, "mended": 0}
     journal, sent = Transactions(job.site, job.writer), deque[Version]()
 
@@ -155,7 +163,7 @@ async def _copy(job: Job, kind: str) -> None:
             raise Unreachable(f"{job.site.name}'s database takes no writes just now")
         tally["copied"] += len(used)
 
-    async def carry(names: Sequence[str]) -> None:
+    async def carry(names: Sequence[str], taking: str = "take_rows") -> None:
         """A copy would reach the standby out of the journal's order, with part of the transaction that it had read."""
 
         async def on_loop(step: Callable[[Transactions], Awaitable[Any]]) -> Any:
@@ -163,11 +171,20 @@ async def _copy(job: Job, kind: str) -> None:
 
         async with job.here.database.session(_CARRY_S) as connection:
             await transactions.begin(connection)
-            [(taken, busy)] = await connection.fetch("SELECT * FROM siteswitch_tables.take_rows($1, $2)", kind, names)
+            [(taken, busy)] = await connection.fetch(f"SELECT * FROM siteswitch_tables.{taking}($1, $2)", kind, names)
             await transactions.commit(connection, on_loop)
         tally["copied"] += taken
         if busy:
             raise Unreachable(f"the application keeps {busy:,} rows of {table_of(kind)} locked")
+
+    after = None
+    while rekeyed:  # First, so that the standby's rows under the old names give up their unique values.
+        after, missing = await patiently(partial(job.here.page, "missing_page", kind, after, _PAGE))
+        if after is None:
+            break
+        for chunk in batches(missing, _PAGE // _CHUNKS):
+            await patiently(partial(carry, chunk, "take_absent"))
+        job.progress(f"{table_of(kind)}: {tally['copied']:,} names under its old key deleted")
 
     served = all([(await patiently(tables.adopted))[kind].whole for tables in job.sites.values()])
     send = carry if served else copy
@@ -186,34 +203,18 @@ async def _copy(job: Job, kind: str) -> None:
         job.progress(f"{table_of(kind)}: {tally['rows']:,} rows read, {tally['copied']:,} copied")
 
 
-async def _audit(job: Job, kind: str, *, spare: bool) -> None:
+async def _audit(job: Job, kind: str, *, spare: bool) -> bool:
     """The watermarks say that both sites have the same heads. This makes sure that both tables follow theirs."""
     name, writer, standby = table_of(kind), job.site.name, job.site.peer_name
     job.progress(f"Auditing {name}")
-
-    async def mend(tables: Tables, names: list[str]) -> None:
-        for part in batches(names, _MENDED_AT_ONCE):
-            await patiently(partial(tables.call, "place_names", kind, part, timeout_s=30))
-            job.tables[name]["mended"] += len(part)
-
-    async def fill(tables: Tables) -> None:
-        after = None
-        while True:
-            after, missing = await patiently(partial(tables.page, "missing_page", kind, after, _PAGE))
-            if after is None:
-                return
-            await mend(tables, missing)
-
-    await together(map(fill, job.sites.values()))
-    strays = 0
+    tally, strays = job.tables[name], 0
+    tally["mended"] += sum(await together(tables.fill(kind, patiently) for tables in job.sites.values()))
     async for _, differing, headless in _compared(job.there, kind):
-        await mend(job.there, differing if spare else differing + headless)
+        tally["mended"] += await job.there.place(kind, differing if spare else differing + headless, patiently)
         strays += len(headless) * spare
     if strays:
         job.problems.append(
             f"{standby}'s {name} has {strays:,} rows that {writer} lacks. If {standby} was being copied from, switch "
             "back to it and run `adopt`. If they are not wanted, add --overwrite-standby."
         )
-        return
-    for tables in job.sites.values():
-        await patiently(partial(tables.mark_whole, kind))
+    return not strays

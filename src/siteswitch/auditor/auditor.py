@@ -12,7 +12,7 @@ from functools import partial
 from itertools import product, takewhile
 from typing import Any
 
-from siteswitch.auditor import upkeep
+from siteswitch.auditor import tables, upkeep
 from siteswitch.auditor.sweep import Sweeper
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.messages import Call
@@ -107,6 +107,7 @@ def _of_site(site: Site, publisher: upkeep.Publisher) -> list[_Duty]:
         _Duty("installing the shared stores", partial(upkeep.install_shared, site), 2, while_fenced=True),
         _Duty("recording the stores' owner", partial(claim_stores, site), 2, while_fenced=True),
         _Duty("sharing the sealing keys", partial(share_keys, site), 2),
+        *(_Duty(*duty) for duty in tables.duties(site)),
     ]
 
 

@@ -15,9 +15,9 @@ from siteswitch.guard.writes import FENCED_S, Writer
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.messages.keepers import Read
-from siteswitch.protocol.messages.scribes import Carry, Conclude, Extend
+from siteswitch.protocol.messages.scribes import Amend, Carry, Conclude, Extend, NoteTables
 from siteswitch.protocol.messages.sequels import BeginSequel, EndSequel
-from siteswitch.protocol.transactions import intent_for
+from siteswitch.protocol.transactions import MAX_BYTES, intent_for
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock, sealing
 from siteswitch.runtime.retry import persist
@@ -32,7 +32,8 @@ Row = tuple[str, str, bytes]
 
 SMALL_ROWS = 500
 PIECE_BYTES = 512 << 10
-"""Beyond either, a transaction does its slow work before it takes its place, so that no other waits for that work."""
+_SMALL_BYTES = 4 << 20
+"""Beyond any of these, a transaction does its slow work before it takes its place, so that no other waits for it."""
 _CONFIRM_S = 15.0
 _KEY_KEPT_S = 1.0
 _NO_WRITES = "This site's database takes no writes just now."
@@ -60,7 +61,8 @@ async def carry(pending: Pending, rows: Sequence[Row], on_loop: OnLoop) -> Versi
     try:
         intent = intent_for([(kind, name, not data) for kind, name, data in rows])
         sealed = sealing.seal(await on_loop(Transactions.prepare), intent.names, [data for _, _, data in rows])
-        small, retry_until = len(rows) <= SMALL_ROWS and len(sealed) <= PIECE_BYTES, None
+        size, retry_until = sum(len(data) for _, _, data in rows), None
+        small = len(rows) <= SMALL_ROWS and size <= _SMALL_BYTES and len(sealed) <= PIECE_BYTES
         while True:
             first, floors = await on_loop(partial(Transactions.intend, intent=intent, sealed=sealed, small=small))
             placed = small or (await pending.add(first) and await on_loop(partial(Transactions.place, version=first)))
@@ -73,6 +75,8 @@ async def carry(pending: Pending, rows: Sequence[Row], on_loop: OnLoop) -> Versi
     except BaseException:
         if await pending.roll_back() and first:
             await on_loop(partial(Transactions.abandon, version=first))
+        elif first:
+            await on_loop(partial(Transactions.fall_silent, version=first))
         raise
     await pending.commit()
     try:
@@ -88,6 +92,8 @@ class Transactions:
     def __init__(self, site: Site, writer: Writer) -> None:
         self._site, self._writer, self._lease = site, writer, writer.lease
         self._refused = False
+        self._at_work: dict[Version, contextlib.ExitStack] = {}
+        """The scribe hears that these large ones live, until they take their places."""
         self._key, self._key_read_at = b"", -math.inf
 
     async def prepare(self) -> bytes:
@@ -122,6 +128,19 @@ class Transactions:
             if problem := standing.shortfall(self._writer.floors(), flawed=gaps_too and standing.gaps):
                 raise Unavailable(problem)
 
+    async def expect_writer(self) -> None:
+        await self._writer.admission.expect()
+
+    async def announce(self, changed: dict[str, bool]) -> None:
+        """The journal must know that these tables have changed before it holds anything that builds on that."""
+        await self._floors()
+        state = self._lease.holder.state
+        if state and state.writer == self._site.name and state.adoptions.news(changed):
+            try:
+                await self._amend(NoteTables(self._site.name, changed=changed))
+            except Unreachable as error:
+                raise Unavailable("The journal did not confirm that a table has changed.") from error
+
     async def begin_sequel(self, name: str) -> None:
         """Asks a planned switch to wait for the writes that follow the next commit. Raises if it is too late."""
         site, state = self._site, self._lease.holder.state
@@ -144,24 +163,36 @@ class Transactions:
             [version] = await self._writer.admission.admit([intent], partial(Carry, sealed=sealed if small else None))
         except OutcomeUnknown as error:  # Unlike a lone delete, it can take effect only by committing.
             raise Unavailable("The journal did not confirm the transaction.") from error
-        for index, start in enumerate(() if small else range(0, len(sealed), PIECE_BYTES)):
-            if not await self._extend(version, index, sealed[start : start + PIECE_BYTES]):
-                await self.abandon(version)
-                await self.refuse()
+        if not small:
+            with contextlib.ExitStack() as at_work:
+                at_work.enter_context(self._writer.admission.storing(version, MAX_BYTES))
+                for index, start in enumerate(range(0, len(sealed), PIECE_BYTES)):
+                    if not await self._extend(version, index, sealed[start : start + PIECE_BYTES]):
+                        await self.abandon(version)
+                        await self.refuse()
+                self._at_work[version] = at_work.pop_all()
         return version, self._writer.floors()
 
     async def place(self, version: Version) -> bool:
-        return await self._extend(version, 0, b"")
+        try:
+            return await self._extend(version, 0, b"")
+        finally:
+            await self.fall_silent(version)
+
+    async def fall_silent(self, version: Version) -> None:
+        if at_work := self._at_work.pop(version, None):
+            at_work.close()
 
     async def _extend(self, version: Version, index: int, sealed: bytes) -> bool:
         with contextlib.suppress(Unreachable):
             return bool(await self._amend(Extend(self._site.name, version, index, sealed, last=not sealed)))
         return False
 
-    async def _amend(self, call: Extend | Conclude) -> Version:
+    async def _amend(self, call: Amend) -> Version:
         return await self._site.journal.amend(call, lambda: self._lease.holder.state)
 
     async def abandon(self, version: Version) -> None:
+        await self.fall_silent(version)
         self._writer.admission.settle(version, Fate.REFUSED)
 
     async def refuse(self) -> None:

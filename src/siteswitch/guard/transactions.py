@@ -4,11 +4,12 @@ They are written once. For a blocking connection they run on the caller's thread
 """
 
 import inspect
+import json
 import secrets
 from collections.abc import Coroutine, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Any, ClassVar, TypeVar
+from typing import Any, ClassVar, NamedTuple, TypeVar
 
 from siteswitch.guard.carrying import OnLoop, Row, Transactions, carry
 from siteswitch.guard.errors import InvalidRequest, OutcomeUnknown, Unavailable
@@ -129,9 +130,14 @@ class Block:
 
 async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False, sequel: str = "") -> Version:
     try:
-        rows, wrote = await _changed_rows(connection)
-        if wrote and not rows and not migration:  # No trigger has seen it, but the triggers may have been lost.
+        rows, wrote, tried, unverified = await _changes(connection)
+        if tried and not rows and not migration:  # That no row matched is an answer that only the writer can give.
+            await on_loop(Transactions.expect_writer)
+            await _expect_in_time(connection)
+        if (wrote or tried) and not rows and not migration:  # The triggers may have been lost, too.
             await on_loop(Transactions.expect_whole)
+        if unverified:
+            await on_loop(lambda journal: journal.announce(unverified))
         if rows and sequel:
             await on_loop(lambda journal: journal.begin_sequel(sequel))
     except BaseException:
@@ -153,7 +159,9 @@ class _Pending:
 
     async def seal(self, first: Version, floors: Floors, *, added: bool) -> bool:
         call = "seal_rows({}, {}, {}, {}, true)" if added else "seal_rows({}, {}, {}, {}, false)"
-        return await self._ask(call, first, self.size, floors.tombstones, floors.rows)
+        if not (sealed := await self._ask(call, first, self.size, floors.tombstones, floors.rows)):
+            await _expect_in_time(self.connection)
+        return sealed
 
     async def _ask(self, call: str, *numbers: int) -> bool:
         return bool((await query(self.connection, f"SELECT siteswitch_tables.{call}", *numbers))[0][0])
@@ -171,17 +179,37 @@ class _Pending:
         return await roll_back(self.connection)
 
 
-async def _changed_rows(connection: Any) -> tuple[Sequence[Row], bool]:
-    """And whether the transaction has written anything at all."""
+async def _expect_in_time(connection: Any) -> None:
+    if not (await query(connection, "SELECT siteswitch_tables.began_in_time()"))[0][0]:
+        raise Unavailable("The transaction began before this site had all the writer's rows. Run it again.")
+
+
+class _Changes(NamedTuple):
+    rows: Sequence[Row]
+    wrote: bool
+    """Anything at all."""
+    tried: bool
+    """It has run a statement that writes to an adopted table, whether or not a row matched."""
+    unverified: dict[str, bool]
+    """As `Adoptions.changed`, for the tables that it has written to or altered."""
+
+
+async def _changes(connection: Any) -> _Changes:
     settings = """SELECT current_setting('siteswitch.watched', true) AS a,
                          current_setting('transaction_isolation') AS b,
                          pg_current_xact_id_if_assigned() IS NOT NULL AS c,
-                         to_regproc('siteswitch_tables.before_commit') IS NOT NULL AS d"""
-    [(watched, isolation, wrote, installed)] = await query(connection, settings)
+                         to_regproc('siteswitch_tables.vet_commit') IS NOT NULL AS d,
+                         current_setting('siteswitch.placings', true) <> '' AS e"""
+    [(watched, isolation, wrote, installed, tried)] = await query(connection, settings)
     changes = f"SELECT * FROM siteswitch_tables.checked_rows({MAX_ROWS}, {MAX_BYTES})"
     rows = await query(connection, changes) if watched == "on" else []
-    if wrote and installed and (refusal := (await query(connection, "SELECT siteswitch_tables.before_commit()"))[0][0]):
-        raise Unavailable(refusal)
+    unverified = "{}"
+    if (wrote or tried) and installed:
+        [(refusal, unverified)] = await query(connection, "SELECT * FROM siteswitch_tables.vet_commit()")
+        if refusal:
+            raise Unavailable(refusal)
+    elif rows:
+        raise Unavailable("This site's database is as an earlier release left it. Upgrade the site's auditors first.")
     if rows and isolation != "read committed":
         raise InvalidRequest("A transaction that changes an adopted table must be READ COMMITTED.")
     if rows and rows[0][0] is None:
@@ -189,7 +217,7 @@ async def _changed_rows(connection: Any) -> tuple[Sequence[Row], bool]:
         raise InvalidRequest(f"A transaction may change at most {limits}.")
     for kind, name, _ in rows:
         check_name(kind, name)
-    return rows, wrote
+    return _Changes(rows, wrote, bool(tried), json.loads(unverified))
 
 
 def check_name(kind: str, name: str) -> None:

@@ -13,6 +13,7 @@ from siteswitch.protocol.journal import Intent, Loss, State
 from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.recovery.accounts import list_losses
 from siteswitch.recovery.report.examine import finding_of
+from siteswitch.replication.adoptions import expect_generation
 from siteswitch.replication.bodies import intents_of, missing_bodies
 from siteswitch.replication.source import CellSource
 from siteswitch.replication.tombstones import lose
@@ -72,6 +73,7 @@ async def _admit(run: Run, state: State, version: Version) -> None:
     await repeat_own_losses(site, state)
     if state.sites[site.peer_name].overcollected:
         await _return_collected(run)
+    await expect_generation(site.peer, site.journal.state)
     await site.journal.await_cleared(await run.set_peer_standing("member", state), state.voters, 10)
 
 

@@ -12,6 +12,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct, field
 
+from siteswitch.protocol.adoptions import Adoptions
 from siteswitch.protocol.keys import Body, Key
 from siteswitch.protocol.versions import ORIGIN, Version, epoch_of
 
@@ -206,6 +207,7 @@ class State(Struct, frozen=True):
     deployment: str = ""
     """A random id, which each store records too. See `owners`."""
     hold: Hold = field(default_factory=dict)
+    adoptions: Adoptions = field(default_factory=Adoptions)
 
     @property
     def epoch(self) -> int:

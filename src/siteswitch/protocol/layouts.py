@@ -26,6 +26,12 @@ class Adopted(Struct, frozen=True):
     oid: int | None
     enforced: bool
     whole: bool
+    copied: bool = False
+
+    @property
+    def is_complete(self) -> bool:
+        """Its heads have every row."""
+        return self.enforced and self.whole and self.copied
 
 
 class Layout(Struct):
@@ -38,6 +44,8 @@ class Layout(Struct):
     patterns: list[str] = field(default_factory=list)
     released: set[str] = field(default_factory=set)
     unwatched: set[str] = field(default_factory=set)
+    changed: set[str] = field(default_factory=set)
+    """The tables whose values or rules may have changed since `adopt` compared them."""
 
     @property
     def protected(self) -> set[str]:
@@ -99,6 +107,12 @@ def divergences(layouts: Mapping[str, Layout], patterns: Sequence[str], leaving:
             f"At {site}, the triggers on {name} have been disabled, so changes may have gone unseen. Run `adopt`."
             for name in sorted(layout.unwatched.difference(moved))
         ]
+        found += [
+            f"At {site}, {name} has changed since it was compared with the other site's. Run `adopt`."
+            for name in sorted(layout.changed.difference(moved, layout.unwatched))
+        ]
+        if not layout.flaw and (bare := protected.intersection(layout.tables) - layout.protected):
+            found.append(f"At {site}, nothing protects {', '.join(sorted(bare))}. Run `adopt`.")
         for name in sorted(layout.protected & layout.tables.keys()):
             found += obstacles(layout.tables[name], protected, released)
     if bare := set().union(*(layout.forgotten(wanted) for layout in layouts.values())) - protected - released:

@@ -7,6 +7,7 @@ from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version
+from siteswitch.replication.adoptions import unreleased
 from siteswitch.replication.source import peer_source
 from siteswitch.replication.tombstones import discard_bodies, lose, objects_of, undeleted
 from siteswitch.replication.transfer import Wanted, copy
@@ -25,7 +26,9 @@ async def missing_rows(stores: Stores, intents: Sequence[Intent]) -> list[Intent
 
 async def settle_absent_rows(site: Site, cell: Cell, intents: Sequence[Intent], *, with_peer: bool) -> None:
     """The other site lacks these rows, or may not be asked. Make up for each, or record it lost."""
-    peer, lacking = site.peer if with_peer else None, [intent for intent in intents if not intent.deleted]
+    peer = site.peer if with_peer else None
+    intents = await unreleased([site.stores, peer] if peer else [site.stores], intents)
+    lacking = [intent for intent in intents if not intent.deleted]
     if not peer and not any(is_row(intent.key) for intent in intents):  # The tombstones' follower waits for those.
         record = await cell.rows.record()
         if min(record.marks["tombstones"]) < record.owed["rows"]:

@@ -7,6 +7,7 @@ from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.transactions import Carried, rows_of
 from siteswitch.protocol.versions import Version
+from siteswitch.replication.adoptions import take_numbers
 from siteswitch.runtime import sealing
 from siteswitch.site import Site
 from siteswitch.stores.carrying import can_carry, carrying
@@ -33,6 +34,8 @@ async def apply_transactions(site: Site, transactions: Sequence[Carried], above:
             else:
                 lacking += [row if row.deleted else as_hole(row) for row in missing]
     await store.apply_whole(revisions)
+    if lacking:
+        await take_numbers(site)
     return lacking
 
 

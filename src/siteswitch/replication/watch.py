@@ -27,6 +27,7 @@ from siteswitch.protocol.trust import (
     recorded_through,
 )
 from siteswitch.protocol.versions import NEWER_THAN_ANY, ORIGIN, Version, show
+from siteswitch.replication.adoptions import expect_generation
 from siteswitch.replication.commits import CommitSearch
 from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import together
@@ -113,6 +114,8 @@ async def admit(site: Site, cell: Cell) -> Record:
         if news and news.life == record.life and journal.tip.last >= version:
             # The database may be another's copy, whose mark says nothing of what has left this site's cache.
             await cell.rows.rewind("cache", state.sites[site.name].marks.get("cache", 0))
+            if not cell.index:
+                await expect_generation(site.stores, journal.state)
             await cell.rows.admit(news.life, news.announced, news.owed)
             await cell.rows.set_bookmark(_SITE, site.name)
 

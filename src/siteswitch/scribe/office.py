@@ -18,10 +18,12 @@ from siteswitch.protocol.messages.scribes import (
     Intend,
     Lose,
     Marks,
+    NoteTables,
     Reported,
     Settle,
     Standing,
 )
+from siteswitch.protocol.transactions import MAX_BYTES
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist, repeat
@@ -108,19 +110,18 @@ class Office:
     async def _settle_abandoned(self) -> None:
         now, term = clock.now(), self.term
 
-        def work_s(intent: Intent) -> float:
-            if intent.names and intent.version not in term.order:
-                return intent.parts / _SLOWEST_ROWS_PER_S
-            return intent.body.size / SLOWEST_BYTES_PER_S if intent.body else 0
+        def is_overdue(intent: Intent, since: float) -> bool:
+            silent = now - self._storing.get(intent.version, now) > _ABANDONED_S
+            if not intent.names:
+                work_s = intent.body.size / SLOWEST_BYTES_PER_S if intent.body else 0
+                return silent or now - since > _ABANDONED_S + work_s
+            work_s = intent.parts / _SLOWEST_ROWS_PER_S
+            if intent.version in self._storing and not silent:  # Only its guard knows how wide its rows are.
+                work_s += MAX_BYTES / SLOWEST_BYTES_PER_S
+            return now - since > _ABANDONED_S + (0 if intent.version in term.order else work_s)
 
         self._storing = {version: at for version, at in self._storing.items() if version in term.open}
-        abandoned = [
-            intent
-            for intent, since in term.open.values()
-            if now - since > _ABANDONED_S + work_s(intent)
-            or intent.version in term.unanswered
-            or now - self._storing.get(intent.version, now) > _ABANDONED_S
-        ]
+        abandoned = [i for i, since in term.open.values() if is_overdue(i, since) or i.version in term.unanswered]
         promoted = [i for i in abandoned if term.state.is_promoted(self._site.stores.shard_index(i.key))]
         await settle(self._site, term, promoted)
 
@@ -187,6 +188,8 @@ class Office:
                     return 0
             case Distrust(site, store):
                 version = term.distrust(site, store)
+            case NoteTables(_, generation, changed, verified):
+                version = term.amend(urgent=True, adoptions=state.adoptions.amended(generation, changed, verified))
             case Lose(_, losses):
                 term.lose(losses)
                 version = term.amend()

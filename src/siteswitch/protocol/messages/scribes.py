@@ -2,7 +2,7 @@
 
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from siteswitch.protocol.journal import Fate, Intent, Lane, Loss
 from siteswitch.protocol.messages import Call
@@ -71,6 +71,14 @@ class Distrust(Amend):
     """Nobody may rely on this cache node or body store until it has caught up with the present."""
 
     store: str
+
+
+class NoteTables(Amend):
+    """See `Adoptions`."""
+
+    generation: Version = 0
+    changed: dict[str, bool] = field(default_factory=dict)
+    verified: list[str] = field(default_factory=list)
 
 
 class Lose(Amend):

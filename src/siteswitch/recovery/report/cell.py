@@ -14,6 +14,7 @@ from siteswitch.protocol.journal import PendingFailover, Store
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages.recovery import Report, Share, Tally
 from siteswitch.protocol.messages.scribes import Lose
+from siteswitch.protocol.transactions import table_of
 from siteswitch.protocol.trust import Copying, Empty, Trust
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.report.examine import examine
@@ -95,7 +96,8 @@ def _doubt(site: Site, failover: PendingFailover, looks: dict[Store, Trust]) -> 
 
 
 async def _check_tables(site: Site, operation: str) -> str:
-    """Lists the rows that are here but that their adopted tables cannot take. Returns what was never copied."""
+    """Lists the rows that are here but that their adopted tables cannot take. Returns what was never copied
+    or compared."""
     if not (tables := site.stores.tables()):
         return ""
     await site.stores.casebook.record(
@@ -108,4 +110,7 @@ async def _check_tables(site: Site, operation: str) -> str:
     if not unfinished and (patterns or await tables.installed()):
         forgotten = sorted((await tables.layout()).forgotten(patterns))
         unfinished = f"`adopt` was never run for {', '.join(forgotten)}" if forgotten else ""
-    return unfinished and f"{site.name} may lack older data, since {unfinished}"
+    doubts = [f"{site.name} may lack older data, since {unfinished}"] if unfinished else []
+    if changed := sorted(map(table_of, site.journal.state.adoptions.changed.keys() | await tables.changed())):
+        doubts.append(f"any row of {', '.join(changed)} may differ, since it has changed and `adopt` was not run again")
+    return "; ".join(doubts)

@@ -52,6 +52,8 @@ _SETTINGS = {
     "synchronous_commit": "on",
     "default_transaction_isolation": "read committed",
     "client_min_messages": "warning",
+    "standard_conforming_strings": "on",
+    "quote_all_identifiers": "off",
     "client_connection_check_interval": "1s",
     # Each call has a deadline of its own. A server's limits are made for the application's queries.
     "statement_timeout": "0",
@@ -102,6 +104,7 @@ class Database:
         self._unvetted: WeakSet[asyncpg.Connection] = WeakSet()
         self._chores: set[asyncio.Task[None]] = set()
         self._closed = False
+        self._patience: dict[str, int] = {}
         self._blockers, self._blockers_at = "", -math.inf
         """Who held the locks that the last slow call waited for, and when that was asked."""
 
@@ -113,6 +116,19 @@ class Database:
 
     async def value(self, sql: str, *args: object, timeout_s: float = TIMEOUT_S) -> Any:
         return (await self.fetch(sql, *args, timeout_s=timeout_s))[0][0]
+
+    async def toil(self, sql: str, *args: object, timeout_s: float) -> Any:
+        """`value`, for work that cannot be split and whose cost is up to the application's tables. It is tried again
+        until it is done, so each time that it runs out of time the next try gets twice as much."""
+        times = self._patience.get(sql, 1)
+        try:
+            result = await self.value(sql, *args, timeout_s=times * timeout_s)
+        except StoreError as error:
+            if isinstance(error.__cause__, TimeoutError) and not isinstance(error, NotSent):
+                self._patience[sql] = 2 * times
+            raise
+        self._patience.pop(sql, None)
+        return result
 
     async def bulk(self, sql: str, rows: Sequence[tuple[object, ...]]) -> list[asyncpg.Record]:
         """Passes small rows as JSON, with bytes in base64. asyncpg takes several times as long to encode an array."""

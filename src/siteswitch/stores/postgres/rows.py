@@ -224,8 +224,9 @@ class PostgresRows:
 
     async def apply_whole(self, revisions: Sequence[Revision]) -> None:
         keys, values = [columns.from_key(r.key) for r in revisions], [r.data for r in revisions]
-        sql = "SELECT apply_whole($1, $2, $3)"
-        await self._batch(sql, [r.version for r in revisions], keys, values, size=sum(map(len, values)))
+        if versions := [revision.version for revision in revisions]:
+            timeout_s = TIMEOUT_S + allowance(len(versions), sum(map(len, values)))
+            await self._primary.toil("SELECT apply_whole($1, $2, $3)", versions, keys, values, timeout_s=timeout_s)
 
     async def sealing_keys(self, more: Sequence[bytes] = ()) -> list[bytes]:
         await self._batch("INSERT INTO sealing_keys SELECT unnest($1::bytea[]) ON CONFLICT DO NOTHING", more)

@@ -2,7 +2,8 @@
 
 import asyncio
 import json
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -15,20 +16,29 @@ from siteswitch.protocol.keys import Key
 from siteswitch.protocol.layouts import Adopted, Layout, Table
 from siteswitch.protocol.transactions import TABLE, table_of
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.batcher import batches
 from siteswitch.stores.base import Floors, StoreError
 from siteswitch.stores.postgres.columns import from_key
 from siteswitch.stores.postgres.database import TIMEOUT_S, Database
 from siteswitch.stores.postgres.schemas import script
 
+Step = Callable[[], Awaitable[Any]]
+
 _FORMAT = 1
 _SCHEMA = "siteswitch_tables"
-_SCRIPTS = ("tables", "sequences", "watching", "capture", "placing", "carrying", "adopt")
-# These functions run in the application's sessions too. The first six settings fix each type's text.
+_SCRIPTS = ("tables", "sequences", "watching", "capture", "placing", "carrying", "adopt", "releasing")
+# These functions run in the application's sessions too, whose settings must change no value's text, nor the SQL.
 _SETTINGS = """
     SET TimeZone = UTC SET DateStyle = 'ISO, YMD' SET IntervalStyle = postgres SET extra_float_digits = 1
     SET bytea_output = hex SET lc_monetary = 'C' SET search_path = siteswitch_tables, siteswitch, pg_temp
+    SET quote_all_identifiers = off SET array_nulls = on SET xmloption = content SET standard_conforming_strings = on
+    SET transform_null_equals = off
     SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off
     SET enable_hashjoin = off SET enable_mergejoin = off SET jit = off"""
+_HELD, _DUE, _RELEASED = "generation of adoptions", "generation of adoptions that is due", "released "
+"""Bookmarks, since they must outlast the schema, and be there before it. See `protocol.adoptions`."""
+_BOOKMARK = "coalesce((SELECT value::bigint FROM bookmarks WHERE name = '{}'), 0)"
+_OUTDATED = f"({_BOOKMARK.format(_HELD)} < {_BOOKMARK.format(_DUE)})"
 _INSTALLED = f"to_regnamespace('{_SCHEMA}') IS NOT NULL"
 # The tables that have rows in the harness, but for the `known` ones. It takes one look at the index for each table.
 _STRAY = rf"""ARRAY(
@@ -42,12 +52,21 @@ _STRAY = rf"""ARRAY(
         SELECT true FROM heads WHERE key > prefix AND key < prefix || '\x01'::bytea AND NOT deleted
         ORDER BY key LIMIT 1)
     END) AS stray"""
-_PRESENCE = f"SELECT f.*, {_INSTALLED} AS installed, {_STRAY.format(known='ARRAY[]::text[]')} FROM floors f"
+_PRESENCE = f"""SELECT f.*, {_INSTALLED} AS installed, {_OUTDATED} AS outdated, {_STRAY.format(known="ARRAY[]::text[]")}
+                FROM floors f"""
 _KNOWN = f"ARRAY(SELECT kind FROM {_SCHEMA}.adopted WHERE enforced OR relation IS NULL)"
-_LIFE = f"life() || ' ' || to_regnamespace('{_SCHEMA}')::oid AS life"
+_LIFE = f"life() || ' ' || to_regnamespace('{_SCHEMA}')::oid AS life, {_OUTDATED} AS outdated"
 _STANDING = f"SELECT *, {_LIFE}, {_STRAY.format(known=_KNOWN)} FROM floors, {_SCHEMA}.standing($1, $2)"
 _QUICK_STANDING = f"SELECT *, {_LIFE}, ARRAY[]::text[] AS stray FROM floors, {_SCHEMA}.standing($1, $2)"
 _RETRIED_AT_ONCE = 500
+_PAGE, _MENDED_AT_ONCE = 5_000, 200
+_RESTORED = "its database was restored to before a table was adopted or let go"
+
+
+def _script(*names: str) -> str:
+    text = script(*(f"adopted/{name}" for name in names))
+    shape = script("adopted/shape").strip()
+    return text.replace("WITH SETTINGS", _SETTINGS).replace("THE SHAPE", f"({shape})").replace("IS OUTDATED", _OUTDATED)
 
 
 class Fitness(Struct, frozen=True):
@@ -65,6 +84,8 @@ class Fitness(Struct, frozen=True):
     """A table could not take rows, so it is not as the writer left it."""
     undead: bool = False
     """A table would not let go of a deleted row."""
+    outdated: bool = False
+    """The database is of an earlier generation of adoptions than the journal."""
 
     @property
     def flaw(self) -> str:
@@ -74,7 +95,15 @@ class Fitness(Struct, frozen=True):
         """Why the tables can be neither read nor changed, if so. `flawed` says that a misfit rules them out too."""
         if self.floors.tombstones < floors.tombstones or self.floors.rows < floors.rows:
             return "This site's database is still catching up."
-        return f"This site's tables are not whole: {self.flaw}." if self.unfilled or flawed else ""
+        return f"This site's tables are not whole: {self.flaw}." if self.unfilled or self.outdated or flawed else ""
+
+
+class Description(Struct, frozen=True):
+    """A table as it stands, and what has happened to it since `adopt` compared it."""
+
+    text: str
+    rekeyed: bool
+    unwatched: bool
 
 
 class Tables:
@@ -96,11 +125,14 @@ class Tables:
     async def installed(self) -> bool:
         return bool(await self.database.value(f"SELECT {_INSTALLED}"))
 
+    async def is_upgraded(self) -> bool:
+        """Whether it is installed, and by a release that notices changes to the tables."""
+        return bool(await self.database.value(f"SELECT to_regclass('{_SCHEMA}.changes') IS NOT NULL"))
+
     async def install(self) -> None:
-        definitions = script(*(f"adopted/{name}" for name in _SCRIPTS))
         database = Database(self._config.primary, self._config.password, _SCHEMA)
         try:
-            await database.install(definitions.replace("WITH SETTINGS", _SETTINGS), _FORMAT)
+            await database.install(_script(*_SCRIPTS), _FORMAT)
         finally:
             await database.close()
 
@@ -118,16 +150,32 @@ class Tables:
             await self.place_again()
 
     async def place_again(self) -> None:
-        while await self.call("place_again", _RETRIED_AT_ONCE, timeout_s=6 * TIMEOUT_S):
+        sql = f"SELECT {_SCHEMA}.place_again($1)"
+        while await self.database.toil(sql, _RETRIED_AT_ONCE, timeout_s=6 * TIMEOUT_S):
             pass
+
+    async def fill(self, kind: str, attempt: Callable[[Step], Awaitable[Any]] = lambda step: step()) -> int:
+        """Places the rows that the table lacks, or should have lost, and returns how many. `attempt` runs each step."""
+        after, placed = None, 0
+        while True:
+            after, missing = await attempt(partial(self.page, "missing_page", kind, after, _PAGE))
+            if after is None:
+                return placed
+            placed += await self.place(kind, missing, attempt)
+
+    async def place(self, kind: str, names: list[str], attempt: Callable[[Step], Awaitable[Any]]) -> int:
+        for part in batches(names, _MENDED_AT_ONCE):
+            await attempt(partial(self.call, "place_names", kind, part, timeout_s=6 * TIMEOUT_S))
+        return len(names)
 
     async def standing(self, deletes: Sequence[Intent] = ()) -> Fitness:
         if not self._installed:
             [row] = await self.database.fetch(_PRESENCE)
             if not row["installed"]:
-                unfinished = "its tables have not been adopted" if row["stray"] else ""
+                unfinished = "its tables have not been adopted" if row["stray"] or row["outdated"] else ""
                 unapplied = frozenset(delete.version for delete in deletes)
-                return Fitness(Floors(row[0], row[1]), unapplied, None, unfinished, unfilled=frozenset(row["stray"]))
+                floors, unfilled = Floors(row[0], row[1]), frozenset(row["stray"])
+                return Fitness(floors, unapplied, None, unfinished, unfilled=unfilled, outdated=row["outdated"])
         try:
             row = await self._standing([from_key(d.key) for d in deletes], [d.version for d in deletes])
         except StoreError:
@@ -142,11 +190,12 @@ class Tables:
             Floors(row[0], row[1]),
             frozenset(row["unapplied"]),
             json.loads(row["tokens"]),
-            names and f"its first copy of {names} is not finished",
+            f"its first copy of {names} is not finished" if names else _RESTORED * row["outdated"],
             row["problem"] or "",
             frozenset(kind for kind in kinds if kind.startswith(TABLE)),
             row["gaps"],
             row["undead"],
+            row["outdated"],
         )
 
     async def _standing(self, keys: list[bytes], versions: list[Version]) -> Record:
@@ -177,11 +226,13 @@ class Tables:
         return [row[0] for row in await self.database.fetch(sql, from_key(key))]
 
     async def survey(self) -> dict[str, Table]:
-        rows = await self.database.fetch(script("adopted/survey"), timeout_s=6 * TIMEOUT_S)
+        rows = await self.database.fetch(_script("survey"), timeout_s=6 * TIMEOUT_S)
         return {row["name"]: msgspec.convert(dict(row), Table) for row in rows}
 
     async def adopted(self) -> dict[str, Adopted]:
-        sql = f"SELECT kind, relation::oid, enforced, whole FROM {_SCHEMA}.adopted"
+        # The last column is missing until the schema has been upgraded.
+        sql = f"""SELECT kind, relation::oid, enforced, whole, to_jsonb(a) @> '{{"copied": true}}'
+                  FROM {_SCHEMA}.adopted a"""
         return {row[0]: Adopted(*row) for row in (await self.database.fetch(sql) if await self.installed() else ())}
 
     async def in_use(self) -> bool:
@@ -190,13 +241,62 @@ class Tables:
 
     async def layout(self) -> Layout:
         tables, adopted, standing = await asyncio.gather(self.survey(), self.adopted(), self.standing())
-        layout = Layout(tables, adopted, standing.flaw, bool(standing.unfilled))
+        layout = Layout(tables, adopted, standing.flaw, bool(standing.unfilled) or standing.outdated)
         if standing.tokens is not None:
             sql = f"""SELECT ARRAY(TABLE {_SCHEMA}.patterns), ARRAY(TABLE {_SCHEMA}.released),
                              ARRAY(SELECT kind FROM {_SCHEMA}.unwatched)"""
             [(layout.patterns, released, unwatched)] = await self.database.fetch(sql)
             layout.released, layout.unwatched = set(map(table_of, released)), set(map(table_of, unwatched))
+            layout.changed = set(map(table_of, await self.changed()))
         return layout
+
+    async def changed(self) -> dict[str, bool]:
+        """As `Adoptions.changed`, for this site. A table whose triggers were disabled may have changed too."""
+        sql = f"""SELECT kind, rekeyed FROM {_SCHEMA}.changes
+                  WHERE changed OR kind IN (SELECT kind FROM {_SCHEMA}.unwatched)"""
+        rows = await self.database.fetch(sql, timeout_s=6 * TIMEOUT_S) if await self.is_upgraded() else []
+        return {row[0]: row[1] for row in rows}
+
+    async def descriptions(self) -> dict[str, Description]:
+        sql = f"""SELECT kind, present, rekeyed, verified @> '{{"unwatched": true}}'
+                  FROM {_SCHEMA}.changes JOIN {_SCHEMA}.adopted USING (kind)"""
+        rows = await self.database.fetch(sql, timeout_s=6 * TIMEOUT_S)
+        return {kind: Description(text, rekeyed, bool(unwatched)) for kind, text, rekeyed, unwatched in rows}
+
+    async def mark_verified(self, kind: str, description: Description) -> None:
+        await self.database.fetch(f"UPDATE {_SCHEMA}.adopted SET verified = $2 WHERE kind = $1", kind, description.text)
+
+    async def note_standby(self) -> None:
+        """No transaction that is open now may commit a change."""
+        await self.database.fetch(f"SELECT {_SCHEMA}.note_trailing() FROM fence WHERE NOT writable")
+
+    async def generation(self) -> Version:
+        return int(await self.database.value(f"SELECT {_BOOKMARK.format(_HELD)}"))
+
+    async def set_generation(self, generation: Version) -> None:
+        await self._raise_bookmarks({_HELD: generation})
+
+    async def expect_generation(self, generation: Version) -> None:
+        await self._raise_bookmarks({_DUE: generation})
+
+    async def releases(self) -> dict[str, Version]:
+        """When each table was last let go, by kind."""
+        rows = await self.database.fetch("SELECT name, value FROM bookmarks WHERE starts_with(name, $1)", _RELEASED)
+        return {name.removeprefix(_RELEASED): int(value) for name, value in rows}
+
+    async def note_releases(self, releases: Mapping[str, Version]) -> None:
+        await self._raise_bookmarks({_RELEASED + kind: version for kind, version in releases.items()})
+
+    async def _raise_bookmarks(self, versions: Mapping[str, Version]) -> None:
+        sql = """INSERT INTO bookmarks AS b SELECT * FROM unnest($1::text[], $2::bigint[]) ON CONFLICT (name)
+                 DO UPDATE SET value = excluded.value WHERE b.value::bigint < excluded.value::bigint"""
+        await self.database.fetch(sql, list(versions), list(versions.values()))
+
+    async def take_numbers(self, other: "Tables") -> None:
+        """Raises the sequences above all that the other site's have reached."""
+        if await self.is_upgraded() and await other.is_upgraded():
+            numbers = await other.call("all_numbers", timeout_s=6 * TIMEOUT_S)
+            await self.call("take_numbers", numbers, timeout_s=6 * TIMEOUT_S)
 
     async def set_patterns(self, patterns: Sequence[str]) -> None:
         sql = f"""WITH gone AS (DELETE FROM {_SCHEMA}.patterns WHERE pattern <> ALL ($1::text[]))
@@ -208,13 +308,14 @@ class Tables:
             if adopted.enforced and adopted.oid:
                 await self.call("tend_sequences", kind, parity, timeout_s=6 * TIMEOUT_S)
 
-    async def expect_copy(self, kind: str) -> None:
+    async def expect_copy(self, kind: str, *, observed_too: bool = False) -> None:
         """From here on, this site's first copy of the kind is unfinished. A table is enforced only once it is taken."""
-        sql = f"INSERT INTO {_SCHEMA}.adopted VALUES ($1, NULL, $2, false, 0) ON CONFLICT DO NOTHING"
-        await self.database.fetch(sql, kind, not kind.startswith(TABLE))
+        sql = f"""INSERT INTO {_SCHEMA}.adopted AS a VALUES ($1, NULL, $2, false, 0)
+                  ON CONFLICT (kind) DO UPDATE SET relation = NULL, whole = false WHERE $3 AND NOT a.enforced"""
+        await self.database.fetch(sql, kind, not kind.startswith(TABLE), observed_too)
 
     async def mark_whole(self, kind: str) -> None:
-        await self.database.fetch(f"UPDATE {_SCHEMA}.adopted SET whole = true WHERE kind = $1", kind)
+        await self.database.fetch(f"UPDATE {_SCHEMA}.adopted SET whole = true, copied = true WHERE kind = $1", kind)
 
     async def has_rows(self, oid: int) -> bool:
         name = await self.database.value("SELECT $1::oid::regclass::text", oid)

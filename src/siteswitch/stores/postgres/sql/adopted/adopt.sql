@@ -1,10 +1,41 @@
 -- What `siteswitch adopt` does to a table.
 
+-- The application queues behind a wait for a lock, so the first is short. But each of its commits keeps the table locked for
+-- a round trip or more, and on a busy table only a longer wait outlasts them all.
+CREATE FUNCTION lock_table(of regclass, mode text) RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+DECLARE
+    wait_ms integer := 200;
+BEGIN
+    LOOP
+        BEGIN
+            PERFORM set_config('lock_timeout', wait_ms::text, true);
+            EXECUTE format('LOCK %s IN %s MODE', of, mode);
+            RETURN;
+        EXCEPTION WHEN lock_not_available THEN
+            IF wait_ms > 3000 THEN
+                RAISE;
+            END IF;
+            PERFORM pg_sleep(wait_ms / 1000.0);
+            wait_ms := 2 * wait_ms;
+        END;
+    END LOOP;
+END $$;
+
+CREATE FUNCTION empty(of regclass) RETURNS void LANGUAGE plpgsql
+SET session_replication_role = replica SET siteswitch.fitting = on AS $$
+DECLARE
+    enabling text := silence(of);
+BEGIN
+    EXECUTE format('DELETE FROM %s', of);
+    EXECUTE enabling;
+END $$;
+
 -- The lock on the table waits for its open transactions, so none runs partly under the old triggers.
 CREATE FUNCTION set_triggers(of regclass, kind text, enforced boolean) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     t record;
 BEGIN
+    PERFORM lock_table(of, CASE WHEN enforced IS NULL THEN 'ACCESS EXCLUSIVE' ELSE 'SHARE ROW EXCLUSIVE' END);
     FOR t IN
         SELECT 'siteswitch_' || event AS name, * FROM (VALUES
             ('insert', 'REFERENCING NEW TABLE new_rows'),
@@ -24,24 +55,31 @@ BEGIN
     END LOOP;
 END $$;
 
--- The application queues behind a wait for a lock, so the wait is short and the caller tries again. A site that is
--- not the source starts from an empty table, which its audit fills with whatever has arrived.
+-- A site that is not the source starts from an empty table, which its audit fills with whatever has arrived. A table that
+-- is taken already, and has its triggers, is not locked.
 CREATE FUNCTION take(of regclass, of_kind text, enforce boolean, source boolean, own_parity integer) RETURNS void
-LANGUAGE plpgsql WITH SETTINGS
-SET lock_timeout = '200ms' SET session_replication_role = replica SET siteswitch.fitting = on AS $$
+LANGUAGE plpgsql WITH SETTINGS SET session_replication_role = replica AS $$
 BEGIN
-    PERFORM set_triggers(of, of_kind, enforce);
+    PERFORM pg_advisory_xact_lock(21335, -20);
     IF enforce AND relation_of(of_kind) IS DISTINCT FROM of THEN
-        PERFORM pg_advisory_xact_lock(21335, -20);
+        PERFORM set_triggers(of, of_kind, true);
         IF NOT source THEN
-            EXECUTE format('DELETE FROM %s', of);
+            PERFORM empty(of);
         END IF;
         DELETE FROM adopted WHERE kind = of_kind;
         DELETE FROM bypasses WHERE kind = of_kind;
+    ELSIF NOT enforce OR EXISTS (SELECT FROM unwatched WHERE kind = of_kind) THEN
+        PERFORM set_triggers(of, of_kind, enforce);
+        UPDATE adopted SET verified = coalesce(verified, description(of)) || '{"rewritten_columns": true, "unwatched": true}'
+        WHERE kind = of_kind AND enforced;
     END IF;
-    INSERT INTO adopted VALUES (of_kind, of, enforce, enforce AND source, own_parity)
+    INSERT INTO adopted VALUES (of_kind, of, enforce, enforce AND source, own_parity, description(of))
     ON CONFLICT (kind) DO UPDATE SET parity = own_parity;
     DELETE FROM released WHERE kind = of_kind;
+    IF enforce AND EXISTS (SELECT FROM sequences WHERE relation = of AND increment <> 2) THEN
+        PERFORM lock_table(of, 'SHARE ROW EXCLUSIVE');  -- Whoever inserts keeps its sequences locked too.
+    END IF;
+    PERFORM tend_sequences(of_kind, own_parity);
 END $$;
 
 -- One page of the table, in the order of its primary key: its last name, rows and bytes, and the rows that are not as their
@@ -109,14 +147,37 @@ BEGIN
     INSERT INTO pending SELECT 'changed', of_kind, name FROM unnest(differing) name WHERE name = ANY (locked);
     GET DIAGNOSTICS taken := ROW_COUNT;
     busy := cardinality(differing) - taken;
+    -- `adopt` has found the same columns at both sites, so one that only the head has is dropped for good.
+    DELETE FROM unplaced u USING unnest(locked, images(of, locked)) r (name, image)
+    WHERE (u.kind, u.name) = (of_kind, r.name) AND state = 'partial' AND head_image(of_kind, r.name) @> image;
     PERFORM watch();
 END $$;
 
+-- As `take_rows`, for the names that a new primary key has left with no row: the transaction deletes them. Their heads'
+-- locks keep the application from committing a row of such a name first.
+CREATE FUNCTION take_absent(of_kind text, names text[], OUT taken bigint, OUT busy bigint) LANGUAGE plpgsql WITH SETTINGS AS $$
+DECLARE
+    locked text[] := ARRAY(
+        SELECT name FROM unnest(names) name JOIN heads h ON key = key_of(of_kind, name) FOR NO KEY UPDATE OF h SKIP LOCKED);
+BEGIN
+    INSERT INTO pending SELECT 'changed', of_kind, r.name FROM unnest(locked, images(relation_of(of_kind), locked)) r (name, image)
+    WHERE image IS NULL AND head_image(of_kind, r.name) IS NOT NULL
+      AND NOT EXISTS (SELECT FROM unplaced u WHERE (u.kind, u.name) = (of_kind, r.name) OFFSET 0);
+    GET DIAGNOSTICS taken := ROW_COUNT;
+    busy := cardinality(names) - cardinality(locked);
+    PERFORM watch();
+END $$;
+
+-- At the writer, a head with no row shows that the row was removed only while the rows keep their names.
 CREATE FUNCTION place_names(of_kind text, names text[]) RETURNS void LANGUAGE plpgsql WITH SETTINGS AS $$
 BEGIN
     PERFORM lock_keys(ARRAY(SELECT key_of(of_kind, name) FROM unnest(names) name));
     PERFORM pg_advisory_xact_lock(21335, -20);
-    PERFORM place(of_kind, names);
+    EXECUTE format('LOCK %s IN ACCESS SHARE MODE', relation_of(of_kind));
+    IF NOT ((SELECT writable FROM fence) AND (SELECT rekeyed AND whole FROM changes JOIN adopted USING (kind) WHERE kind = of_kind))
+    THEN
+        PERFORM place(of_kind, names);
+    END IF;
 END $$;
 
 -- For a migration at the standby: puts the rows that this transaction has changed back as their heads say, and on request
@@ -132,7 +193,8 @@ BEGIN
         UNION SELECT kind, name FROM unplaced WHERE arrived_too) due
     GROUP BY kind;
     PERFORM place_crowded();
-    DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed';
+    -- After a step they stay due, since later steps may move their values to other columns.
+    DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed' AND NOT arrived_too;
 END $$;
 
 -- One page of the kind's heads: its last name, and the rows that the table lacks or should have lost.
@@ -170,42 +232,6 @@ BEGIN
         RETURN QUERY EXECUTE format('SELECT $1, count(*) FROM %s t WHERE %s) HAVING count(*) > 0',
                                     f.child, f.unfinished_orphaned) USING f.name;
     END LOOP;
-END $$;
-
--- Lets go of a table, and leaves its rows. Its revisions go afterwards, by `forget_page`.
-CREATE FUNCTION let_go(of_kind text) RETURNS void LANGUAGE plpgsql WITH SETTINGS SET lock_timeout = '200ms' AS $$
-DECLARE
-    s record;
-BEGIN
-    PERFORM set_triggers(relation, kind, NULL) FROM adopted JOIN pg_class c ON c.oid = relation WHERE kind = of_kind;
-    FOR s IN SELECT sequence FROM adopted JOIN sequences USING (relation) WHERE kind = of_kind AND increment = 2 LOOP
-        EXECUTE format('ALTER SEQUENCE %s INCREMENT BY 1', s.sequence);
-        PERFORM nextval(s.sequence);  -- The next number was the other site's, which may have used it.
-    END LOOP;
-    PERFORM pg_advisory_xact_lock(21335, -20);
-    UPDATE adopted SET relation = NULL, enforced = false WHERE kind = of_kind;
-    INSERT INTO released VALUES (of_kind) ON CONFLICT DO NOTHING;
-END $$;
-
--- Returns the last name that it forgot, or null at the end.
-CREATE FUNCTION forget_page(of_kind text, after text, most integer) RETURNS text LANGUAGE plpgsql
-WITH SETTINGS SET siteswitch.recording = on AS $$
-DECLARE
-    keys bytea[] := ARRAY(
-        SELECT key FROM heads WHERE starts_with(of_kind, 'table:') AND key > key_of(of_kind, after)
-        AND key < convert_to(of_kind, 'UTF8') || '\x01'::bytea ORDER BY key LIMIT most);
-BEGIN
-    PERFORM lock_housekeeping();
-    PERFORM lock_keys(keys);
-    DELETE FROM revisions WHERE key = ANY (keys);
-    DELETE FROM stranded WHERE key = ANY (keys);
-    DELETE FROM heads WHERE key = ANY (keys);
-    IF keys = '{}' THEN
-        DELETE FROM unplaced WHERE kind = of_kind;
-        DELETE FROM bypasses WHERE kind = of_kind;
-        DELETE FROM adopted WHERE kind = of_kind;
-    END IF;
-    RETURN name_in(keys[cardinality(keys)]);
 END $$;
 
 -- pg_dump reads every schema, so the harness's would stop the application's own backups. An owner who can read all the

@@ -8,6 +8,19 @@ BEGIN
     END IF;
 END $$;
 
+-- A transaction may build only on the writer's rows. So it must not have been open while this site was the standby, or
+-- while rows were placed here: placing checks no foreign key, and takes none of the locks that the application relies on.
+-- The time covers its reads too. The count covers its writes whatever the clock does, and a placing that had yet to commit.
+CREATE FUNCTION began_in_time() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
+BEGIN
+    RETURN now() <= clock_timestamp()
+        AND (SELECT to_timestamp(last_value / 1e6) NOT BETWEEN now() AND clock_timestamp() FROM trailed_at)
+        AND (SELECT coalesce(current_setting('siteswitch.placings', true), '') IN ('', count::text) FROM placings);
+END $$;
+
+CREATE FUNCTION note_trailing() RETURNS bigint LANGUAGE sql
+RETURN setval('trailed_at', (1e6 * extract(epoch FROM clock_timestamp()))::bigint);
+
 -- Its arguments are the kind, and whether the table is enforced. The rows themselves are read only at the commit, when
 -- the application's own triggers have had their say.
 CREATE FUNCTION capture() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
@@ -22,6 +35,9 @@ BEGIN
             MESSAGE = format('siteswitch refuses TRUNCATE on %s: each deleted row needs a tombstone', TG_TABLE_NAME),
             HINT = 'Use DELETE, through the guard.';
     ELSE
+        IF coalesce(current_setting('siteswitch.placings', true), '') = '' THEN  -- Even if no row matched.
+            PERFORM set_config('siteswitch.placings', count::text, true) FROM placings;
+        END IF;
         naming := (key_sql(TG_RELID)).naming;
         EXECUTE 'INSERT INTO pending ' || concat_ws(' UNION ',
             CASE WHEN TG_OP <> 'INSERT' THEN format('SELECT ''changed'', $1, %s FROM old_rows t', naming) END,

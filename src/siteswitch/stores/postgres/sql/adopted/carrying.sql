@@ -2,8 +2,10 @@
 
 -- Its rows, in the order of their versions.
 CREATE FUNCTION numbered(OUT kind text, OUT name text, OUT data bytea) RETURNS SETOF record LANGUAGE plpgsql AS $$
+DECLARE
+    numbers jsonb := nullif(current_setting('siteswitch.numbers', true), '');
 BEGIN
-    RETURN QUERY SELECT c.kind, c.name, data_of(image) FROM changed() WITH ORDINALITY c (kind, name, image, n)
+    RETURN QUERY SELECT c.kind, c.name, data_of(image, numbers->c.kind) FROM changed() WITH ORDINALITY c (kind, name, image, n)
                  ORDER BY image IS NOT NULL, n;
 END $$;
 
@@ -17,6 +19,9 @@ BEGIN
         RETURN NEXT;
         RETURN;
     END IF;
+    -- Kept, since the rows must read the same when their revisions are added.
+    PERFORM set_config('siteswitch.numbers', jsonb_strip_nulls(jsonb_object_agg(k, numbers_of(relation_of(k))))::text, true)
+    FROM (SELECT DISTINCT p.kind FROM pending p WHERE xid = pg_current_xact_id() AND what = 'changed') kinds (k);
     RETURN QUERY WITH r AS MATERIALIZED (SELECT * FROM numbered()),
                       size AS MATERIALIZED (SELECT sum(octet_length(r.data)) <= most_bytes AS fits FROM r)
                  SELECT * FROM r WHERE (SELECT fits FROM size)
@@ -79,8 +84,7 @@ BEGIN
     PERFORM pass_gate();
     IF NOT EXISTS (SELECT FROM fence WHERE writable AND epoch = first >> 43 AND reached(tombstones_floor, rows_floor))
         OR is_refused(first)
-        -- It was open when a failover undid rows here, and may have read them.
-        OR (SELECT to_timestamp(last_value / 1e6) BETWEEN now() AND clock_timestamp() FROM undone_at)
+        OR NOT began_in_time() OR IS OUTDATED
         OR EXISTS (SELECT FROM losses WHERE version >= first AND version < first + parts)
     THEN
         RAISE SQLSTATE 'SW001';

@@ -3,7 +3,8 @@
 -- Heads change in any order, so foreign keys and the application's triggers are off, and a row that does not fit is
 -- listed in `unplaced` and tried again. Nothing here can make replication, a failover or a rejoin fail.
 
-CREATE FUNCTION note_head() RETURNS trigger LANGUAGE plpgsql SET search_path = siteswitch_tables, pg_temp AS $$
+CREATE FUNCTION note_head() RETURNS trigger LANGUAGE plpgsql
+SET search_path = siteswitch_tables, pg_temp SET standard_conforming_strings = on AS $$
 DECLARE
     key bytea := coalesce(NEW.key, OLD.key);
     kind text;
@@ -18,9 +19,6 @@ BEGIN
     END IF;
     IF starts_with(kind, 'table:') AND current_setting('siteswitch.recording', true) IS DISTINCT FROM 'on' THEN
         INSERT INTO pending VALUES ('arrived', kind, name_in(key));
-        IF TG_OP = 'DELETE' THEN
-            PERFORM setval('undone_at', (1e6 * extract(epoch FROM clock_timestamp()))::bigint);
-        END IF;
         PERFORM watch();
     END IF;
     RETURN NULL;
@@ -99,15 +97,44 @@ DECLARE
     zeros constant text := '(\.\d*[1-9])0+\M|\.0+\M';
     altered text;
 BEGIN
-    SELECT v.key INTO altered
-    FROM unnest(wanted, images(of, names)) r (image, placed),
-         jsonb_each_text(CASE WHEN image <> placed THEN image END) v
-    WHERE placed ? v.key
+    SELECT coalesce(v.key, '') INTO altered
+    FROM unnest(wanted, images(of, names)) r (image, placed)
+    LEFT JOIN jsonb_each_text(CASE WHEN image <> placed THEN image END) v ON true
+    WHERE image IS NOT NULL AND placed IS NULL OR placed ? v.key
       AND regexp_replace(v.value, zeros, '\1', 'g') IS DISTINCT FROM regexp_replace(placed->>v.key, zeros, '\1', 'g')
     LIMIT 1;
-    IF FOUND THEN
+    IF altered = '' THEN
+        RAISE data_exception USING MESSAGE = 'the table would give it another primary key';
+    ELSIF FOUND THEN
         RAISE data_exception USING MESSAGE = format('the column %s would not hold its value exactly', altered);
     END IF;
+END $$;
+
+CREATE FUNCTION waiting(kinds text[], names text[]) RETURNS SETOF unplaced LANGUAGE sql AS $$
+    SELECT *, 'it waits for a row of the same or an earlier transaction', 'waiting', clock_timestamp()
+    FROM unnest(kinds, names)
+$$;
+
+-- For rows that trade unique values, as when a list is renumbered: all their older forms make way at once. Returns those
+-- that do not fit even so, or null if none had an older form to lose.
+CREATE FUNCTION fit_afresh(of_kind text, names text[], images jsonb[]) RETURNS unplaced[] LANGUAGE plpgsql AS $$
+DECLARE
+    older jsonb[] := images(relation_of(of_kind), names);
+    misfits unplaced[];
+BEGIN
+    IF num_nonnulls(VARIADIC older) = 0
+        OR EXISTS (SELECT FROM fit(of_kind, names, array_fill(NULL::jsonb, ARRAY[cardinality(names)])))
+    THEN
+        RETURN NULL;
+    END IF;
+    misfits := ARRAY(SELECT f FROM fit(of_kind, names, ARRAY(
+        SELECT coalesce(earlier, '{}') || image FROM unnest(older, images) r (earlier, image))) f);
+    -- One that has another fault keeps its older form, as it would have.
+    PERFORM fit(of_kind, array_agg(name), array_agg(earlier)) FROM unnest(names, older) r (name, earlier)
+    WHERE earlier IS NOT NULL AND (name IN (SELECT m.name FROM unnest(misfits) m WHERE state = 'absent')) IS TRUE
+      AND (SELECT last_delete = 0 FROM heads WHERE key = key_of(of_kind, name))
+    HAVING count(*) > 0;
+    RETURN misfits;
 END $$;
 
 -- Makes the table hold these rows, and returns those that do not fit. A row that a unique value keeps out loses its
@@ -118,6 +145,7 @@ DECLARE
     known text[] := ARRAY(SELECT name FROM columns WHERE relation = of);
     half integer := cardinality(names) / 2;
     misfit unplaced := ROW(of_kind, names[1], NULL, 'absent', clock_timestamp());
+    misfits unplaced[];
 BEGIN
     IF known = '{}' THEN
         RETURN QUERY SELECT of_kind, name, 'the table is missing, or not adopted here', 'absent', misfit.tried
@@ -141,8 +169,22 @@ BEGIN
             misfit.problem := SQLERRM;
     END;
     IF half > 0 THEN
-        RETURN QUERY SELECT * FROM fit(of_kind, names[:half], images[:half]);
-        RETURN QUERY SELECT * FROM fit(of_kind, names[half + 1:], images[half + 1:]);
+        misfits := CASE misfit.state WHEN 'crowded' THEN fit_afresh(of_kind, names, images) END;
+        IF misfits IS NOT NULL THEN
+            RETURN QUERY SELECT * FROM unnest(misfits);
+            RETURN;
+        END IF;
+        misfits := ARRAY(SELECT f FROM fit(of_kind, names[:half], images[:half]) f);
+        RETURN QUERY SELECT * FROM unnest(misfits);
+        -- One row is enough to keep whole transactions waiting, and each further one takes long to find.
+        IF current_setting('siteswitch.whole', true) = 'on' AND (SELECT whole FROM adopted WHERE kind = of_kind) AND EXISTS (
+            SELECT FROM unnest(misfits) m WHERE state NOT IN ('partial', 'crowded')
+            AND NOT EXISTS (SELECT FROM waived w WHERE (w.kind, w.name) = (m.kind, m.name) OFFSET 0))
+        THEN
+            RETURN QUERY SELECT * FROM waiting(array_fill(of_kind, ARRAY[cardinality(names) - half]), names[half + 1:]);
+        ELSE
+            RETURN QUERY SELECT * FROM fit(of_kind, names[half + 1:], images[half + 1:]);
+        END IF;
         RETURN;
     END IF;
     -- The older form may also be from before a delete.
@@ -173,24 +215,59 @@ BEGIN
         END);
 END $$;
 
+-- The replica's role does not keep a trigger or a rule that is ENABLE ALWAYS or ENABLE REPLICA from running again. This
+-- disables those, and returns the SQL that must put them back in the same transaction.
+-- Autovacuum gives way only to one who has waited for the `deadlock_timeout`.
+CREATE FUNCTION silence(of regclass) RETURNS text LANGUAGE plpgsql SET deadlock_timeout = '100ms' AS $$
+DECLARE
+    disabling text;
+    enabling text;
+BEGIN
+    SELECT string_agg(format('ALTER TABLE %s DISABLE %s %I', of, what, name), ';'),
+           string_agg(format('ALTER TABLE %s ENABLE %s %s %I',
+                             of, CASE mode WHEN 'A' THEN 'ALWAYS' ELSE 'REPLICA' END, what, name), ';')
+    INTO disabling, enabling
+    FROM (SELECT 'TRIGGER', tgname, tgenabled FROM pg_trigger WHERE tgrelid = of AND tgfoid <> 'siteswitch_tables.capture'::regproc
+          UNION ALL SELECT 'RULE', rulename, ev_enabled FROM pg_rewrite WHERE ev_class = of) own (what, name, mode)
+    WHERE mode IN ('A', 'R');
+    EXECUTE coalesce(disabling, '');
+    RETURN coalesce(enabling, '');
+END $$;
+
 -- An application's transaction that holds a row here cannot commit unless this site writes, so after a moment it is
 -- ended. A schema change is waited for.
 CREATE FUNCTION place(of_kind text, names text[]) RETURNS void LANGUAGE plpgsql
 SET lock_timeout = '500ms' SET session_replication_role = replica SET siteswitch.fitting = on AS $$
 DECLARE
+    of regclass := relation_of(of_kind);
     images jsonb[];
     afresh text[];
+    enabling text;
+    states_before text[];
+    states_after text[];
 BEGIN
     LOOP
         BEGIN
-            DELETE FROM unplaced u USING unnest(names) n WHERE (u.kind, u.name) = (of_kind, n);
+            IF EXISTS (SELECT FROM pg_class WHERE oid = of) THEN  -- Nobody can add a trigger behind this lock.
+                EXECUTE format('LOCK %s IN ROW EXCLUSIVE MODE', of);
+            END IF;
+            enabling := silence(of);
+            WITH tried AS (DELETE FROM unplaced u USING unnest(names) n WHERE (u.kind, u.name) = (of_kind, n) RETURNING u.*)
+            SELECT array_agg(state ORDER BY name) INTO states_before FROM tried;
             images := ARRAY(SELECT (SELECT head_image(of_kind, name)) FROM unnest(names) name);
             afresh := CASE WHEN EXISTS (SELECT FROM stranded) THEN outgrown(of_kind, names, images) END;
             IF afresh <> '{}' THEN
                 PERFORM fit(of_kind, afresh, array_fill(NULL::jsonb, ARRAY[cardinality(afresh)]));
             END IF;
-            INSERT INTO unplaced SELECT * FROM fit(of_kind, names, images);
-            PERFORM pass_numbers(of_kind, names, images);
+            WITH misfits AS (INSERT INTO unplaced SELECT * FROM fit(of_kind, names, images) RETURNING *)
+            SELECT array_agg(state ORDER BY name) INTO states_after FROM misfits;
+            EXECUTE enabling;
+            PERFORM pass_numbers(of_kind, names);
+            -- Trying rows again in vain is no reason to refuse the application's transactions.
+            IF (cardinality(states_before) = cardinality(names) AND states_before = states_after) IS NOT TRUE THEN
+                UPDATE placings SET count = count + 1;
+                PERFORM note_trailing();
+            END IF;
             RETURN;
         EXCEPTION WHEN lock_not_available THEN
             IF (SELECT writable FROM fence) THEN
@@ -220,9 +297,7 @@ CREATE FUNCTION keep_waiting(kinds text[], names text[], misfits unplaced[]) RET
 BEGIN
     INSERT INTO unplaced SELECT * FROM unnest(misfits)
     ON CONFLICT (kind, name) DO UPDATE SET problem = excluded.problem, state = excluded.state;
-    INSERT INTO unplaced
-    SELECT *, 'it waits for a row of the same or an earlier transaction', 'waiting' FROM unnest(kinds, names)
-    ON CONFLICT DO NOTHING;
+    INSERT INTO unplaced SELECT * FROM waiting(kinds, names) ON CONFLICT DO NOTHING;
 END $$;
 
 -- The rows of whole transactions go in all together, or else they all wait.
@@ -250,7 +325,7 @@ BEGIN
 END $$;
 
 -- All or none. A few of the rows at fault are tried first, since very many may be waiting.
-CREATE FUNCTION place_stuck() RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION place_stuck() RETURNS void LANGUAGE plpgsql SET siteswitch.whole = on AS $$
 DECLARE
     began timestamptz := clock_timestamp();
     misfits unplaced[];

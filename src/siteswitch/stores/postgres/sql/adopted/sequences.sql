@@ -2,7 +2,9 @@
 -- Anyone may set a sequence, and a restore or a migration may too, so none is assumed to be as it was left.
 
 CREATE VIEW sequences AS
-SELECT d.refobjid::regclass AS relation, c.name, s.seqrelid::regclass AS sequence, s.seqincrement AS increment
+SELECT d.refobjid::regclass AS relation, c.name, s.seqrelid::regclass AS sequence, s.seqincrement AS increment,
+       EXISTS (SELECT FROM pg_constraint WHERE conrelid = d.refobjid AND contype = 'p' AND conkey = ARRAY[c.number] OFFSET 0)
+           AS is_key
 FROM pg_depend d JOIN pg_sequence s ON s.seqrelid = d.objid
 JOIN columns c ON (c.relation, c.number) = (d.refobjid, d.refobjsubid)
 WHERE d.classid = 'pg_class'::regclass AND d.refclassid = 'pg_class'::regclass AND d.deptype IN ('a', 'i');
@@ -16,6 +18,18 @@ BEGIN
     RETURN result;
 END $$;
 
+CREATE FUNCTION highest_drawn(of regclass) RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (SELECT max(number) FROM drawn WHERE sequence = of);
+END $$;
+
+-- For each of the table's columns, how far its sequence has ever counted. Null if it has none.
+CREATE FUNCTION numbers_of(of regclass) RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (SELECT jsonb_object_agg(name, greatest(highest_drawn(sequence), next_number(sequence) - increment))
+            FROM sequences WHERE relation = of);
+END $$;
+
 -- Makes the next number one of this parity, above `seen`. Over a short way it counts, as `setval` could undo another's
 -- `nextval`. A change of parity cannot, since the numbers that are drawn meanwhile are of the other parity.
 CREATE FUNCTION pass_number(sequence regclass, seen bigint, parity integer) RETURNS void LANGUAGE plpgsql AS $$
@@ -24,6 +38,7 @@ DECLARE
     upcoming numeric := next_number(sequence);
     target numeric := greatest(upcoming, seen::numeric + 1);
 BEGIN
+    INSERT INTO drawn SELECT sequence, seen WHERE seen > coalesce(highest_drawn(sequence), 0) AND seen < s.seqmax;
     target := target + abs(target - parity) % 2;
     IF target = upcoming OR target > s.seqmax THEN
         RETURN;
@@ -38,51 +53,55 @@ BEGIN
     END IF;
 END $$;
 
-CREATE FUNCTION pass_numbers(of_kind text, names text[], images jsonb[]) RETURNS void LANGUAGE plpgsql AS $$
+-- A column may hold its number in any form, or none, so the rows say how far their sequences had counted. That goes for
+-- one that has since been deleted too. Bare numbers count as well, since an application may have chosen them itself.
+CREATE FUNCTION pass_numbers(of_kind text, names text[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    s record;
+    own sequences[] := ARRAY(SELECT q FROM sequences q WHERE relation = (SELECT relation_of(of_kind)));
 BEGIN
-    FOR s IN
-        SELECT q.name, sequence, parity, (key_sql(q.relation)).ordering = format('t.%I', q.name) AS is_key
-        FROM adopted a, LATERAL (SELECT * FROM sequences WHERE relation = a.relation OFFSET 0) q WHERE kind = of_kind
-    LOOP
-        PERFORM pass_number(s.sequence, max(number::bigint), s.parity)
-        FROM unnest(names, images) r (name, image),
-             LATERAL (SELECT CASE WHEN s.is_key THEN name ELSE image->>s.name END) n (number)
-        WHERE number ~ '^[0-9]{1,18}$';
-    END LOOP;
+    PERFORM pass_number(s.sequence, max(number::bigint), (SELECT parity FROM adopted WHERE kind = of_kind))
+    FROM unnest(names) r (name)
+    LEFT JOIN LATERAL (SELECT convert_from(data, 'UTF8')::jsonb FROM revisions WHERE key = key_of(of_kind, r.name)
+                       AND NOT deleted ORDER BY version + 0 DESC LIMIT 1) newest (data) ON true,
+         unnest(own) s,
+         unnest(ARRAY[CASE WHEN s.is_key THEN r.name ELSE data->'row'->>s.name END, data->'numbers'->>s.name]) number
+    WHERE own <> '{}' AND number ~ '^[0-9]{1,18}$' GROUP BY s.sequence;
 END $$;
 
--- Puts right each of the table's sequences that has the wrong parity or has been set back. Both are rare, and a glance
--- tells. Only then are the rows read, and with them the tombstones, whose numbers are taken too.
--- Changing an increment locks the sequence, which could deadlock an application's commit, so `lockable` says where it may.
+-- Notes how far each of the table's sequences has counted, and puts right one that has the wrong parity or has been set
+-- back. Both are rare, and a glance tells. Only then are the rows read, and with them the tombstones, whose numbers are
+-- taken too. Changing an increment locks the sequence, which could deadlock an application's commit, so `lockable` says
+-- where it may.
 CREATE FUNCTION mend_sequences(a adopted, lockable regclass[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     s record;
+    highest bigint;
     upcoming numeric;
     seen bigint;
 BEGIN
-    FOR s IN
-        SELECT *, (key_sql(relation)).ordering = format('t.%I', name) AS is_key
-        FROM (SELECT * FROM sequences WHERE relation = a.relation OFFSET 0) q
-    LOOP
+    FOR s IN SELECT * FROM sequences WHERE relation = a.relation LOOP
         IF s.increment <> 2 THEN
             -- `adopt --remove` may just have set it back.
             CONTINUE WHEN (s.sequence = ANY (lockable)) IS NOT TRUE OR relation_of(a.kind) IS NULL;
             EXECUTE format('ALTER SEQUENCE %s INCREMENT BY 2', s.sequence);
         END IF;
+        highest := highest_drawn(s.sequence);
         upcoming := next_number(s.sequence);
-        CONTINUE WHEN abs(upcoming % 2) = a.parity AND NOT (s.is_key AND EXISTS (
+        IF abs(upcoming % 2) <> a.parity OR upcoming <= highest OR s.is_key AND EXISTS (
             SELECT FROM generate_series(upcoming, upcoming + 15) n,
-                 LATERAL (SELECT FROM heads WHERE key = key_of(a.kind, n::text) OFFSET 0) taken));
-        IF s.is_key THEN
-            SELECT max(name::bigint) INTO seen FROM heads, name_in(key) name
-            WHERE key > key_of(a.kind, '') AND key < convert_to(a.kind, 'UTF8') || '\x01'::bytea AND name ~ '^[0-9]{1,18}$';
-        ELSE
-            EXECUTE format('SELECT max(t.%I::text::bigint) FROM %s t WHERE t.%1$I::text ~ $1', s.name, a.relation)
-            INTO seen USING '^[0-9]{1,18}$';
+                 LATERAL (SELECT FROM heads WHERE key = key_of(a.kind, n::text) OFFSET 0) taken)
+        THEN
+            IF s.is_key THEN
+                SELECT max(name::bigint) INTO seen FROM heads, name_in(key) name
+                WHERE key > key_of(a.kind, '') AND key < convert_to(a.kind, 'UTF8') || '\x01'::bytea
+                  AND name ~ '^[0-9]{1,18}$';
+            ELSE
+                EXECUTE format('SELECT max(t.%I::text::bigint) FROM %s t WHERE t.%1$I::text ~ $1', s.name, a.relation)
+                INTO seen USING '^[0-9]{1,18}$';
+            END IF;
+            PERFORM pass_number(s.sequence, greatest(seen, highest), a.parity);
         END IF;
-        PERFORM pass_number(s.sequence, seen, a.parity);
+        PERFORM pass_number(s.sequence, (next_number(s.sequence) - 2)::bigint, a.parity);
     END LOOP;
 END $$;
 
@@ -93,14 +112,19 @@ BEGIN
     UPDATE adopted SET parity = own_parity WHERE kind = of_kind AND parity <> own_parity;
     PERFORM mend_sequences(a, ARRAY(SELECT sequence FROM sequences WHERE relation = a.relation))
     FROM adopted a WHERE kind = of_kind AND enforced;
+    DELETE FROM drawn d USING sequences q
+    WHERE q.relation = (SELECT relation_of(of_kind)) AND d.sequence = q.sequence AND number < highest_drawn(q.sequence);
 END $$;
 
--- Raises each of the table's sequences to its entry in `floors`, and returns the highest that each has handed out.
-CREATE FUNCTION interleave(of_kind text, floors jsonb) RETURNS jsonb LANGUAGE plpgsql WITH SETTINGS AS $$
+CREATE FUNCTION all_numbers() RETURNS jsonb LANGUAGE plpgsql WITH SETTINGS AS $$
 BEGIN
-    PERFORM tend_sequences(kind, parity) FROM adopted WHERE kind = of_kind;
-    PERFORM pass_number(sequence, (floors->>name)::bigint, parity)
-    FROM adopted JOIN sequences USING (relation) WHERE kind = of_kind;
-    RETURN (SELECT coalesce(jsonb_object_agg(name, next_number(sequence) - 2), '{}')
-            FROM sequences WHERE relation = relation_of(of_kind));
+    RETURN (SELECT jsonb_object_agg(kind, numbers_of(relation)) FROM adopted WHERE enforced);
+END $$;
+
+-- Raises the sequences above what `all_numbers` gave at the other site.
+CREATE FUNCTION take_numbers(numbers jsonb) RETURNS void LANGUAGE plpgsql WITH SETTINGS SET lock_timeout = '2s' AS $$
+BEGIN
+    PERFORM pass_number(sequence, (numbers->kind->>name)::bigint, parity)
+    FROM adopted a, LATERAL (SELECT * FROM sequences WHERE relation = a.relation OFFSET 0) q
+    WHERE enforced AND numbers->kind ? name;
 END $$;

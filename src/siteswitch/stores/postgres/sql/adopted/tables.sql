@@ -1,5 +1,6 @@
 -- The application's own tables. Each is the kind `table:NAME`, a row's primary key is its name, and a revision's data
--- is {"format": 1, "row": {column: text or null}}, or empty for a delete.
+-- is {"format": 1, "row": {column: text or null}}, or empty for a delete. A transaction's rows also have "numbers": how
+-- far the sequence of each column had counted.
 --
 -- The settings of each function that is called from outside are filled in by tables.py.
 -- Advisory locks, after those of ../locks.sql:  -20 placing rows,  -21 removals,  -22 setting a sequence.
@@ -14,7 +15,11 @@ CREATE TABLE adopted (
     -- This site holds all that there was before: it is the source, or its first copy has been audited.
     whole boolean NOT NULL,
     -- The remainder of the numbers that this site's sequences hand out.
-    parity integer NOT NULL
+    parity integer NOT NULL,
+    -- The table's `description` when `adopt` last compared it. It is null for a moment after an upgrade.
+    verified jsonb,
+    -- The first copy has been audited at both sites, so the heads have every row.
+    copied boolean NOT NULL DEFAULT false
 );
 
 -- The `adopt.tables` that `adopt` was last run with, since the nodes' own files need not have them.
@@ -25,8 +30,15 @@ CREATE TABLE released (kind text PRIMARY KEY);
 -- The token changes whenever a key of the kind is deleted or taken back, so a cache can tell what it may still serve.
 CREATE TABLE removals (kind text PRIMARY KEY, token uuid NOT NULL DEFAULT gen_random_uuid());
 
--- When a row was last undone here, in microseconds since 1970.
-CREATE SEQUENCE undone_at;
+-- When the tables were last known not to be as the writer had them, in microseconds since 1970; and how many times rows
+-- have been placed. See `began_in_time`.
+CREATE UNLOGGED SEQUENCE trailed_at;
+CREATE TABLE placings AS SELECT 0::bigint AS count;
+
+-- Numbers that each sequence has reached, here or at the other site. Only the highest counts, but each transaction adds a
+-- row of its own, so that none waits for another.
+CREATE TABLE drawn (sequence regclass NOT NULL, number bigint NOT NULL);
+CREATE INDEX ON drawn (sequence, number);
 
 -- What each open transaction has left to do. As a table, it follows savepoints.
 --   changed, observed  the application changed a row; or a table that is only observed, and `name` says how
@@ -100,29 +112,39 @@ SELECT attrelid::regclass AS relation, attnum AS number, attname::text AS name, 
 FROM pg_attribute WHERE attnum > 0 AND NOT attisdropped AND attgenerated = '';
 
 -- SQL for the name of row `t`, for finding `t` by `s.name`, and for the order of the primary key and a place in it.
+-- A name from before the key was changed may be anything, and finds no row but one of that very name.
 CREATE FUNCTION key_sql(of regclass, OUT naming text, OUT matching text, OUT ordering text, OUT named text)
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
     SELECT format(CASE count(*) WHEN 1 THEN '%s' ELSE 'jsonb_build_array(%s)::text' END,
                   string_agg(format('t.%I::text', c.name), ', ' ORDER BY place)),
            string_agg(format('t.%I', c.name), ', ' ORDER BY place),
-           string_agg(format(CASE cardinality(conkey) WHEN 1 THEN 's.name::%1$s' ELSE '(s.name::jsonb->>%2$s)::%1$s' END,
-                             c.type, place - 1), ', ' ORDER BY place)
+           string_agg(format('CASE WHEN pg_input_is_valid(%1$s, %2$L) THEN %1$s::%2$s END', part, c.type), ', ' ORDER BY place)
     INTO naming, ordering, named
-    FROM pg_constraint, unnest(conkey) WITH ORDINALITY k (number, place), columns c
+    FROM pg_constraint, unnest(conkey) WITH ORDINALITY k (number, place), columns c,
+         format(CASE cardinality(conkey) WHEN 1 THEN 's.name'
+                ELSE '(CASE WHEN pg_input_is_valid(s.name, ''jsonb'') THEN s.name::jsonb->>%s END)' END, place - 1) part
     WHERE conrelid = of AND contype = 'p' AND (c.relation, c.number) = (of, k.number);
     IF ordering IS NULL THEN
         RAISE EXCEPTION 'siteswitch needs a primary key on %', of;
     END IF;
-    matching := format('(%s) = (%s)', ordering, named);
+    matching := format('(%s) = (%s) AND (%s = s.name) IS TRUE', ordering, named, naming);
+END $$;
+
+-- A `bpchar` with no length keeps its trailing blanks, which a cast to text would drop.
+CREATE FUNCTION keeps_blanks(type oid, length integer) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN length < 0 AND (type = 'bpchar'::regtype OR EXISTS (
+        SELECT FROM pg_type WHERE oid = type AND typtype = 'd' AND keeps_blanks(typbasetype, typtypmod)));
 END $$;
 
 -- SQL for row `t` as a revision holds it. Each type's own text is the one form that always reads back the same.
 CREATE FUNCTION image_sql(of regclass) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN (SELECT format('jsonb_object(%L::text[], ARRAY[%s])', array_agg(name),
-                          string_agg(format('t.%I::text', name), ', '))
-            FROM columns WHERE relation = of);
+    RETURN (SELECT format('jsonb_object(%L::text[], ARRAY[%s])', array_agg(name), string_agg(format(
+                       CASE WHEN attcollation <> 0 AND atttypid <> 'text'::regtype AND keeps_blanks(atttypid, atttypmod)
+                       THEN 'textin(bpcharout(t.%I))' ELSE 't.%I::text' END, name), ', '))
+            FROM columns JOIN pg_attribute ON (attrelid, attnum) = (relation, number) WHERE relation = of);
 END $$;
 
 -- The table's rows of these names, in their order, with null where it has none.
@@ -138,6 +160,10 @@ END $$;
 
 CREATE FUNCTION data_of(image jsonb) RETURNS bytea LANGUAGE sql STABLE
 RETURN coalesce(convert_to('{"row": ' || image::text || ', "format": 1}', 'UTF8'), '');
+
+CREATE FUNCTION data_of(image jsonb, numbers jsonb) RETURNS bytea LANGUAGE sql STABLE
+RETURN coalesce(convert_to('{"row": ' || image::text || ', "format": 1, "numbers": ' || numbers::text || '}', 'UTF8'),
+                data_of(image));
 
 CREATE FUNCTION head_image(kind text, name text) RETURNS jsonb LANGUAGE sql STABLE AS $$
     SELECT (SELECT convert_from(data, 'UTF8')::jsonb->'row' FROM siteswitch.revisions r

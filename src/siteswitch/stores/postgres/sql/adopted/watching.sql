@@ -11,9 +11,71 @@ FROM adopted LEFT JOIN pg_trigger ON tgrelid = relation AND tgname = ANY (
 WHERE enforced AND relation IS NOT NULL
 GROUP BY kind, relation HAVING count(*) FILTER (WHERE tgenabled = 'A') < 4;
 
+-- What a migration may change with no trigger seeing it. A rewrite makes a new file, and so does VACUUM FULL, which
+-- unlike a migration leaves the columns' rows in the catalog as they were. Null if the table has been dropped.
+CREATE FUNCTION description(of regclass) RETURNS jsonb LANGUAGE plpgsql STABLE WITH SETTINGS AS $$
+BEGIN
+    RETURN (
+        SELECT jsonb_build_object(
+            'shape', md5(of::text || THE SHAPE::text), 'key', c.key, 'table', t.oid,
+            'columns', c.numbers, 'key_columns', c.key_numbers,
+            'storage', jsonb_build_object('file', relfilenode, 'columns', c.changes, 'key_columns', c.key_changes))
+        FROM pg_class t, LATERAL (
+            SELECT md5(string_agg(attnum || ' ' || attname, ' ' ORDER BY attnum)) AS numbers,
+                   md5(string_agg(a.xmin::text, ' ' ORDER BY attnum)) AS changes,
+                   array_agg(attname ORDER BY place) FILTER (WHERE place > 0) AS key,
+                   array_agg(attnum ORDER BY place) FILTER (WHERE place > 0) AS key_numbers,
+                   array_agg(a.xmin::text ORDER BY place) FILTER (WHERE place > 0) AS key_changes
+            FROM pg_attribute a,
+                 array_position((SELECT conkey FROM pg_constraint WHERE conrelid = of AND contype = 'p'), attnum) place
+            WHERE attrelid = of AND attnum > 0 AND NOT attisdropped) c
+        WHERE t.oid = of);
+END $$;
+
+-- Whether the `columns` or the `key_columns` may hold other values than they did. A table that has been restored from a
+-- dump has another number, and then only its names can be compared.
+CREATE FUNCTION is_rewritten(verified jsonb, present jsonb, part text) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN (verified->('rewritten_' || part) = 'true' OR verified->'table' = present->'table' AND (
+            verified->'storage'->'file' <> present->'storage'->'file'
+            AND verified->'storage'->part <> present->'storage'->part
+            OR verified->part <> present->part)
+        OR part = 'key_columns' AND verified->'table' <> present->'table' AND verified->'key' <> present->'key') IS TRUE;
+
+-- Whether each adopted table has changed since `adopt` compared it, and whether its rows may have other names by now.
+CREATE VIEW changes AS
+SELECT kind, relation, present, rekeyed,
+       rekeyed OR verified IS NOT NULL AND verified->'shape' IS DISTINCT FROM present->'shape'
+       OR is_rewritten(verified, present, 'columns') AS changed
+FROM adopted, description(relation) present, is_rewritten(verified, present, 'key_columns') rekeyed
+WHERE enforced AND relation IS NOT NULL;
+
+-- Keeps each description's storage current, so that a harmless change to a column and a later VACUUM FULL do not add up to
+-- a rewrite. A table that an earlier release adopted is taken as it stands.
+CREATE FUNCTION note_storage() RETURNS void LANGUAGE plpgsql WITH SETTINGS AS $$
+DECLARE
+    c record;
+    noted jsonb;
+BEGIN
+    FOR c IN SELECT kind, verified, present FROM adopted, description(relation) present WHERE enforced AND present IS NOT NULL
+    LOOP
+        IF c.verified IS NULL THEN
+            noted := c.present;
+        ELSIF (c.verified->'table', c.verified->'storage'->'file') = (c.present->'table', c.present->'storage'->'file') THEN
+            noted := c.verified || jsonb_build_object('storage', c.present->'storage');
+        ELSE
+            noted := c.present || jsonb_build_object(
+                'shape', c.verified->'shape', 'unwatched', c.verified->'unwatched',
+                'rewritten_columns', is_rewritten(c.verified, c.present, 'columns'),
+                'rewritten_key_columns', is_rewritten(c.verified, c.present, 'key_columns'));
+        END IF;
+        UPDATE adopted SET verified = noted
+        WHERE kind = c.kind AND verified IS NOT DISTINCT FROM c.verified AND verified IS DISTINCT FROM noted;
+    END LOOP;
+END $$;
+
 -- The guard calls this in each transaction that has written. Its locks say which tables and sequences it has touched.
--- Returns why it must not commit, if so.
-CREATE FUNCTION before_commit() RETURNS text LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
+-- Returns why it must not commit, if so, and `rekeyed` for each of those tables that has changed.
+CREATE FUNCTION vet_commit(OUT refusal text, OUT unverified text) LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 DECLARE
     written regclass[];
     altered regclass[];
@@ -24,11 +86,16 @@ BEGIN
     INTO written, altered FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation';
     SELECT substr(kind, 7) INTO unseen FROM unwatched WHERE relation = ANY (written) AND (blind OR relation = ANY (altered));
     IF FOUND THEN
-        RETURN format('The triggers that copy %s to the other site have been disabled. Run `siteswitch adopt`.', unseen);
+        refusal := format('The triggers that copy %s to the other site have been disabled. Run `siteswitch adopt`.', unseen);
+        RETURN;
     END IF;
     PERFORM mend_sequences(a, altered) FROM adopted a WHERE enforced AND relation IN (
         SELECT refobjid FROM pg_depend JOIN pg_sequence ON seqrelid = objid
         WHERE classid = 'pg_class'::regclass AND objid = ANY ((written || altered)::oid[])
         AND refclassid = 'pg_class'::regclass AND deptype IN ('a', 'i'));
-    RETURN NULL;
+    SELECT coalesce(jsonb_object_agg(kind, rekeyed), '{}') INTO unverified FROM changes
+    WHERE relation = ANY (written || altered) AND changed;
 END $$;
+
+-- Guards of 0.4.0 call this until they are upgraded.
+CREATE FUNCTION before_commit() RETURNS text LANGUAGE sql RETURN (vet_commit()).refusal;

@@ -1,0 +1,34 @@
+-- All that decides which values table `t` holds and accepts, as one expression. It reads the same at both sites, so it
+-- leaves out names that a migration makes up, and the casts and brackets that a dump and a restore move.
+ARRAY(
+    SELECT regexp_replace(regexp_replace(part, '::(text|character varying)(\[\])?', '', 'g'),
+                          'nextval\(''[^'']*''::regclass\)', 'nextval', 'g')
+    FROM (
+        SELECT concat_ws(' ', attname, format_type(atttypid, atttypmod), CASE WHEN attnotnull THEN 'not null' END,
+                         (SELECT 'of ' || string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder)
+                          FROM pg_enum WHERE enumtypid = coalesce(nullif(y.typelem, 0), nullif(y.typbasetype, 0), y.oid)),
+                         (SELECT 'collate ' || collname FROM pg_collation
+                          WHERE oid = attcollation AND oid <> y.typcollation),
+                         (SELECT string_agg(pg_get_constraintdef(oid, true), ' ' ORDER BY conname)
+                          FROM pg_constraint WHERE contypid = y.oid),
+                         (SELECT CASE attgenerated WHEN '' THEN 'default ' ELSE 'generated as ' END
+                                 || pg_get_expr(adbin, adrelid, true)
+                          FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum)))
+        FROM pg_attribute, LATERAL (SELECT * FROM pg_type WHERE oid = atttypid OFFSET 0) y
+        WHERE attrelid = t.oid AND attnum > 0 AND NOT attisdropped
+        UNION ALL
+        SELECT pg_get_constraintdef(oid, true) FROM pg_constraint
+        WHERE conrelid = t.oid AND contype IN ('p', 'u', 'f', 'c', 'x')
+        UNION ALL
+        SELECT 'a unique index' || substring(pg_get_indexdef(indexrelid, 0, true) FROM ' USING .*') FROM pg_index
+        WHERE indrelid = t.oid AND indisunique AND indisready AND NOT EXISTS (
+            SELECT FROM pg_constraint WHERE conrelid = t.oid AND conindid = indexrelid AND contype IN ('p', 'u') OFFSET 0)
+        UNION ALL
+        SELECT format('%s (mode %s, code %s)', substr(pg_get_triggerdef(oid, true), 8), tgenabled,
+                      (SELECT left(md5(prosrc), 8) FROM pg_proc WHERE oid = tgfoid))
+        FROM pg_trigger WHERE tgrelid = t.oid AND NOT tgisinternal AND tgname <> ALL (
+            '{siteswitch_insert,siteswitch_update,siteswitch_delete,siteswitch_truncate}')
+        UNION ALL
+        SELECT format('%s (mode %s)', regexp_replace(substr(pg_get_ruledef(oid, true), 8), '\s+', ' ', 'g'), ev_enabled)
+        FROM pg_rewrite WHERE ev_class = t.oid
+    ) parts (part) ORDER BY 1)
