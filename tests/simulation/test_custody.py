@@ -3,12 +3,16 @@
 import asyncio
 
 import pytest
+from steps import refuse
 
-from siteswitch.protocol.cases import DAMAGE, Failover, Reconcile, Resolve
+from siteswitch.protocol.cases import DAMAGE, Failover, Reconcile, Rejoin, Resolve
+from siteswitch.protocol.journal import LANES
+from siteswitch.recovery.repair import means
 from siteswitch_lab.simulation import sequences
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.sequences import FILE, PAGE, Stage
+from siteswitch_lab.simulation.stores.rows import Tables
 
 _scripts = {}
 
@@ -140,6 +144,89 @@ def test_a_put_in_flight_does_not_close_the_line_of_a_lost_write():
     play(script)
 
 
+def test_a_restored_record_of_an_order_is_not_run_again():
+    async def script(stage):
+        write = await sequences.restore_a_backup_from_amid_giving_up(stage)
+        assert [(line.version, line.state) for line in lines(stage, FILE)] == [(write.version, "open")]
+        assert stage.world.state().sites["west"].standing == "member"
+        for site in stage.world.storage.sites.values():
+            stored, told = await site.casebook.operation(last(stage, Reconcile).id), last(stage, Reconcile)
+            assert (stored.outcome, stored.reason) == (told.outcome, told.reason)
+
+    play(script)
+
+
+def test_a_conflict_outlives_both_buckets():
+    async def script(stage):
+        assert await is_served(stage, await sequences.replace_both_buckets_in_turn(stage))
+
+    play(script)
+
+
+def test_a_conflict_outlives_both_databases():
+    async def script(stage):
+        restores = [stage.back_up(site) for site in ("east", "west")]
+        write = await stage.conflict(PAGE)
+        for restore in restores:
+            stage.faults.loses_data = False  # Otherwise only one site may be restored.
+            await asyncio.sleep(3)
+            await restore()
+            await asyncio.sleep(15)
+        assert (await stage.order(Resolve(PAGE, "stranded"))).outcome == "done"
+        assert await is_served(stage, write)
+
+    play(script)
+
+
+def test_a_row_that_cannot_be_rendered_is_replayed_with_its_stored_body():
+    async def script(stage):
+        write = await stage.strand(PAGE)
+        means.render = lambda *_: 1 / 0  # The script has a process of its own.
+        means.log.exception = lambda *_: None
+        assert (await stage.order(Rejoin("east"))).outcome == "done"
+        assert await is_served(stage, write)
+
+    play(script)
+
+
+def test_a_busy_keys_history_is_never_fetched_whole():
+    async def script(stage):
+        await stage.strand(PAGE)
+        for _ in range(5):
+            await stage.put(PAGE, "west")
+        [rows] = stage.world.storage.sites["west"].rows
+        rows.history = lambda key, data=True: refuse() if data else type(rows).history(rows, key, data=False)
+        for name in stage.world.named("west", "auditor") + stage.world.named("west", "controller"):
+            stage.world.kill(name)
+            stage.world.start(name)
+        assert (await stage.order(Rejoin("east"))).counts == {"conflict": 1}
+        desk = stage.world.services["west-controller-0"]
+        assert await stage.world.ask("west-controller-0", desk.conflict(PAGE, None), 5)
+        assert (
+            len((await stage.world.ask("west-controller-0", desk.explain(PAGE), 5))["sites"]["west"]["revisions"]) > 2
+        )
+
+    play(script)
+
+
+def test_a_rejoin_whose_full_copy_is_stuck_ends_and_says_why():
+    async def script(stage):
+        east = stage.world.storage.sites["east"]
+        await stage.put(FILE, "east")
+        await asyncio.sleep(2)
+        stage.faults.loses_data = True
+        with stage.faults.stopped("east"):
+            east.rows[0].restore(Tables(marks={lane: [0] for lane in LANES}))
+            east.bodies["blobs"].wipe()
+            await stage.fail_over("west")
+        east.servers["blobs"][0].down += 1
+        ended = await stage.order(Rejoin("east"), 240)
+        east.servers["blobs"][0].down -= 1
+        assert ended and ended.outcome == "needs_attention" and "blobs" in ended.reason
+
+    play(script)
+
+
 def test_a_put_that_never_committed_is_no_rival():
     async def script(stage):
         write = await stage.strand(FILE)
@@ -149,7 +236,7 @@ def test_a_put_that_never_committed_is_no_rival():
             with stage.faults.stopped("west"):
                 await stage.fail_over("east")
         await in_flight
-        assert (await stage.order(sequences.cases.Rejoin("west"))).outcome == "done"
+        assert (await stage.order(Rejoin("west"))).outcome == "done"
         assert [line.state for line in lines(stage, FILE)] == ["restored", "removed"]
         assert await is_served(stage, write)
 

@@ -1,5 +1,6 @@
 """Carries on what another controller of this site, or an earlier life of this one, has left unfinished."""
 
+import asyncio
 import contextlib
 import logging
 import time
@@ -9,14 +10,20 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.operations.colleagues import Colleagues
 from siteswitch.operations.lost_target import has_aborted
 from siteswitch.operations.report import LATE, finish_late
-from siteswitch.operations.run import Run, notable, site_running
+from siteswitch.operations.run import Ended, Run, notable, site_running
 from siteswitch.protocol import cases
 from siteswitch.protocol.cases import Operation
+from siteswitch.protocol.journal import State
+from siteswitch.protocol.trust import is_admitted
 from siteswitch.runtime import clock
+from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import repeat
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
+from siteswitch.stores.cell import Cell
 
 log = logging.getLogger(__name__)
+_NO_SCRIBE_S = 1.0
 _TAKEOVER_REVISIONS = 1_000_000
 """Puts a new owner's record so far ahead that the old owner, should it wake, can save nothing."""
 
@@ -65,12 +72,44 @@ class Orphans:
                 await finish_late(self._site, operation.id)
 
     async def _adopt(self, operation: Operation, leaps: int) -> None:
+        if not await self._is_still_an_order(operation):
+            return
         owner = operation.controller
         operation.controller, operation.steps = self._name, operation.steps or [cases.Step(cases.CHECK)]
         operation.revision = (operation.revision // _TAKEOVER_REVISIONS + leaps) * _TAKEOVER_REVISIONS
         if await self._casebook.save(operation):
             log.warning("taking over from %s", owner, extra={"operation": operation.id})
             self._launch(Run(self._site, operation, self._colleagues))
+
+    async def _is_still_an_order(self, operation: Operation) -> bool:
+        """A backup keeps an operation as it was at that moment, however it ended. Such a record is closed at the next
+        revision, so that it cannot replace the true one."""
+        site, journal = self._site, self._site.journal
+        await journal.survey()
+        if not any(tip.state for tip in journal.tips.values()):
+            return True  # It will find that for itself.
+        state = journal.state
+        if state.failover and state.failover.operation == operation.id:
+            return True
+        if state.sites[site.name].rolled_back <= operation.position:
+            # Only a scribe can have a restarted database checked, and a move may be what is to bring one.
+            no_scribe = min(tip.silent_s for tip in journal.tips.values()) > _NO_SCRIBE_S
+            is_move = isinstance(operation.order, cases.Switch | cases.Failover)
+            return (is_move and no_scribe) or all(await together(self._is_checked(c, state) for c in site.stores.cells))
+        with contextlib.suppress(*FAULTS):
+            await self._colleagues.pull()
+        why = f"{site.name}'s database has gone backwards since this was ordered, so how it ended is not known here."
+        Run(site, operation, self._colleagues).end(Ended("unknown", why, "It is not run again. See `status`."))
+        operation.revision += 1
+        await self._casebook.save(operation)
+        return False
+
+    async def _is_checked(self, cell: Cell, state: State) -> bool:
+        """One that is silent has not given the record either."""
+        with contextlib.suppress(*FAULTS):
+            async with asyncio.timeout(_NO_SCRIBE_S):
+                return is_admitted(await cell.rows.record(), state, self._site.name, cell.index)
+        return True
 
     async def _unfinished(self) -> list[Operation]:
         """First the failover whose report the journal still waits for, even if its record is lost."""

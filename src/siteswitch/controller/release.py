@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 
+from siteswitch.controller.safekeeping import Safekeeper
 from siteswitch.protocol.findings import End, by_key
 from siteswitch.protocol.journal import Loss, State
 from siteswitch.protocol.lost_writes import end_of, is_needed
@@ -28,11 +29,15 @@ class Releaser:
         self._site, self._exchange = site, exchange
         self._done_for: object = None
         self._done_at = 0.0
+        self._safekeeper = Safekeeper(site)
 
     async def release(self) -> None:
         site, state = self._site, self._site.journal.state
-        if state.writer != site.name or state.failover:
-            return
+        if state.writer == site.name and not state.failover:
+            await regardless([self._if_due(state), self._safekeeper.look()])
+
+    async def _if_due(self, state: State) -> None:
+        site = self._site
         await recall_failover(site)
         sites = [(one.standing, one.rolled_back) for one in state.sites.values()]
         now = state.operation, sites, await site.stores.casebook.counts()

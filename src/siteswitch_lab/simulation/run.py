@@ -20,6 +20,7 @@ from siteswitch.runtime import clock
 from siteswitch_lab.simulation import paths
 from siteswitch_lab.simulation.application import run_application
 from siteswitch_lab.simulation.clients import Clients
+from siteswitch_lab.simulation.custody import Custody
 from siteswitch_lab.simulation.detours import DETOURS
 from siteswitch_lab.simulation.events import Events
 from siteswitch_lab.simulation.faults import Faults
@@ -29,6 +30,7 @@ from siteswitch_lab.simulation.operator import Operator
 from siteswitch_lab.simulation.pauses import PauseWatch
 from siteswitch_lab.simulation.promises import Promises
 from siteswitch_lab.simulation.recovery import Stuck, recover
+from siteswitch_lab.simulation.sequences import SEQUENCES, Stage
 from siteswitch_lab.simulation.servers import at_once
 from siteswitch_lab.simulation.world import World
 
@@ -60,6 +62,10 @@ async def storm(world: World, clients: Clients, faults: Faults, operator: Operat
         [detour] = dice.choices(list(DETOURS), list(DETOURS.values()))
         world.events.reach(f"detour: {detour.__name__}")
         await detour(world, clients, faults, operator)
+    elif (dice := world.dice("sequences")).random() < 0.15:
+        sequence = dice.choice(SEQUENCES)
+        world.events.reach(f"sequence: {sequence.__name__}")
+        await sequence(Stage(world, clients, faults, operator))
     await operator.work_until(end)
     for task in background:
         task.cancel()
@@ -101,6 +107,7 @@ async def _story(loop: VirtualLoop, events: Events, seed: int, layout: Layout | 
     world = World(loop, events, seed, layout)
     clients, faults = Clients(world), Faults(world)
     operator = Operator(world, faults)
+    custody = Custody(world, clients.record, operator.commands)
     events.say(str(world.layout))
     _install(world)
     for name in world.nodes:
@@ -116,7 +123,7 @@ async def _story(loop: VirtualLoop, events: Events, seed: int, layout: Layout | 
     except Stuck as stuck:
         if not faults.lost_last_copy:
             events.offend("progress", str(stuck))
-    for promise, why in Promises(world, clients.record, operator.commands, faults).offences():
+    for promise, why in (*Promises(world, clients.record, operator.commands, faults).offences(), *custody.offences()):
         events.offend(promise, why)
     paths.count_repairs(world, operator.writer)
     answers = [(a.end, a.outcome, a.version) for a in clients.record.attempts], [r.end for r in clients.record.reads]

@@ -6,7 +6,7 @@ They assert nothing, so a storm can draw them while its faults go on.
 import asyncio
 import contextlib
 import copy
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 
 from siteswitch.protocol import cases
@@ -206,7 +206,36 @@ async def lose_power_above_a_lost_write(stage: Stage) -> Attempt:
     return write
 
 
-SEQUENCES = (
+async def restore_a_backup_from_amid_giving_up(stage: Stage) -> Attempt:
+    """The order has long ended, and the restore loses a write that it would give up."""
+    restores = []
+    order = asyncio.create_task(stage.order(cases.Reconcile(give_up_on=stage.new)))
+    while not order.done():
+        restores.append(stage.back_up(stage.old))
+        await asyncio.sleep(0.1)
+    await asyncio.sleep(1.5)
+    with stage.without(stage.new, "controller"):
+        with stage.faults.lagging("rows", 2), stage.without(stage.new, "auditor"):
+            write = await stage.put(FILE, stage.old)
+            await asyncio.sleep(0.5)
+            await restores[len(restores) // 2]()
+        await asyncio.sleep(25)
+    await asyncio.sleep(3)
+    return write
+
+
+async def replace_both_buckets_in_turn(stage: Stage) -> Attempt:
+    write = await stage.conflict(FILE)
+    stage.faults.loses_data = True
+    for site in (stage.old, stage.new):
+        await asyncio.sleep(3)
+        stage.world.storage.sites[site].bodies["blobs"].wipe()
+        await asyncio.sleep(10)
+    await stage.order(cases.Resolve(FILE, "stranded"))
+    return write
+
+
+SEQUENCES: tuple[Callable[[Stage], Awaitable[Attempt]], ...] = (
     close_a_later_put_and_fail_over,
     restore_between_a_failover_and_its_rejoin,
     fail_back_to_a_site_that_wrote_alone,
@@ -216,4 +245,6 @@ SEQUENCES = (
     choose_both_writes_at_once,
     give_up_on_a_standby_without_its_controller,
     lose_power_above_a_lost_write,
+    restore_a_backup_from_amid_giving_up,
+    replace_both_buckets_in_turn,
 )

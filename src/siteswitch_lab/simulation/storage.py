@@ -8,7 +8,8 @@ from typing import Any
 
 from siteswitch.config import BodyStore
 from siteswitch.payload import Payload
-from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.cases import Finding, FindingState
+from siteswitch.protocol.findings import End
 from siteswitch.protocol.holes import is_hole
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Head, Key, Result, Revision, Verdict, Write, key_hash
@@ -36,6 +37,22 @@ class _WatchedRows(MemoryRows):
         self._site, self._storage = site, storage
         self.undone = 0
         """How many adopted rows have been. A transaction that was open at the time is fenced."""
+        self.newest_held: dict[Key, Version] = {}
+        """Whatever has been restored since."""
+
+    async def release(self, ends: Sequence[End]) -> None:
+        for end in ends:
+            if end.version in self.tables.stranded:
+                self._storage.on_release(self._site, end.version)
+        await super().release(ends)
+
+    def _add(self, revision: Revision, *, early: bool = False) -> None:
+        super()._add(revision, early=early)
+        if revision.version in self.tables.revisions:
+            self.newest_held[revision.key] = max(self.newest_held.get(revision.key, 0), revision.version)
+
+    def serves(self) -> bool:
+        return bool(self._floors().rows)
 
     async def apply(self, committed: Sequence[Intent]) -> None:
         await super().apply(committed)
@@ -85,6 +102,17 @@ class _WatchedRows(MemoryRows):
         return True
 
 
+class _WatchedCasebook(MemoryCasebook):
+    def __init__(self, storage: "Storage") -> None:
+        super().__init__()
+        self._storage = storage
+
+    async def record(self, findings: Sequence[Finding]) -> None:
+        await super().record(findings)
+        for finding in findings:
+            self._storage.states_of.setdefault(finding.version, set()).add(finding.state)
+
+
 class SiteStorage:
     """One site's stores, as they are seen from outside the simulation: at once, and whatever has failed."""
 
@@ -93,7 +121,7 @@ class SiteStorage:
         self.content = MemoryContent()
         self.bodies: dict[BodyStore, MemoryBlobs] = {"content": self.content, "blobs": MemoryBlobs()}
         self.caches = [MemoryCache() for _ in range(caches)]
-        self.casebooks = [MemoryCasebook() for _ in range(shards)]
+        self.casebooks = [_WatchedCasebook(storage) for _ in range(shards)]
         self.casebook = self.casebooks[0]
         by_role: dict[str, Sequence[object]] = {
             "rows": self.rows,
@@ -107,7 +135,7 @@ class SiteStorage:
             for role, stores in by_role.items()
         }
 
-    def shard(self, key: Key) -> MemoryRows:
+    def shard(self, key: Key) -> _WatchedRows:
         return self.rows[key_hash(key) % len(self.rows)]
 
     def is_whole(self, head: Head) -> bool:
@@ -116,9 +144,9 @@ class SiteStorage:
         payload = self.bodies[head.body.store].objects.get((head.key, head.version))
         return payload is not None and payload.digest == head.body.digest
 
-    def findings(self) -> list[Finding]:
+    def findings(self, *, each: bool = False) -> list[Finding]:
         return sorted(
-            (f for book in self.casebooks for f in at_once(book.findings())), key=lambda f: (f.key, f.operation)
+            (f for book in self.casebooks for f in at_once(book.findings(each=each))), key=lambda f: f.identity
         )
 
 
@@ -132,6 +160,9 @@ class Storage:
         self.restored_at: list[float] = []
         self.tombstones: set[tuple[Key, Version]] = set()
         self.applied_requests: set[bytes | None] = set()
+        self.states_of: dict[Version, set[FindingState]] = {}
+        """Every state that a finding of the write has had at either site."""
+        self.on_release: Callable[[str, Version], None] = lambda _site, _version: None
         self.sites = {site: SiteStorage(site, layout.shards, layout.caches, self) for site in SITES}
         self._hints: list[tuple[str, ObjectId, int, Payload | None]] = []
         for name, site in self.sites.items():

@@ -1,0 +1,86 @@
+"""Two rules that hold whatever the stores have lost. They go by what truly committed, not by the harness's records."""
+
+from collections.abc import Iterator, Sequence
+
+from siteswitch.protocol import cases
+from siteswitch.protocol.keys import Revision
+from siteswitch.protocol.transactions import is_row
+from siteswitch.protocol.versions import Version, show
+from siteswitch_lab.simulation.clients import Attempt, Record
+from siteswitch_lab.simulation.operator import Command
+from siteswitch_lab.simulation.stores.rows import MemoryRows
+from siteswitch_lab.simulation.world import World
+
+_RULE = "custody"
+
+
+class Custody:
+    def __init__(self, world: World, record: Record, commands: Sequence[Command]) -> None:
+        self._world, self._storage, self._record, self._commands = world, world.storage, record, commands
+        self._storage.on_release = self._judge_release
+
+    def _judge_release(self, site: str, version: Version) -> None:
+        """A site is about to drop its stranded copy of this write."""
+        if (write := self._storage.committed.get(version)) and not self._has_ended(write.revision):
+            what = f"{write.revision.key[1]} {show(version)}"
+            self._world.events.offend(_RULE, f"{site} dropped the stranded write {what}, which had not ended")
+
+    def _has_ended(self, write: Revision) -> bool:
+        if is_row(write.key) and not any(
+            one.outcome == "acknowledged" and write in one.revisions for one in self._world.transactions
+        ):
+            return True  # An unanswered transaction is undone.
+        later = [w.revision for v, w in self._storage.committed.items() if v > write.version]
+        later = [revision for revision in later if revision.key == write.key]
+        return (
+            any(key == write.key and version > write.version for key, version in self._storage.tombstones)
+            or any(self._replaces(write, other) and self._is_safe(other) for other in later)
+            or self._was_let_go(write)
+        )
+
+    def _replaces(self, write: Revision, later: Revision) -> bool:
+        """It is the same write again, or its site made it with no other site's write between."""
+        sites = self._storage.committed_at
+        between = (site for version, site in sites.items() if write.version < version <= later.version)
+        return later.data == write.data or all(site == sites[write.version] for site in between)
+
+    def _is_safe(self, later: Revision) -> bool:
+        """A replay counts once each site that is kept has held it. A write that was lost is judged in its own turn."""
+        state = self._world.state()
+        if not (state and self._storage.committed[later.version].origin):
+            return True
+        kept = [site for name, site in self._storage.sites.items() if state.sites[name].standing != "abandoned"]
+        return all(site.shard(later.key).newest_held.get(later.key, 0) >= later.version for site in kept)
+
+    def _was_let_go(self, write: Revision) -> bool:
+        """By an operator, whose choice a finding of that write records."""
+        orders = [command.order for command in self._commands if not command.order.dry_run]
+        chosen = any(isinstance(order, cases.Resolve) and order.key == write.key for order in orders)
+        given_up = any(isinstance(order, cases.Reconcile) and order.give_up_on for order in orders)
+        states = self._storage.states_of.get(write.version, set())
+        return (chosen and bool(states & {"discarded", "restored"})) or (given_up and "given_up" in states)
+
+    def offences(self) -> Iterator[tuple[str, str]]:
+        """At the end, each acknowledged put is served, was replaced or deleted, or has a line that says what became of
+        it. A shard that serves nothing has yet to give its account."""
+        if not (state := self._world.state()) or state.failover:
+            return
+        site = self._storage.sites[state.writer]
+        for attempt in self._record.attempts:
+            rows = site.shard(attempt.change.key)
+            is_put = attempt.outcome == "acknowledged" and not attempt.change.deleted
+            if is_put and rows.serves() and not self._is_accounted_for(attempt, rows, state.writer):
+                what = f"#{attempt.change.number} ({attempt.change.key[1]} {show(attempt.version)})"
+                yield _RULE, f"{what} was acknowledged, is not served, and no line says what became of it"
+
+    def _is_accounted_for(self, attempt: Attempt, rows: MemoryRows, writer: str) -> bool:
+        key, data, storage = attempt.change.key, attempt.change.data, self._storage
+        writes = [write.revision for write in storage.committed.values() if write.revision.key == key]
+        own = {write.version for write in writes if write.data == data}
+        if (head := rows.head(key)) and head.version in own:
+            return True
+        later = [write.version for write in writes if write.version not in own]
+        if any(version > attempt.version for version in (*later, *(v for k, v in storage.tombstones if k == key))):
+            return True
+        lines = [line for line in storage.sites[writer].findings(each=True) if line.version in own]
+        return any(line.state in ("open", "conflict", "given_up", "discarded") for line in lines)
