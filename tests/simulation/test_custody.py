@@ -1,6 +1,8 @@
 """The only copy of an acknowledged write is never destroyed, and no report leaves it out."""
 
 import asyncio
+import contextlib
+from dataclasses import replace
 
 import pytest
 from steps import refuse
@@ -8,6 +10,7 @@ from steps import refuse
 from siteswitch.protocol.cases import DAMAGE, Failover, Reconcile, Rejoin, Resolve
 from siteswitch.protocol.journal import LANES
 from siteswitch.recovery.repair import means
+from siteswitch.stores.base import Garbage
 from siteswitch_lab.simulation import sequences
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -156,9 +159,62 @@ def test_a_restored_record_of_an_order_is_not_run_again():
     play(script)
 
 
+@pytest.mark.parametrize("keeper", ["intact", "stopped", "emptied"])
+def test_an_acknowledged_put_is_not_taken_for_one_that_never_committed(keeper):
+    async def script(stage):
+        await asyncio.sleep(2)
+        if keeper == "stopped":  # The put then waits for its outcome to be safe, which the cut prevents.
+            stage.world.kill("east-keeper-0")
+        if keeper == "emptied":
+            stage.world.events.tripwires["Seize"] = lambda: stage.world.disks.update(
+                {"east-keeper-0": stage.world.new_disk()}
+            )
+        write = await sequences.return_on_a_backup_from_before_the_commit(stage)
+        assert write.outcome == ("unknown" if keeper == "stopped" else "acknowledged")
+        assert [(line.finding, line.state) for line in lines(stage, FILE)] == [("maybe_lost", "open")]
+        if keeper == "stopped":
+            stage.world.start("east-keeper-0")
+
+    play(script)
+
+
+def test_an_edit_that_a_resend_overwrote_unawares_becomes_a_conflict():
+    async def script(stage):
+        change = replace(stage.clients.new_put(PAGE), idempotent=True)
+        await asyncio.sleep(2)
+        with contextlib.ExitStack() as later:
+            with stage.faults.stopped("west"):
+                await asyncio.sleep(2)
+                await stage.fail_over("east")
+                assert (await stage.clients.write(change, "east")).outcome == "acknowledged"
+                later.enter_context(stage.faults.stopped("east"))
+            await asyncio.sleep(2)
+            await stage.fail_over("west")
+            edit = await stage.put(PAGE, "west")
+            assert (await stage.clients.write(change, "west", resend=True)).outcome == "acknowledged"
+        assert (await stage.order(Rejoin("east"))).counts == {"conflict": 1}
+        assert (await stage.order(Resolve(PAGE, "stranded"))).outcome == "done"
+        assert await is_served(stage, edit)
+
+    play(script, witness=False)
+
+
 def test_a_conflict_outlives_both_buckets():
     async def script(stage):
         assert await is_served(stage, await sequences.replace_both_buckets_in_turn(stage))
+
+    play(script)
+
+
+def test_a_restored_standby_sweeps_no_conflicts_body():
+    async def script(stage):
+        [rows], content = stage.world.storage.sites["east"].rows, stage.world.storage.sites["west"].content
+        write = await stage.conflict(PAGE)
+        with stage.without("west", "controller"):  # It would put the row back.
+            del rows.tables.stranded[write.version]
+            await rows.discard([Garbage("content", (PAGE, write.version))])  # As following the journal again does.
+            await asyncio.sleep(10)
+            assert (PAGE, write.version) in content.objects
 
     play(script)
 

@@ -38,7 +38,10 @@ class Sweeper:
         while garbage := await self._rows.garbage(self._store, _PAGE):
             if not await self._is_whole():
                 return
-            left = await self._left_by_writer(garbage) if self._trails_writer() else garbage
+            # A database that follows the journal again may queue a body before it learns that the write is stranded.
+            claims = await self._rows.claims(garbage)
+            left = [item for item, claim in zip(garbage, claims, strict=True) if claim != "named"]
+            left = await self._left_by_writer(left) if self._trails_writer() else left
             # A single part is no backlog, and an ordinary cell of a large site seldom has more.
             if len(parts := batches(left, NARROWEST[self._store])) > 1 and self._reaches_peer():
                 await self._remove_in_turn(parts[0])  # The others wait for this first sign.

@@ -12,6 +12,7 @@ from siteswitch.network.calls import NotDelivered, Restarting, Unreachable
 from siteswitch.protocol.journal import Fate, Intent, is_held
 from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
 from siteswitch.protocol.messages import Call, Reply
+from siteswitch.protocol.messages.keepers import TakeReceipts
 from siteswitch.protocol.messages.scribes import Admitted, Carry, Intend, Settle
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
@@ -19,6 +20,7 @@ from siteswitch.runtime.batcher import Batcher
 from siteswitch.runtime.breaker import Breaker
 from siteswitch.runtime.retry import repeat
 from siteswitch.site import Site
+from siteswitch.site.receipts import ReceiptSender
 
 _APART_S = 0.003
 _CALL_S = 3.2
@@ -41,6 +43,8 @@ class Admission:
         self._puts = Batcher(site.tasks, self._admit_puts, at_once=500, apart_s=_APART_S)
         self._deletes = Batcher(site.tasks, self.admit, at_once=500)
         self._fates = Batcher(site.tasks, self.settle_together, at_once=50, size=5_000, apart_s=_APART_S)
+        self._keepers = ReceiptSender(site)
+        self._receipts = Batcher(site.tasks, self._leave_receipts, at_once=2, size=5_000)
         self._relaying = Breaker(1.0, 10.0)
         """A relay of release 0.3.0 passes on nothing but the lease."""
 
@@ -61,6 +65,14 @@ class Admission:
     def settle(self, version: Version, fate: Fate) -> None:
         """If this never arrives, or says `UNKNOWN`, the scribe asks the database."""
         self._fates.submit((version, fate))
+
+    async def leave_receipt(self, version: Version) -> bool:
+        """Whether most of this site's keepers now know that the put has committed."""
+        return await self._receipts.submit(version)
+
+    async def _leave_receipts(self, versions: list[Version]) -> Sequence[bool]:
+        relayed = await self._through_relay(TakeReceipts(versions))
+        return [relayed[0] if relayed else await self._keepers.send(versions)] * len(versions)
 
     @contextmanager
     def storing(self, version: Version, size: int) -> Iterator[None]:

@@ -252,7 +252,8 @@ class Writer:
         if receipt.version == UNCONFIRMED:
             raise OutcomeUnknown("Since a failover or a restore, nothing can say how the first try ended.")
         try:
-            await together(self._evictions[index].submit((key, version)) for index in self._stores.cache_homes(key))
+            evictions = [self._evictions[index].submit((key, version)) for index in self._stores.cache_homes(key)]
+            await together([*evictions, *([] if write.revision.deleted else [self._leave_trace(receipt.version)])])
             if write.revision.deleted:
                 if (state := self._holder.state) and state.alone:  # The delete may be known here alone.
                     raise OutcomeUnknown("This site writes alone, and confirms no delete until a second place is back.")
@@ -261,6 +262,12 @@ class Writer:
         except Unreachable as error:
             raise OutcomeUnknown("The write was committed, but some readers may not know of it yet.") from error
         return receipt
+
+    async def _leave_trace(self, put: Version) -> None:
+        """Were only the database to know of it, a restore would make it pass for one that never committed."""
+        if not await self.admission.leave_receipt(put):
+            call = Confirm(self._site.name, put)
+            await persist(partial(self._site.journal.amend, call, lambda: self._holder.state), _CONFIRMED_S)
 
     async def _confirm(self, key: Key, delete: Version) -> None:
         """Until its fate is safe, only the database knows that a delete committed, and a restore would undo it."""

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from siteswitch.config import ConfigError
 from siteswitch.protocol.journal import Entry, Piece
+from siteswitch.protocol.receipts import Receipts
 from siteswitch.protocol.versions import NEWER_THAN_ANY, ORIGIN, Version, show
 from siteswitch.runtime.faults import Fault
 
@@ -55,6 +56,7 @@ class Facts(Struct):
     tick: int = 0
     """Counts up for as long as the keeper runs. Peers remember it, which is how an old copy of the disk shows."""
     peer_ticks: dict[str, int] = field(default_factory=dict)
+    receipts: Receipts = field(default_factory=Receipts)
 
 
 def checksum(number: int, data: bytes) -> int:

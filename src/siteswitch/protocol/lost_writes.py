@@ -13,7 +13,7 @@ from siteswitch.protocol.journal import Loss, State
 from siteswitch.protocol.keys import Head, Revision
 from siteswitch.protocol.versions import Version, epoch_of, show
 
-NO_SIGN = "no site has it, and nothing shows that its database went backwards"
+UNCOMMITTED = "no site has it, and its own site never acknowledged it"
 REPLACED = "a later write has replaced it"
 DELETED = Ending("removed", "it was deleted afterwards")
 GIVEN_UP = Ending("given_up")
@@ -90,24 +90,26 @@ def missed_a_delete(case: Case, voids: Sequence[tuple[Version, Version]]) -> boo
     return any(above < opened < version < below for opened in openings for above, below in voids)
 
 
-def _may_be_forgotten(version: Version, state: State) -> bool:
-    """Whether a site that may have made this write has gone backwards since. It may be the writer once more."""
+def makers_of(version: Version, state: State) -> list[str]:
+    """The sites that may have made this write. One may be the writer once more."""
     voided = any(above < version < below for above, below in state.voids)
     last_written = max(site.wrote_until for site in state.sites.values())
-    makers = [site for site in state.sites.values() if voided or not site.wrote_until < version <= last_written]
-    return any(site.rolled_back >= version for site in makers)
+    if version > last_written and not voided:
+        return [state.writer]
+    return [name for name, site in state.sites.items() if voided or site.wrote_until >= version]
 
 
-def with_nothing_stranded(case: Case, *, with_peer: bool, state: State) -> Ending | None:
-    """A write never committed if the rows of the site that made it are intact, and it is not among them."""
+def with_nothing_stranded(case: Case, *, unacknowledged: bool, state: State) -> Ending | None:
+    """A write came to nothing if both sites have said that they lack it, and its own site's keepers that it was
+    `unacknowledged`. The rows must show no restore either, since a guard of a release up to 0.4.0 leaves no receipt."""
     finding = case.finding
     # Up to 0.4.0, a line that blames more than the rows could name a write that was never lost, only not whole.
     if finding.stores != ("rows",) and not case.loss and case.head and case.head.version >= finding.version:
         return Ending("restored", "its row had arrived")
     presumed = case.loss.presumed if case.loss else finding.operation == DAMAGE
-    vouched = with_peer and not presumed and not _may_be_forgotten(finding.version, state)
-    # A backup from just before the commit looks like a database that crashed there.
-    return Ending("removed", NO_SIGN) if finding.finding == "maybe_lost" and vouched else None
+    restored = any(state.sites[name].rolled_back >= finding.version for name in makers_of(finding.version, state))
+    vouched = unacknowledged and not presumed and not restored
+    return Ending("removed", UNCOMMITTED) if finding.finding == "maybe_lost" and vouched else None
 
 
 def left_at(head: Head | None) -> str:

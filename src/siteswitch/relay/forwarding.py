@@ -1,4 +1,5 @@
-"""Gathers many guards' calls to the scribe into a few, so that its work does not grow with the number of guards.
+"""Gathers many guards' calls to the scribe and the keepers into a few, so that their work does
+not grow with the number of guards.
 
 It is only a short cut. A guard whose puts are neither admitted nor sent on asks the scribes itself, and the scribe asks
 the database about any outcome that is lost here.
@@ -10,10 +11,12 @@ from itertools import accumulate
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.leases import Holder
+from siteswitch.protocol.messages.keepers import TakeReceipts
 from siteswitch.protocol.messages.scribes import Admitted, Intend, Settle
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import Batcher
 from siteswitch.site import Site
+from siteswitch.site.receipts import ReceiptSender
 
 _INTENTS_APART_S, _FATES_APART_S = 0.006, 0.01
 _CALL_S = 3.0
@@ -27,12 +30,20 @@ class Forwarder:
             site.tasks, self._intend, at_once=500, apart_s=_INTENTS_APART_S, weigh=len, max_bytes=2_000
         )
         self._fates = Batcher(site.tasks, self._settle, at_once=500, apart_s=_FATES_APART_S)
+        self._keepers = ReceiptSender(site)
+        self._receipts = Batcher(site.tasks, self._leave_receipts, at_once=2)
 
     async def intend(self, call: Intend) -> Admitted:
         return await self._intents.submit(call.intents)
 
     def settle(self, call: Settle) -> None:
         self._fates.submit(call.fates)
+
+    async def leave_receipts(self, call: TakeReceipts) -> bool:
+        return await self._receipts.submit(call.versions)
+
+    async def _leave_receipts(self, calls: list[list[Version]]) -> Sequence[bool]:
+        return [await self._keepers.send([version for call in calls for version in call])] * len(calls)
 
     async def _intend(self, calls: list[list[Intent]]) -> Sequence[Admitted]:
         state = self._holder.state

@@ -142,7 +142,7 @@ def _awaits_a_delete(world: World, rows: MemoryRows, key: Key, version: Version)
 
 
 def _is_given_up(world: World, key: Key, version: Version) -> bool:
-    lines = (line for site in world.storage.sites.values() for line in site.findings())
+    lines = (line for site in world.storage.sites.values() for line in site.findings(each=True))
     return any(line.key == key and line.version >= version and line.state == "given_up" for line in lines)
 
 
@@ -191,7 +191,9 @@ def offences(world: World) -> Iterator[str]:
     state, sites = world.state(), world.storage.sites
     if not state or not world.transactions:
         return
-    findings = [f for site in sites.values() for f in site.findings() if f.key[0] == KIND and f.finding in LOST]
+    findings = [
+        f for site in sites.values() for f in site.findings(each=True) if f.key[0] == KIND and f.finding in LOST
+    ]
     excused = state.voids or world.storage.voids() or any(site.rows[0].restores for site in sites.values())
     listed = newest_by_key(findings) if excused else {}
     for name, site in sites.items():

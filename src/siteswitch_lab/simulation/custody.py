@@ -30,6 +30,11 @@ class Custody:
             one.outcome == "acknowledged" and write in one.revisions for one in self._world.transactions
         ):
             return True  # An unanswered transaction is undone.
+        for one in self._world.transactions:
+            if one.built_on.get(write.key, 0) >= write.version and any(
+                row.key == write.key and row.version in self._storage.committed for row in one.revisions
+            ):
+                return True  # A transaction that had seen it has replaced it.
         later = [w.revision for v, w in self._storage.committed.items() if v > write.version]
         later = [revision for revision in later if revision.key == write.key]
         return (

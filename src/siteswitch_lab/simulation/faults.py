@@ -34,6 +34,8 @@ class Faults:
         self._menu: list[Fault] = []
         self.loses_data = False
         """Whether stores lose what they had made durable."""
+        self.replaced_keepers: set[str] = set()
+        """The places where a keeper has had an empty or an old disk."""
         self.before_undoing: list[Callable[[str, str], None]] = []
         """Each is told a move and its new site, just before that site is restored. Any report is finished by then."""
         self.lost_last_copy = False
@@ -204,6 +206,7 @@ class Faults:
         if self._mending_keeper or any(state and len(state.voters) < 2 for state in states):
             return
         self._mending_keeper = True
+        self.replaced_keepers.add(world.nodes[name][0])
         with self._in_force("an old disk" if backup else "an empty disk", name):
             world.kill(name)
             world.disks[name] = world.new_disk()

@@ -149,7 +149,7 @@ class Operator:
             bodies, object_ = site.bodies[head.body.store], (head.key, head.version)
             if object_ in bodies.vanished or object_ in bodies.garbled:
                 damaged[head.key] = math.inf if object_ in bodies.objects else bodies.vanished.get(object_, math.inf)
-        return Inventory(heads, dangling, losses, site.findings(), damaged)
+        return Inventory(heads, dangling, losses, site.findings(each=True), damaged)
 
     def _draw_patience(self) -> float:
         return self._dice.choices([0.3, 4, 25], [1, 1, 6])[0]

@@ -15,7 +15,7 @@ import siteswitch
 from siteswitch.operations.run import Ended
 from siteswitch.protocol.cases import FindingName, FindingState
 from siteswitch.protocol.election import Refusal
-from siteswitch.protocol.lost_writes import NO_SIGN
+from siteswitch.protocol.lost_writes import UNCOMMITTED
 from siteswitch.scribe.move import GaveUp
 from siteswitch_lab.simulation.events import Events
 from siteswitch_lab.simulation.faults import MOMENTS
@@ -26,7 +26,7 @@ _SIMULATED = ("auditor", "catchup", "controller", "guard", "journal", "operation
 _ENDINGS = (Ended, GaveUp, Refusal)
 _UNLINKED = "a page was written again without a file that was given up on"
 _REPAIRS = (
-    *("V was replayed", NO_SIGN, "it was deleted afterwards", "its row had arrived"),
+    *("V was replayed", UNCOMMITTED, "it was deleted afterwards", "its row had arrived"),
     *("deleted since", "left at V", "rolled back to V", "removed", "rendered again", _UNLINKED),
 )
 

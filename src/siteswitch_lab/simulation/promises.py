@@ -10,7 +10,7 @@ from siteswitch.protocol import cases
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.keys import Key, Write
-from siteswitch.protocol.lost_writes import NO_SIGN
+from siteswitch.protocol.lost_writes import UNCOMMITTED
 from siteswitch.protocol.moves import way_back_of
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch_lab.simulation import application
@@ -63,6 +63,7 @@ class Promises:
         sites = world.storage.sites.values()
         self._lost = {version for site in sites for rows in site.rows for version in rows.tables.losses}
         self._findings = [finding for site in sites for finding in site.findings()]
+        self._of_each_write = [finding for site in sites for finding in site.findings(each=True)]
         self._voids = world.storage.voids()
         self._voids.update(state.voids if (state := world.state()) else ())
 
@@ -219,16 +220,20 @@ class Promises:
     def _nothing_lost_silently(self) -> Offences:
         for attempt in self._acknowledged:
             key, version = attempt.change.key, attempt.version
-            if version in self._lost and not self._is_moot(key, version) and not _lists(self._findings, key, version):
+            if (
+                version in self._lost
+                and not self._is_moot(key, version)
+                and not _lists(self._of_each_write, key, version)
+            ):
                 yield "complete_report", f"{_told(attempt)} was lost, and is in no report"
 
     def _findings_say_what_is_known(self) -> Offences:
         acknowledged = {attempt.version for attempt in self._acknowledged}
-        for line in dict.fromkeys(self._findings):
+        for line in dict.fromkeys(self._of_each_write):
             said = f"{line.operation} lists {line.key[1]} {show(line.version)} as"
             if line.finding == "lost" and line.stores == ("rows",) and line.version not in self._committed:
                 yield "true_report", f"{said} lost, though it never committed"
-            if line.note == NO_SIGN and line.operation != cases.DAMAGE and line.version in acknowledged:
+            if line.note == UNCOMMITTED and line.version in acknowledged:
                 yield "true_report", f"{said} never committed, though it was acknowledged"
 
     def _no_false_alarm(self) -> Offences:
@@ -246,12 +251,22 @@ class Promises:
                 continue  # It was listed, and its key was written again before its loss could be recorded.
             if line.version not in self._lost:
                 yield "true_report", f"{said}, though it arrived"
+            elif line.stranded and self._was_overwritten_by_a_resend(line):
+                continue
             elif line.operation == cases.DAMAGE and line.version in reported:
                 yield "true_report", f"{said}, though a failover had reported it"
             elif (line.operation, line.finding) == (cases.DAMAGE, "maybe_lost"):
                 continue  # It is listed as its database restarts, and the same site writes on in the same epoch.
             elif any(line.version < other and epoch_of(other) == epoch_of(line.version) for other in in_its_epoch):
                 yield "true_report", f"{said}, though its own site had replaced it with a write that arrived"
+
+    def _was_overwritten_by_a_resend(self, line: Finding) -> bool:
+        """Of an older write, which the site had never heard of."""
+        commits = self._commits[line.key]
+        unheard = {
+            w.request for w in commits if w.revision.version < line.version and self._is_void(w.revision.version)
+        }
+        return any(w.request and w.request in unheard and w.revision.version > line.version for w in commits)
 
     def _acknowledged_before_a_restore(self, line: Finding, versions: set[Version]) -> Iterator[Version]:
         """A restore does not end the epoch, and a write made after it does not undo the loss."""

@@ -10,6 +10,7 @@ from functools import partial
 from siteswitch.protocol import cases
 from siteswitch.protocol.versions import show
 from siteswitch_lab.simulation.clients import FILES, KEYS, PAGES, Clients
+from siteswitch_lab.simulation.faults import Faults
 from siteswitch_lab.simulation.layout import SITES
 from siteswitch_lab.simulation.operator import Operator
 from siteswitch_lab.simulation.world import World
@@ -23,10 +24,18 @@ class Stuck(Exception):
     pass
 
 
-async def recover(world: World, operator: Operator, clients: Clients, stores_lost_data: bool) -> None:
+async def recover(world: World, operator: Operator, clients: Clients, faults: Faults) -> None:
+    def lacks_receipts() -> bool:
+        """A site whose keeper lost its disk cannot show that the puts in flight were never acknowledged."""
+        left = {f.finding for f in world.storage.sites[operator.writer].findings() if f.state == "open"}
+        return left == {"maybe_lost"} and not faults.replaced_keepers.isdisjoint(SITES)
+
+    def must_give_up() -> bool:
+        return faults.loses_data or lacks_receipts()
+
     await asyncio.sleep(_SETTLE_SECONDS)
-    await _insist(operator, lambda: cases.Rejoin(operator.standby), ("done", "needs_attention")[: 1 + stores_lost_data])
-    if stores_lost_data:
+    await _insist(operator, lambda: cases.Rejoin(operator.standby), must_give_up)
+    if must_give_up():
         await _insist(operator, lambda: cases.Reconcile(give_up_on=operator.standby))
     findings = world.storage.sites[operator.writer].findings()
     for key in dict.fromkeys(finding.key for finding in findings if finding.state == "conflict"):
@@ -44,11 +53,11 @@ async def recover(world: World, operator: Operator, clients: Clients, stores_los
     raise Stuck(fault)
 
 
-async def _insist(operator: Operator, order: Callable[[], cases.AnyOrder], good: tuple[str, ...] = ("done",)) -> None:
+async def _insist(operator: Operator, order: Callable[[], cases.AnyOrder], excused: Callable[[], bool] = bool) -> None:
     """An earlier command may still be running, and then the advice is to run this one again."""
     for _ in range(_TRIES):
         operation = await operator.order(order())
-        if operation and operation.outcome in good:
+        if operation and (operation.outcome == "done" or (operation.outcome == "needs_attention" and excused())):
             return
         await asyncio.sleep(_SETTLE_SECONDS)
     raise Stuck(f"{type(order()).__name__}: {operation.reason if operation else 'it does not end'}")

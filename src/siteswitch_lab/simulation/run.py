@@ -119,7 +119,7 @@ async def _story(loop: VirtualLoop, events: Events, seed: int, layout: Layout | 
     await clients.finish()
     events.say("the faults are over")
     try:
-        await recover(world, operator, clients, faults.loses_data)
+        await recover(world, operator, clients, faults)
     except Stuck as stuck:
         if not faults.lost_last_copy:
             events.offend("progress", str(stuck))

@@ -235,6 +235,22 @@ async def replace_both_buckets_in_turn(stage: Stage) -> Attempt:
     return write
 
 
+async def return_on_a_backup_from_before_the_commit(stage: Stage) -> Attempt:
+    """The site is cut off as it acknowledges the put, so its outcome never gets out."""
+    with contextlib.ExitStack() as disaster:
+        with stage.faults.hung(stage.world.storage.sites[stage.old].servers["blobs"]):
+            put = asyncio.create_task(stage.put(FILE, stage.old))
+            await asyncio.sleep(0.8)
+            restore = stage.back_up(stage.old)
+            disaster.enter_context(stage.faults.isolated(stage.old))
+        write = await put
+        disaster.enter_context(stage.faults.stopped(stage.old))
+        await restore()
+        await stage.fail_over(stage.new)
+    await stage.order(cases.Rejoin(stage.old))
+    return write
+
+
 SEQUENCES: tuple[Callable[[Stage], Awaitable[Attempt]], ...] = (
     close_a_later_put_and_fail_over,
     restore_between_a_failover_and_its_rejoin,
@@ -247,4 +263,5 @@ SEQUENCES: tuple[Callable[[Stage], Awaitable[Attempt]], ...] = (
     lose_power_above_a_lost_write,
     restore_a_backup_from_amid_giving_up,
     replace_both_buckets_in_turn,
+    return_on_a_backup_from_before_the_commit,
 )

@@ -61,6 +61,18 @@ class Append(Call[Appended]):
     safe: Version
 
 
+class TakeReceipts(Call[bool]):
+    """These puts have committed, and are about to be acknowledged. A relay says whether most keepers took them."""
+
+    versions: list[Version]
+
+
+class Unacknowledged(Call[list[Version]]):
+    """The reply has those of these puts for which the keeper is sure that it never took a receipt."""
+
+    versions: list[Version]
+
+
 class Page(Struct, array_like=True):
     entries: list[Entry]
     start: Version

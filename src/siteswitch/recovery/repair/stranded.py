@@ -25,9 +25,11 @@ from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.accounts import expect_whole
 from siteswitch.recovery.repair.means import Means, request_for, runs_of_rows
+from siteswitch.recovery.repair.resends import list_overwritten
 from siteswitch.replication.bodies import body_size
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.window import each_by_size
+from siteswitch.site.receipts import unacknowledged
 
 Replay = Callable[[Revision, Intent], Awaitable[Ending | None]]
 """Takes a stranded write and its intent. None only if the sites that were asked have said that they lack its body. Any
@@ -47,6 +49,7 @@ class _Evidence:
     stranded: dict[Key, dict[Version, Revision]]
     known: dict[Key, list[Finding]]
     heads: dict[Key, Head]
+    unacknowledged: set[Version]
 
 
 async def settle_lost(means: Means, findings: Sequence[Finding], replay: Replay) -> list[Finding]:
@@ -90,8 +93,22 @@ async def _gather(means: Means, keys: list[Key], losses: dict[Version, Loss]) ->
     ends = {one.version: one for one in await rows.ends([line.version for line in known if line.state == "open"])}
     voids, heads = await rows.voids(), await stores.heads(keys)
     if voids and means.peer:
-        voids = sorted({*voids, *await means.peer.shard(keys[0]).voids()})
-    return _Evidence(means.site.journal.state, voids, losses, ends, stranded, by_key(known), heads)
+        voids = sorted({*voids, *await (theirs := means.peer.shard(keys[0])).voids()})
+        # Only the site that made a voided write knows its request.
+        asked = [version for of_key in stranded.values() for version in of_key]
+        losses |= {loss.intent.version: loss for loss in await theirs.lost(asked) if loss.intent.request}
+    doubted = [f for f in known if (f.finding, f.state) == ("maybe_lost", "open")] if means.peer else []
+    absent = {f.version for f in doubted if f.version not in stranded.get(f.key, ())}
+    state = means.site.journal.state
+    return _Evidence(state, voids, losses, ends, stranded, by_key(known), heads, await _vouched(means, absent, state))
+
+
+async def _vouched(means: Means, versions: set[Version], state: State) -> set[Version]:
+    """Those that no site can have acknowledged."""
+    for place in state.sites:
+        asked = sorted(version for version in versions if place in lost_writes.makers_of(version, state))
+        versions = versions.difference(asked) | await unacknowledged(means.site, place, asked)
+    return versions
 
 
 async def _settle(means: Means, finding: Finding, evidence: _Evidence, replay: Replay) -> Ending:
@@ -103,16 +120,25 @@ async def _settle(means: Means, finding: Finding, evidence: _Evidence, replay: R
     if lost_writes.was_deleted_unseen(case, evidence.voids):
         return DELETED
     with_peer = means.peer is not None
-    if not revision and (ending := lost_writes.with_nothing_stranded(case, with_peer=with_peer, state=evidence.state)):
+    untold = version in evidence.unacknowledged
+    if not revision and (
+        ending := lost_writes.with_nothing_stranded(case, unacknowledged=untold, state=evidence.state)
+    ):
         return ending
     intent = loss.intent if loss else Intent(key, version)
     if revision := revision or _repeated_by(intent, evidence):
         blind = not is_row(key) and lost_writes.missed_a_delete(case, evidence.voids)
         if ending := await (_keep_as_conflict(means, revision) if blind else replay(revision, intent)):
+            if ending.state == "restored" and intent.request and _is_voided(version, evidence):
+                await list_overwritten(means.site, finding, intent.request)
             return ending
     if with_peer and case.head and case.head.last_delete > version:  # Its own site has swept its row or its body.
         return DELETED
     return GIVEN_UP if means.give_up else OPEN
+
+
+def _is_voided(version: Version, evidence: _Evidence) -> bool:
+    return any(above < version < below for above, below in evidence.voids)
 
 
 def _repeated_by(intent: Intent, evidence: _Evidence) -> Revision | None:

@@ -42,6 +42,8 @@ BEGIN
 END $$;
 
 CREATE FUNCTION void_range(low bigint, high bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    sent requests;
 BEGIN
     IF EXISTS (SELECT FROM voids WHERE above = low AND below = high) THEN
         PERFORM make_durable();
@@ -54,6 +56,11 @@ BEGIN
     INSERT INTO losses
     SELECT version, key, deleted, store, size, digest, NULL, 0, 0, true, false
     FROM revisions WHERE low < version AND version < high AND NOT deleted;
+    -- With its request, a write's replay shows whether the other site has taken a resend of it.
+    FOR sent IN SELECT * FROM requests WHERE low < version AND version < high LOOP
+        UPDATE losses SET request = sent.request, origin = CASE WHEN sent.answer < version THEN sent.answer ELSE 0 END
+        WHERE version = sent.version AND request IS NULL;
+    END LOOP;
     PERFORM set_aside(ARRAY(SELECT version FROM revisions WHERE low < version AND version < high AND NOT deleted));
     -- The deletes stand. The journal that carried those of adopted rows is void, so they must replicate after all.
     WITH carried AS (DELETE FROM revisions WHERE low < version AND version < high AND source = 'carried' RETURNING *)

@@ -1,0 +1,32 @@
+"""A site that has never heard of a write takes its resend for a new one, which may overwrite a later edit.
+
+That shows only when the first try comes back with the other site. The edit then becomes a conflict.
+"""
+
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.findings import conflict_over, end
+from siteswitch.protocol.journal import Intent, Loss
+from siteswitch.protocol.keys import Result, Revision, Write
+from siteswitch.protocol.versions import show
+from siteswitch.recovery.report.examine import finding_of
+from siteswitch.replication.tombstones import lose
+from siteswitch.site import Site
+from siteswitch.stores.base import Floors
+
+
+async def list_overwritten(site: Site, first_try: Finding, request: bytes) -> None:
+    """Its replay has just been answered, by itself or by a resend that came first."""
+    key, rows = first_try.key, site.stores.shard(first_try.key)
+    answer = await rows.preview(Write(Revision(key, 0), request=request), Floors(0, 0))
+    if answer.result != Result.DUPLICATE or answer.version <= first_try.version:
+        return
+    between = range(first_try.version + 1, answer.version)
+    listed = [line.version for line in await site.stores.findings_of([key]) if line.stranded in between]
+    edit = next((r for r in await rows.history(key, data=False) if r.version in between), None)
+    if edit and not edit.deleted and edit.version >= max(listed, default=0):
+        loss = Loss(Intent(key, edit.version, body=edit.body), certain=True)
+        why = f"{show(answer.version)} overwrote it, and was only a resend of {show(first_try.version)}"
+        await site.stores.casebook.record(
+            [end(finding_of(loss, first_try.operation), conflict_over(edit.version, why))]
+        )
+        await lose(site, [loss])
