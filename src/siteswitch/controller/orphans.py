@@ -74,6 +74,8 @@ class Orphans:
     async def _adopt(self, operation: Operation, leaps: int) -> None:
         if not await self._is_still_an_order(operation):
             return
+        if (stored := await self._casebook.operation(operation.id)) and stored.revision > operation.revision:
+            return  # It has gone on meanwhile.
         owner = operation.controller
         operation.controller, operation.steps = self._name, operation.steps or [cases.Step(cases.CHECK)]
         operation.revision = (operation.revision // _TAKEOVER_REVISIONS + leaps) * _TAKEOVER_REVISIONS
@@ -91,6 +93,10 @@ class Orphans:
         state = journal.state
         if state.failover and state.failover.operation == operation.id:
             return True
+        if (run := self._runs.get(operation.id)) and run.claimed and run.operation.revision >= operation.revision:
+            run.touch()  # It has ended here, and its record has yet to say so.
+            await self._casebook.save(run.operation)
+            return False
         if state.sites[site.name].rolled_back <= operation.position:
             # Only a scribe can have a restarted database checked, and a move may be what is to bring one.
             no_scribe = min(tip.silent_s for tip in journal.tips.values()) > _NO_SCRIBE_S
