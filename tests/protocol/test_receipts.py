@@ -33,6 +33,13 @@ def test_a_receipt_is_kept_only_if_the_journal_does_not_know_the_outcome():
     assert (receipts.waiting, receipts.kept, receipts.unacknowledged([B, C])) == (set(), {B}, [C])
 
 
+def test_a_receipt_comes_back_if_the_entry_with_its_outcome_is_voided():
+    receipts, safe = begun(), entry(pack(1, 10), (A, Fate.COMMITTED), (B, Fate.REFUSED))
+    receipts.follow([safe])
+    receipts.undo([safe], base=C)
+    assert receipts.unacknowledged([A, B]) == [B]
+
+
 def test_receipts_outlast_entries_that_were_collected_unread():
     receipts = begun()
     receipts.follow([entry(pack(1, 19))])

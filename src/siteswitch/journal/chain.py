@@ -61,6 +61,8 @@ class Chain:
             joins = not entries[0].afresh and (joint == self.start or self._log.has(joint))
             if not (joins or afresh or entries[0].afresh):
                 return False
+            if joins and joint < self.facts.safe:
+                self.facts.receipts.undo(self._log.entries(joint), joint)
             self._log.truncate(joint if joins else 0)
             self.notices.truncate(joint)
             if not joins:

@@ -50,6 +50,15 @@ class Receipts(Struct):
                 self.waiting = {version for version in self.waiting if version > entry.state.settled}
             self.read = entry.version
 
+    def undo(self, entries: Iterable[Entry], base: Version) -> None:
+        """A failover that too few places answered has voided these entries, which were safe, and builds on `base`. So
+        the journal has forgotten the outcomes in them, for which the receipts were dropped."""
+        for entry in entries:
+            self._keep([v for v, fate in entry.records().fates if v <= base and fate == Fate.COMMITTED])
+            if entry.state and entry.state.settled >= base:
+                break
+        self.read = min(self.read, base)
+
     def unacknowledged(self, versions: Iterable[Version]) -> list[Version]:
         return [v for v in versions if v > self.since and v not in self.waiting and v not in self.kept]
 

@@ -71,7 +71,10 @@ class Custody:
         if not (state := self._world.state()) or state.failover:
             return
         site = self._storage.sites[state.writer]
-        for attempt in self._record.attempts:
+        orders = [(command.start, command.order) for command in self._commands]
+        # Going on from a backup gives up, unlisted, whatever came after it.
+        since = max((at for at, order in orders if isinstance(order, cases.Failover) and order.accept_backup), default=0)
+        for attempt in (attempt for attempt in self._record.attempts if attempt.start >= since):
             rows = site.shard(attempt.change.key)
             is_put = attempt.outcome == "acknowledged" and not attempt.change.deleted
             if is_put and rows.serves() and not self._is_accounted_for(attempt, rows, state.writer):
