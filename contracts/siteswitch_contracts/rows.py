@@ -266,6 +266,14 @@ async def test_a_void_range_is_lost_now_and_later(rows):
     assert set(await rows.stranded([A, B])) == {revision(A, 2), revision(B, 3)}
 
 
+async def test_a_voided_write_keeps_its_request(rows):
+    await rows.copy_in([revision(A, 2)])
+    await rows.apply([Intent(A, v(2), request=b"sent")])
+    await rows.void(v(1), v(4))
+    assert [(one.intent.request, one.intent.origin) for one in await rows.lost([v(2)])] == [(b"sent", 0)]
+    assert await rows.remembered([b"sent"]) == set()
+
+
 async def test_a_void_range_spares_deletes(rows):
     await rows.copy_in([revision(A, 1), revision(B, 2), tombstone(A, 3)])
     await rows.void(v(2), v(5))

@@ -109,6 +109,24 @@ def test_of_two_choices_at_once_one_is_refused(controllers):
     play(script, controllers=controllers)
 
 
+def test_no_conflict_is_settled_in_a_database_that_is_not_whole():
+    async def script(stage):
+        write = await stage.conflict(PAGE)
+        restore = stage.back_up("west")
+        with stage.faults.lagging("rows", 20), stage.without("west", "auditor"):
+            await stage.put(FILE, "west")
+            await asyncio.sleep(1)
+            await restore()
+            await asyncio.sleep(5)
+            for keep in ("stranded", "stranded", "current"):
+                assert (await stage.order(Resolve(PAGE, keep))).outcome != "done"
+        await asyncio.sleep(30)
+        assert (await stage.order(Resolve(PAGE, "stranded"))).outcome == "done"
+        assert await is_served(stage, write)
+
+    play(script)
+
+
 def test_only_the_last_conflict_was_already_resolved_that_way():
     async def script(stage):
         for keep in ("stranded", "current"):

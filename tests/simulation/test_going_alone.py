@@ -276,6 +276,7 @@ async def restore_a_keeper_that_only_the_silent_site_has_heard_from(world, clien
         for name in ("west-keeper-0", "east-keeper-0", "east-scribe-0"):
             world.kill(name)
         await asyncio.sleep(1)
+        world.links._held.clear()  # Or the healed link might bring the write to the witness after all.
     world.disks["east-keeper-0"] = world.new_disk()
     world.disks["east-keeper-0"].restore(backup)
     world.start("east-keeper-0")

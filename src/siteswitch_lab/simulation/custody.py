@@ -73,7 +73,9 @@ class Custody:
         site = self._storage.sites[state.writer]
         orders = [(command.start, command.order) for command in self._commands]
         # Going on from a backup gives up, unlisted, whatever came after it.
-        since = max((at for at, order in orders if isinstance(order, cases.Failover) and order.accept_backup), default=0)
+        since = max(
+            (at for at, order in orders if isinstance(order, cases.Failover) and order.accept_backup), default=0
+        )
         for attempt in (attempt for attempt in self._record.attempts if attempt.start >= since):
             rows = site.shard(attempt.change.key)
             is_put = attempt.outcome == "acknowledged" and not attempt.change.deleted

@@ -214,6 +214,11 @@ class MemoryRows:
         for revision in [revision for version, revision in self.tables.revisions.items() if above < version < below]:
             if not revision.deleted:
                 self._add(revision)
+        for request, (answer, _, version) in list(self.tables.requests.items()):
+            if above < version < below and (loss := self.tables.losses.get(version)):
+                intent = replace(loss.intent, request=request, origin=answer if answer < version else 0)
+                self.tables.losses[version] = replace(loss, intent=intent)
+                del self.tables.requests[request]
 
     async def between(self, above: Version, below: Version, limit: int) -> list[Intent]:
         found = sorted(item for item in self.tables.revisions.items() if above < item[0] < below)
