@@ -69,7 +69,8 @@ def test_a_restore_that_erases_a_report_loses_none_of_its_writes(shards):
 def test_failing_back_lists_what_the_site_wrote_alone():
     async def script(stage):
         write = await sequences.fail_back_to_a_site_that_wrote_alone(stage)
-        assert [line.version for line in lines(stage, PAGE, last(stage, Failover).id)] == [write.version]
+        [reported] = [command.inventory for command in stage.operator.commands if command.inventory][-1:]
+        assert [line.version for line in reported.findings if line.key == PAGE] == [write.version]
         assert await is_served(stage, write)
 
     play(script, witness=False)

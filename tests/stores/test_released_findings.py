@@ -55,7 +55,7 @@ async def main(step, release, password, *urls):
         elif step == "release":
             await rows.release([version])
         elif step == "discard" and number > 3:
-            await casebook.record([Finding(operation="f", state="discarded", **line)])
+            await casebook.record([Finding(operation="f", state="removed", **line)])
     counts = {state: lines for (_, state), lines in (await casebook.counts("f")).items()}
     print(json.dumps([counts, [line.key[1] for line in await casebook.findings("f")]]))
 
@@ -99,9 +99,9 @@ async def test_conflicts_stay_whole_and_in_sight_of_both_releases(shards, releas
     assert [(line.key, line.stranded or line.version) for line in conflicts] == list(VERSIONS.items())[1:]
     assert await casebook.counts("f") == {("lost", "conflict"): 7, ("lost", "restored"): 1}
 
-    assert await old("discard") == [{"conflict": 3, "discarded": 4, "restored": 1}, names]
+    assert await old("discard") == [{"conflict": 3, "removed": 4, "restored": 1}, names]
     await casebook.install()
-    assert await casebook.counts("f") == {("lost", "conflict"): 3, ("lost", "discarded"): 4, ("lost", "restored"): 1}
+    assert await casebook.counts("f") == {("lost", "conflict"): 3, ("lost", "removed"): 4, ("lost", "restored"): 1}
     if release == "0.4.0":
         assert await casebook.counts("damage") == {("dangling", "open"): 8}
         assert [(line.operation, line.state) for line in await casebook.findings(keys=KEYS[:1], each=True)] == [

@@ -65,15 +65,24 @@ def ended_already(case: Case) -> Ending | None:
     return Ending(_FOLLOWED[end.state], end.note)
 
 
-def replacement(finding: Finding, known: Iterable[Finding], *, found: bool) -> Ending | None:
-    """If the site that made this write went on to replace it, with one that has been found. The writes that one
-    failover lost are of one history. A restore does not end the epoch, so there this one must have been found too."""
+def replacement(
+    finding: Finding, known: Iterable[Finding], state: State, voids: Sequence[tuple[Version, Version]], *, found: bool
+) -> Ending | None:
+    """If the site that made this write went on to replace it, with one that has been found. A restore does not end the
+    epoch, so outside one failover's report this write must have been found too."""
     for later in known:
-        if later.finding in LOST and later.state in _FOUND and (later.stranded or later.version) > finding.version:
-            one_history = later.operation == finding.operation != DAMAGE
-            if one_history or (found and epoch_of(later.version) == epoch_of(finding.version)):
-                return Ending("removed", f"{REPLACED}: {show(later.stranded or later.version)}")
+        if later.is_loss and later.state in _FOUND and (version := later.stranded or later.version) > finding.version:
+            together = later.operation == finding.operation != DAMAGE
+            same_epoch = epoch_of(version) == epoch_of(finding.version)
+            if (same_epoch and (together or found)) or (together and _one_site(finding.version, version, state, voids)):
+                return Ending("removed", f"{REPLACED}: {show(version)}")
     return None
+
+
+def _one_site(earlier: Version, later: Version, state: State, voids: Sequence[tuple[Version, Version]]) -> bool:
+    """Only a scribe was replaced between the two. A voided epoch may be either site's."""
+    moved = any(earlier <= site.wrote_until < later for site in state.sites.values())
+    return not moved and not any(above < later and earlier < below for above, below in voids)
 
 
 def was_deleted_unseen(case: Case, voids: Iterable[tuple[Version, Version]]) -> bool:

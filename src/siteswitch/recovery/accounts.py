@@ -103,13 +103,13 @@ async def _list(site: Site, cell: Cell, rows: Rows, losses: list[Loss]) -> None:
     known, heads = by_key(await site.stores.findings_of(keys)), await site.stores.heads(keys)
     peer, move = state.sites[site.peer_name], await site.stores.casebook.operation(state.operation)
     lost_through = peer.wrote_until if move and isinstance(move.order, Failover) else 0
-    findings, moot = [], []
+    findings, moot, voids = [], [], await cell.rows.voids()
     for loss in losses:
         key, version = loss.intent.key, loss.intent.version
         if key in heads and heads[key].version > version and await _is_moot(site, cell, loss):
             moot.append(End(version, "removed", REPLACED))
         elif line := _covering(version, known.get(key, ())):
-            ending = replacement(finding := finding_of(loss, line.operation), [line], found=False)
+            ending = replacement(finding := finding_of(loss, line.operation), [line], state, voids, found=False)
             findings.append(end(finding, ending) if ending else finding)
         else:
             failed_over = version <= lost_through or _is_within(version, state.voids)
