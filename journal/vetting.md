@@ -24,3 +24,6 @@ that has not been admitted, or restoring one of the application's tables would s
 `pg_restore --clean` drops the triggers first, in the old life, while rows still stream. No vetting closes that moment. So `holds` also demands the head, and a second copy of the row moves it.
 
 A bucket, Cassandra or a cache has no life to admit. A wrong one is used for up to 5 s. Reads check digests, so it can only look empty meanwhile.
+
+Trying [every kind of backup](../tests/cli/test_restoring.py) showed two more faults. A connection that outlasted a restore had statements prepared for types that were gone, so one write on each was refused,
+even much later. It is now dropped when the schema's object id changes. And the auditors made the publication again just after `pg_restore --clean` had dropped it, which made the restore exit 1.

@@ -74,6 +74,14 @@ async def test_another_owners_dump_is_not_admitted_over_a_connection_that_outlas
         await east.rows.record()
 
 
+async def test_no_commit_fails_on_a_connection_from_before_a_restore(east):
+    await asyncio.gather(*(commit(east.rows, revision(str(number))) for number in range(20)))
+    assert restore(east, dump(east), "--clean", "--if-exists") == 0
+    await east.rows.admit((await east.rows.record()).life, 1, 0)
+    verdicts = await asyncio.gather(*(commit(east.rows, revision(str(number))) for number in range(20)))
+    assert all(verdict.committed for [verdict] in verdicts)
+
+
 async def test_any_store_has_its_owner_compared_again(monkeypatch):
     monkeypatch.setattr(ownership, "VETTED_S", -1)
     records, owned = [msgspec.json.encode(OURS).decode(), THEIRS], Ownership("the bucket", "remove it")

@@ -145,6 +145,7 @@ class Follower:
                 self._copied = Tally(counted=False)
                 try:
                     await self._full_copy(site, lane, self._shard, self._copied)
+                    self._failure = ""
                 finally:
                     self._copied = None
         except FAULTS as error:

@@ -8,10 +8,9 @@ import asyncio
 import contextlib
 import math
 from collections.abc import AsyncIterator, Coroutine, Sequence
-from functools import partial
 from typing import Any, Literal
 from urllib.parse import urlsplit
-from weakref import WeakSet
+from weakref import WeakKeyDictionary
 
 import asyncpg
 import msgspec
@@ -45,7 +44,7 @@ _BLOCKERS = """
 """A prepared transaction has no process, and shows as process 0."""
 _FAILURES = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
 _LIBPQ_ONLY = ("connect_timeout", "keepalives", "tcp_user_timeout", "fallback_application_name", "load_balance_hosts")
-_OWNER = "SELECT coalesce(obj_description(to_regnamespace('siteswitch'), 'pg_namespace'), '')"
+_OWNER = "SELECT coalesce(obj_description(home, 'pg_namespace'), ''), home::oid FROM to_regnamespace('siteswitch') home"
 """The record is the schema's comment, which one statement can read whether the schema is missing, old or current."""
 _SETTINGS = {
     "application_name": "siteswitch",
@@ -101,7 +100,10 @@ class Database:
         self._role: Any = "any" if role == "standby" and len(self.urls) == 1 else role
         self._turns = asyncio.Semaphore(_CONNECTIONS)
         self._idle: list[asyncpg.Connection] = []
-        self._unvetted: WeakSet[asyncpg.Connection] = WeakSet()
+        self._home: int | None = None
+        """The schema's object id, which a restore changes."""
+        self._homes: WeakKeyDictionary[asyncpg.Connection, int | None] = WeakKeyDictionary()
+        """What it was when each connection was first vetted."""
         self._chores: set[asyncio.Task[None]] = set()
         self._closed = False
         self._patience: dict[str, int] = {}
@@ -187,6 +189,7 @@ class Database:
                 connection.remove_log_listener(listen)
                 self._idle.append(connection)
         except _FAILURES as error:
+            self._vetted_until = -math.inf
             rolled_back = getattr(error, "severity_en", None) == "ERROR"
             if connection and (not rolled_back or isinstance(error, asyncpg.ReadOnlySQLTransactionError)):
                 self._drop_idle()  # They lead to the same node, and another may have taken over.
@@ -204,22 +207,35 @@ class Database:
             raise StoreError(f"{self.name}: the change is committed on the primary, but its replica may lack it")
 
     async def _acquire_vetted(self, vet: Vet) -> asyncpg.Connection:
-        """A new connection may lead to another database than the last one did. An old one outlasts `pg_restore`."""
-        connection = await self._acquire()
-        if vet == "not":
-            return connection
-        try:
-            if due := vet == "first" or connection in self._unvetted or clock.now() > self._vetted_until:
-                self._vetted_until = clock.now() + VETTED_S
-                if self._vetting:
-                    await connection.execute(self._vetting)
-            await self.ownership.vet(partial(connection.fetchval, _OWNER), afresh=due)
-        except BaseException:
-            self._vetted_until = -math.inf
+        """A new connection may lead to another database than the last one did. An old one outlasts `pg_restore`, and
+        its prepared statements then name types that are gone."""
+        while True:
+            connection = await self._acquire()
+            if vet == "not":
+                return connection
+            try:
+                await self._vet(connection, afresh=vet == "first" or connection not in self._homes)
+            except BaseException:
+                self._vetted_until = -math.inf
+                connection.terminate()
+                raise
+            if self._homes[connection] == self._home:
+                return connection
             connection.terminate()
-            raise
-        self._unvetted.discard(connection)
-        return connection
+
+    async def _vet(self, connection: asyncpg.Connection, *, afresh: bool) -> None:
+        owner = None
+        if afresh or clock.now() > self._vetted_until:
+            self._vetted_until = clock.now() + VETTED_S
+            if self._vetting:
+                await connection.execute(self._vetting)
+                [(owner, self._home)] = await connection.fetch(_OWNER)
+            self._homes.setdefault(connection, self._home)
+
+        async def read() -> str:
+            return str(await connection.fetchval(_OWNER) if owner is None else owner)
+
+        await self.ownership.vet(read, afresh=owner is not None)
 
     async def _acquire(self) -> asyncpg.Connection:
         while self._idle:
@@ -252,15 +268,13 @@ class Database:
         # asyncpg sends any option that it does not know to the server, which refuses the connection.
         base, _, query = url.partition("?")
         known = "&".join(option for option in query.split("&") if not option.startswith(_LIBPQ_ONLY))
-        connection = await asyncpg.connect(
+        return await asyncpg.connect(
             f"{base}?{known}",
             password=self.password.reveal(),
             target_session_attrs=self._role,
             server_settings={**_SETTINGS, "search_path": self._schema},
             max_cached_statement_lifetime=0,
         )
-        self._unvetted.add(connection)
-        return connection
 
     def _abandon(self, connection: asyncpg.Connection) -> None:
         """Let the request to cancel reach the server, or backends that wait for a lost replica would pile up."""
