@@ -421,9 +421,33 @@ async def test_what_a_site_wrote_alone_is_kept_as_conflicts(app):
     def keep(table, outcome="done"):
         return app.must("conflicts", "resolve", f"table:{table}", "9100", "--keep", "stranded", outcome=outcome)
 
+    await app.sql(app.writer, "ALTER TABLE cards RENAME note TO remark")
+    reason = keep("cards", "refused")["reason"]
+    assert "lacks the column note" in reason and "added back" in reason
+    await app.sql(app.writer, "ALTER TABLE cards RENAME remark TO note")
     assert "accounts_owner_key" in keep("accounts", "refused")["reason"]
     assert "cards_account_fkey" in keep("cards", "refused")["reason"]
     await app.write("UPDATE accounts SET owner = 'moved' WHERE id = 9101")
     keep("accounts")
     keep("cards")
     assert {"(9100,taken,100)", "(9100,9100,)"} <= set(await app.agree(*TABLES))
+
+
+async def test_a_transaction_that_a_forced_failover_missed_becomes_conflicts_with_its_deletes(app):
+    await app.write("INSERT INTO cards VALUES (9200, NULL, 'moved')")
+    before = await app.agree(*TABLES)
+    await caught_up(app)
+    old, new = app.writer, app.standby
+    app.lab.kill(new)
+    await app.write("DELETE FROM cards WHERE id = 9200; INSERT INTO cards VALUES (9201, NULL, 'moved')")
+    app.lab.kill(old, "witness")
+    app.lab.start(new)
+    forced = "--confirm-down", old, "--confirm-down", "witness", "--accept-missed-deletes"
+    app.must("failover", "--to", new, "--via", new, *forced, outcome="needs_attention")
+    app.lab.start(old, "witness")
+    app.rejoin()
+    assert await app.agree(*TABLES) == before
+    assert conflicts(app) == {("cards", "9200"), ("cards", "9201")}
+    for card in ("9200", "9201"):
+        app.must("conflicts", "resolve", "table:cards", card, "--keep", "stranded")
+    assert [row for row in await app.agree("cards") if "moved" in row] == ["(9201,,moved)"]

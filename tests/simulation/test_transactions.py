@@ -394,3 +394,26 @@ def test_status_counts_the_rows_that_the_standby_has_yet_to_apply_but_none_as_at
     released = []
     monkeypatch.setattr(follower, "apply_transactions", only_once_released)
     run(script)
+
+
+def test_a_transaction_that_a_forced_failover_missed_is_set_aside_with_its_deletes():
+    async def script(world, clients, faults, operator):
+        first = await transact(world, WEB, ["row-0"])
+        await asyncio.sleep(2)
+        with contextlib.ExitStack() as later:
+            with faults.stopped("west"):
+                await asyncio.sleep(5)
+                assert (await transact(world, WEB, ["row-0", "row-1"], deletes=1)).outcome == "acknowledged"
+                await asyncio.sleep(5)  # East removes what lay beneath the tombstone.
+                later.enter_context(faults.stopped("east", "witness"))
+            await asyncio.sleep(5)
+            await operator.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
+        await asyncio.sleep(5)
+        await operator.order(Rejoin("east"))
+        for site in world.storage.sites.values():
+            heads = [site.rows[0].head((KIND, name)) for name in ("row-0", "row-1")]
+            assert (heads[0].version, heads[1]) == (first.revisions[0].version, None)
+        lines = world.storage.sites["west"].findings()
+        assert {line.key[1] for line in lines if line.state == "conflict"} == {"row-0", "row-1"}
+
+    run(script)

@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import UNSET
 
-from siteswitch.guard.errors import GuardError, OutcomeUnknown
+from siteswitch.guard.errors import ConditionFailed, GuardError, OutcomeUnknown
 from siteswitch.operations import claims
 from siteswitch.operations.run import Ended, Run
 from siteswitch.payload import Payload
@@ -26,6 +26,7 @@ from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import load_body
 
 _PULL_S = 3.0
+_MAKE_IT_FIT = "Put that right first: a column that is gone must be added back. Or use `--keep current`."
 
 
 class Side(NamedTuple):
@@ -191,5 +192,6 @@ async def _keep_stranded(site: Site, order: cases.Resolve) -> Version:
                 await writer.write(Write(revision, unchanged, request), body, [link.key for link in revision.links])
     except GuardError as error:
         outcome: cases.Outcome = "unknown" if isinstance(error, OutcomeUnknown) else "refused"
-        raise Ended(outcome, f"The write did not go through: {error}", "Run the same command again.") from error
+        advice = _MAKE_IT_FIT if is_row(key) and isinstance(error, ConditionFailed) else "Run the same command again."
+        raise Ended(outcome, f"The write did not go through: {error}", advice) from error
     return kept

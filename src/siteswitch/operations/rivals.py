@@ -7,11 +7,11 @@ in a history that is not the journal's, and its database will never take those v
 from itertools import product
 
 from siteswitch.protocol.election import rival_voids
-from siteswitch.protocol.journal import LANES, Intent, State
+from siteswitch.protocol.journal import LANES, Intent, Loss, State
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.messages.scribes import Distrust
-from siteswitch.protocol.transactions import rows_of
+from siteswitch.protocol.transactions import is_row, rows_of
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.source import CellSource
 from siteswitch.replication.tombstones import lose, objects_of
@@ -48,12 +48,12 @@ async def rewind_to_fork(site: Site, state: State) -> None:
 
 
 async def _take_voided_deletes(site: Site, state: State) -> None:
-    """The other site's deletes in a void range stand, but are in no journal, so nothing else would bring them here
+    """The other site's lone deletes in a void range stand, but are in no journal, so nothing else would bring them here
     and evict their keys. They must be here before any of its puts is replayed."""
     failed: set[str] = set()
     for cell, (after, below) in product(site.stores.cells, state.voids):
         while page := await site.peer.rows[cell.index].between(after, below, _PAGE):
-            deletes, after = [intent for intent in page if intent.deleted], page[-1].version
+            deletes, after = [i for i in page if i.deleted and not is_row(i.key)], page[-1].version
             await cell.rows.copy_in([Revision(delete.key, delete.version, deleted=True) for delete in deletes])
             await site.stores.evict(objects_of(deletes), failed)
     if failed:
@@ -68,7 +68,9 @@ async def hand_over_voided(site: Site, state: State) -> None:
         # What the journal no longer holds has reached it by a full copy.
         async for batch in site.journal.replay(Ledger(max(above, site.journal.tip.start)), below):
             puts: dict[int, list[Intent]] = {}
-            for intent in (*batch.committed, *(row for one in batch.transactions for row in rows_of(one.intent))):
+            rows = [row for one in batch.transactions for row in rows_of(one.intent) if row.version < below]
+            await site.peer.rows[0].strand([Loss(row, certain=True) for row in rows if row.deleted])
+            for intent in (*batch.committed, *rows):
                 if intent.version < below and not intent.deleted:
                     puts.setdefault(site.stores.shard_index(intent.key), []).append(intent)
             for index, some in puts.items():

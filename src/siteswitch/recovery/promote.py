@@ -17,6 +17,7 @@ from siteswitch.protocol.messages.scribes import Decide
 from siteswitch.protocol.promotion import decide_outcomes
 from siteswitch.protocol.versions import Version
 from siteswitch.replication import watch
+from siteswitch.replication.adoptions import expect_generation
 from siteswitch.replication.rows import missing_rows
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
 from siteswitch.replication.transactions import apply_transactions
@@ -50,6 +51,8 @@ class Promotion:
     async def run(self) -> None:
         site, cell, state = self._site, self._cell, self._task.state
         record, start = await watch.admit(site, cell), site.journal.tip.start
+        if not cell.index:
+            await expect_generation(site.stores, state)
         marks = {lane: min(slices) for lane, slices in record.marks.items()}
         self._arrived = marks["rows"]
         if marks["cache"] < start:
@@ -153,5 +156,5 @@ class Promotion:
             # An auditor may have noted its own request, from a fate that these keepers lack.
             if verdict.result == Result.DUPLICATE and verdict.version != (intent.origin or intent.version):
                 return True
-        history = await rows.history(intent.key) if intent.expected else []
+        history = await rows.history(intent.key, data=False) if intent.expected else []
         return any(intent.covers < revision.version < intent.version for revision in history)

@@ -154,7 +154,8 @@ class Rows(Protocol):
     async def void(self, above: Version, below: Version) -> None:
         """Treat each write strictly between these versions, here now or arriving later, as a certain loss.
 
-        Tombstones stand: a client may have been told of the delete.
+        Tombstones stand, since a client may have been told of the delete. But those of adopted rows that are here now
+        go with the rest of their transactions.
         """
 
     async def between(self, above: Version, below: Version, limit: int) -> list[Intent]:

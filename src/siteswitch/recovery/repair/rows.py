@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from siteswitch.guard import transactions
 from siteswitch.guard.carrying import Transactions
@@ -16,7 +17,7 @@ from siteswitch.guard.writes import Writer
 from siteswitch.protocol.cases import Finding, newest_by_key
 from siteswitch.protocol.findings import OPEN, Ending, conflict_over, end
 from siteswitch.protocol.holes import is_hole
-from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.transactions import LEFT_OUT, is_left_out
 from siteswitch.protocol.versions import Version
@@ -60,6 +61,8 @@ async def _settle(
     voided = any(above < revision.version < below for above, below in voids)
     if revision.key[0] in unfilled or not (intent.part or voided):
         return await replay_write(means, revision, intent)
+    if revision.deleted:  # A void range lets a tombstone in.
+        await means.site.stores.shard(revision.key).strand([Loss(replace(intent, deleted=True), certain=True)])
     await means.site.stores.copy_in([revision])
     return conflict_over(revision.version, "its transaction did not reach this site")
 

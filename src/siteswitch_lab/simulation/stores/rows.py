@@ -208,12 +208,9 @@ class MemoryRows:
 
     async def void(self, above: Version, below: Version) -> None:
         self.tables.voids.append((above, below))
-        self.outbox += [
-            r for v, r in self.tables.revisions.items() if above < v < below and r.deleted and is_row(r.key)
-        ]
         for revision in [revision for version, revision in self.tables.revisions.items() if above < version < below]:
-            if not revision.deleted:
-                self._add(revision)
+            if not revision.deleted or is_row(revision.key):
+                self._lose(Loss(Intent(revision.key, revision.version, revision.deleted, revision.body), certain=True))
         for request, (answer, _, version) in list(self.tables.requests.items()):
             if above < version < below and (loss := self.tables.losses.get(version)):
                 intent = replace(loss.intent, request=request, origin=answer if answer < version else 0)

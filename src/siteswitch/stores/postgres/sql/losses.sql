@@ -44,6 +44,7 @@ END $$;
 CREATE FUNCTION void_range(low bigint, high bigint) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     sent requests;
+    lost bigint[];
 BEGIN
     IF EXISTS (SELECT FROM voids WHERE above = low AND below = high) THEN
         PERFORM make_durable();
@@ -53,20 +54,19 @@ BEGIN
     PERFORM close_gate();
     PERFORM allow_changes(), lock_stripe(s) FROM generate_series(0, 1023) s;
     INSERT INTO voids VALUES (low, high) ON CONFLICT DO NOTHING;
-    INSERT INTO losses
-    SELECT version, key, deleted, store, size, digest, NULL, 0, 0, true, false
-    FROM revisions WHERE low < version AND version < high AND NOT deleted;
+    -- A lone delete stands. That of an adopted row goes with the rest of its transaction.
+    WITH voided AS (
+        INSERT INTO losses
+        SELECT version, key, deleted, store, size, digest, NULL, 0, 0, true, false FROM revisions
+        WHERE low < version AND version < high AND (NOT deleted OR substr(key, 1, 6) = 'table:')
+        RETURNING version)
+    SELECT array_agg(version) INTO lost FROM voided;
     -- With its request, a write's replay shows whether the other site has taken a resend of it.
     FOR sent IN SELECT * FROM requests WHERE low < version AND version < high LOOP
         UPDATE losses SET request = sent.request, origin = CASE WHEN sent.answer < version THEN sent.answer ELSE 0 END
         WHERE version = sent.version AND request IS NULL;
     END LOOP;
-    PERFORM set_aside(ARRAY(SELECT version FROM revisions WHERE low < version AND version < high AND NOT deleted));
-    -- The deletes stand. The journal that carried those of adopted rows is void, so they must replicate after all.
-    WITH carried AS (DELETE FROM revisions WHERE low < version AND version < high AND source = 'carried' RETURNING *)
-    INSERT INTO revisions
-    SELECT version, key, deleted, conditional, store, size, digest, links, data, 'commit', checksum
-    FROM carried ORDER BY stripe(key), version;
+    PERFORM set_aside(lost);
 END $$;
 
 CREATE FUNCTION end_losses(ends endings[]) RETURNS void LANGUAGE plpgsql AS $$

@@ -1,0 +1,13 @@
+# K61: after a forced failover, `rejoin` applied a transaction's delete but not its insert
+
+**Found by** an independent check of faults that the project's records had only reasoned.
+
+**How it showed.** A row that a transaction had moved between two tables was in neither. The insert was a conflict, and the delete had no line.
+
+**Cause.** Deletes in a void range stand, since a client may have been told of them. That rule for lone deletes also took those of transactions.
+
+**Fix.** A void range sets aside the deletes of adopted rows with the rest, and each becomes a conflict. Replaying the whole transaction was not tried: the journal that said which rows belong together is void.
+
+**Cost.** Such a row is there again at the old site too, until the operator keeps its delete. The failover that misses a delete needs `--accept-missed-deletes`, and the new site has served the row since then.
+
+**Test.** `test_a_transaction_that_a_forced_failover_missed_becomes_conflicts_with_its_deletes` in tests/adoption/test_losses.py, and its twin in tests/simulation/test_transactions.py.
