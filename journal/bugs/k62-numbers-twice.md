@@ -6,7 +6,7 @@
 
 **Cause.** How far a sequence had counted was inferred from the rows, which show only bare numbers, and not those of deleted rows.
 
-**Fix.** Each database notes the highest number that each sequence has reached, and puts back one that falls below it. A transaction's rows carry those numbers, and each site's auditors fetch the other's: every two seconds, and before a restored database counts as whole.
+**Fix.** Each database notes the highest number that each sequence has reached, and puts back one that falls below it. A transaction's rows carry those numbers, and each site's auditors fetch the other's: every two seconds, and before a restored database counts as whole. The first version also sent back the numbers that the standby had passed on account of a row, so one row with a chosen id of two billion would have used up the writer's sequence.
 
 **Cost.** About 25 bytes for each sequence in each row's revision, and one small row for each commit that draws a number. A sequence can no longer be set back on purpose.
 

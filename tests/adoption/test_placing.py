@@ -207,3 +207,9 @@ async def test_adopt_and_its_removal_get_the_lock_of_a_table_that_is_never_idle(
             done.set()
             await inserting
     assert await app.agree("app_busy")
+
+
+async def test_a_number_that_the_application_chose_does_not_use_up_the_writer_s_sequence(app):
+    await app.write("INSERT INTO app_orders VALUES (2000000000)")
+    app.must("adopt")  # The sites exchange their sequences' numbers.
+    assert await app.rows(app.writer, "SELECT nextval('app_orders_id_seq') < 1000") == [(True,)]

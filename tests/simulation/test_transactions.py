@@ -12,8 +12,10 @@ from siteswitch.journal import chain
 from siteswitch.protocol.cases import Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Revision, Write
+from siteswitch.protocol.messages.scribes import NoteTables
 from siteswitch.replication import follower
 from siteswitch.replication.transactions import apply_transactions, share_keys
+from siteswitch.scribe.approach import Approaching
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.application import KIND, transact, watch_tables
 from siteswitch_lab.simulation.layout import SITES, Layout
@@ -416,4 +418,20 @@ def test_a_transaction_that_a_forced_failover_missed_is_set_aside_with_its_delet
         lines = world.storage.sites["west"].findings()
         assert {line.key[1] for line in lines if line.state == "conflict"} == {"row-0", "row-1"}
 
+    run(script)
+
+
+def test_a_switch_is_aborted_if_a_table_changes_while_it_drains(monkeypatch):
+    drain = Approaching.run
+
+    async def migrate_meanwhile(approach):
+        await drain(approach)
+        await approach._site.journal.amend(NoteTables("east", changed={KIND: False}))
+
+    async def script(world, clients, faults, operator):
+        ended = await operator.order(Switch("west"))
+        assert (ended.outcome, world.state().writer) == ("aborted", "east") and "Run `adopt`" in ended.reason
+        monkeypatch.setattr(Approaching, "run", drain)
+
+    monkeypatch.setattr(Approaching, "run", migrate_meanwhile)
     run(script)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import cases
+from siteswitch.protocol.adoptions import Adoptions
 from siteswitch.protocol.cases import Switch
 from siteswitch.protocol.election import opening_version
 from siteswitch.protocol.journal import Entry, State
@@ -32,7 +33,7 @@ _YIELD_S = 10.0
 
 async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[Term, set[str]]:
     """Returns the heir's term, just opened, and the cache nodes that it could not bring up to date."""
-    tasks = Tasks()
+    tasks, checked = Tasks(), site.journal.state.adoptions
     try:
         move.step(cases.DRAIN)
         approach = Approaching(site, order, move, tasks, partial(_budget_s, site, order))
@@ -45,7 +46,7 @@ async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[T
         move.fenced_at = clock.now() + site.journal.round_trip_s / 2
         call = Yield(move.progress.operation, state.epoch, scribe, approach.budget_left_s)
         deadline = clock.now() + call.budget_s
-        handoff = await _have_it_fenced(site, state, call)
+        handoff = await _have_it_fenced(site, state, call, checked)
 
         move.step(cases.DRAIN_THE_REST)
         await _drain_the_rest(approach.drain, handoff.final, move, deadline)
@@ -64,7 +65,7 @@ def _budget_s(site: Site, order: Switch) -> float:
     return order.max_pause_s - max(min(order.max_pause_s / 2, 3.0), 2.5 * site.journal.round_trip_s)
 
 
-async def _have_it_fenced(site: Site, state: State, call: Yield) -> Handoff:
+async def _have_it_fenced(site: Site, state: State, call: Yield, checked: Adoptions) -> Handoff:
     try:
         handoff = await site.network.call(state.scribe, call, min(call.budget_s, _YIELD_S))
     except Unreachable:
@@ -73,6 +74,9 @@ async def _have_it_fenced(site: Site, state: State, call: Yield) -> Handoff:
         raise GaveUp(f"{state.writer} did not fence its database and hand over in time")
     if not handoff.final.state or handoff.final.state.sites[site.name].standing != "member":
         raise GaveUp(f"{site.name} has not rejoined")
+    adoptions = handoff.final.state.adoptions
+    if checked.news(adoptions.changed) or adoptions.generation > checked.generation:
+        raise GaveUp("an adopted table has changed since the sites were compared. Run `adopt` first")
     return handoff
 
 

@@ -4,7 +4,8 @@
 CREATE VIEW sequences AS
 SELECT d.refobjid::regclass AS relation, c.name, s.seqrelid::regclass AS sequence, s.seqincrement AS increment,
        EXISTS (SELECT FROM pg_constraint WHERE conrelid = d.refobjid AND contype = 'p' AND conkey = ARRAY[c.number] OFFSET 0)
-           AS is_key
+           AS is_key,
+       s.seqmax AS most
 FROM pg_depend d JOIN pg_sequence s ON s.seqrelid = d.objid
 JOIN columns c ON (c.relation, c.number) = (d.refobjid, d.refobjsubid)
 WHERE d.classid = 'pg_class'::regclass AND d.refclassid = 'pg_class'::regclass AND d.deptype IN ('a', 'i');
@@ -23,6 +24,17 @@ BEGIN
     RETURN (SELECT max(number) FROM drawn WHERE sequence = of);
 END $$;
 
+CREATE FUNCTION note_drawn(of regclass, reached bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO drawn SELECT of, reached WHERE reached > coalesce(highest_drawn(of), 0);
+END $$;
+
+-- Only for the writer. The standby's sequences also pass numbers that the application chose, and which nobody drew.
+CREATE FUNCTION note_positions(of regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM note_drawn(sequence, (next_number(sequence) - increment)::bigint) FROM sequences WHERE relation = of;
+END $$;
+
 -- For each of the table's columns, how far its sequence has ever counted. Null if it has none.
 CREATE FUNCTION numbers_of(of regclass) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
@@ -38,7 +50,6 @@ DECLARE
     upcoming numeric := next_number(sequence);
     target numeric := greatest(upcoming, seen::numeric + 1);
 BEGIN
-    INSERT INTO drawn SELECT sequence, seen WHERE seen > coalesce(highest_drawn(sequence), 0) AND seen < s.seqmax;
     target := target + abs(target - parity) % 2;
     IF target = upcoming OR target > s.seqmax THEN
         RETURN;
@@ -59,19 +70,20 @@ CREATE FUNCTION pass_numbers(of_kind text, names text[]) RETURNS void LANGUAGE p
 DECLARE
     own sequences[] := ARRAY(SELECT q FROM sequences q WHERE relation = (SELECT relation_of(of_kind)));
 BEGIN
-    PERFORM pass_number(s.sequence, max(number::bigint), (SELECT parity FROM adopted WHERE kind = of_kind))
+    PERFORM note_drawn(s.sequence, max(number::bigint) FILTER (WHERE was_drawn)),
+            pass_number(s.sequence, max(number::bigint), (SELECT parity FROM adopted WHERE kind = of_kind))
     FROM unnest(names) r (name)
     LEFT JOIN LATERAL (SELECT convert_from(data, 'UTF8')::jsonb FROM revisions WHERE key = key_of(of_kind, r.name)
                        AND NOT deleted ORDER BY version + 0 DESC LIMIT 1) newest (data) ON true,
          unnest(own) s,
-         unnest(ARRAY[CASE WHEN s.is_key THEN r.name ELSE data->'row'->>s.name END, data->'numbers'->>s.name]) number
+         unnest(ARRAY[CASE WHEN s.is_key THEN r.name ELSE data->'row'->>s.name END, data->'numbers'->>s.name],
+                '{false,true}'::boolean[]) n (number, was_drawn)
     WHERE own <> '{}' AND number ~ '^[0-9]{1,18}$' GROUP BY s.sequence;
 END $$;
 
--- Notes how far each of the table's sequences has counted, and puts right one that has the wrong parity or has been set
--- back. Both are rare, and a glance tells. Only then are the rows read, and with them the tombstones, whose numbers are
--- taken too. Changing an increment locks the sequence, which could deadlock an application's commit, so `lockable` says
--- where it may.
+-- Puts right each of the table's sequences that has the wrong parity or has been set back. Both are rare, and a glance
+-- tells. Only then are the rows read, and with them the tombstones, whose numbers are taken too.
+-- Changing an increment locks the sequence, which could deadlock an application's commit, so `lockable` says where it may.
 CREATE FUNCTION mend_sequences(a adopted, lockable regclass[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     s record;
@@ -87,7 +99,7 @@ BEGIN
         END IF;
         highest := highest_drawn(s.sequence);
         upcoming := next_number(s.sequence);
-        IF abs(upcoming % 2) <> a.parity OR upcoming <= highest OR s.is_key AND EXISTS (
+        IF abs(upcoming % 2) <> a.parity OR upcoming <= highest AND highest < s.most - 1 OR s.is_key AND EXISTS (
             SELECT FROM generate_series(upcoming, upcoming + 15) n,
                  LATERAL (SELECT FROM heads WHERE key = key_of(a.kind, n::text) OFFSET 0) taken)
         THEN
@@ -101,7 +113,6 @@ BEGIN
             END IF;
             PERFORM pass_number(s.sequence, greatest(seen, highest), a.parity);
         END IF;
-        PERFORM pass_number(s.sequence, (next_number(s.sequence) - 2)::bigint, a.parity);
     END LOOP;
 END $$;
 
@@ -112,19 +123,24 @@ BEGIN
     UPDATE adopted SET parity = own_parity WHERE kind = of_kind AND parity <> own_parity;
     PERFORM mend_sequences(a, ARRAY(SELECT sequence FROM sequences WHERE relation = a.relation))
     FROM adopted a WHERE kind = of_kind AND enforced;
+    PERFORM note_positions(relation_of(of_kind)) FROM fence WHERE writable;
     DELETE FROM drawn d USING sequences q
     WHERE q.relation = (SELECT relation_of(of_kind)) AND d.sequence = q.sequence AND number < highest_drawn(q.sequence);
 END $$;
 
 CREATE FUNCTION all_numbers() RETURNS jsonb LANGUAGE plpgsql WITH SETTINGS AS $$
 BEGIN
-    RETURN (SELECT jsonb_object_agg(kind, numbers_of(relation)) FROM adopted WHERE enforced);
+    PERFORM note_positions(relation) FROM adopted, fence WHERE enforced AND writable;
+    RETURN (SELECT jsonb_object_agg(kind, (SELECT jsonb_object_agg(name, highest_drawn(sequence))
+                                           FROM sequences WHERE relation = a.relation))
+            FROM adopted a WHERE enforced);
 END $$;
 
 -- Raises the sequences above what `all_numbers` gave at the other site.
 CREATE FUNCTION take_numbers(numbers jsonb) RETURNS void LANGUAGE plpgsql WITH SETTINGS SET lock_timeout = '2s' AS $$
 BEGIN
-    PERFORM pass_number(sequence, (numbers->kind->>name)::bigint, parity)
-    FROM adopted a, LATERAL (SELECT * FROM sequences WHERE relation = a.relation OFFSET 0) q
-    WHERE enforced AND numbers->kind ? name;
+    PERFORM note_drawn(sequence, reached), pass_number(sequence, reached, parity)
+    FROM adopted a, LATERAL (SELECT *, (numbers->kind->>name)::bigint AS reached
+                             FROM sequences WHERE relation = a.relation OFFSET 0) q
+    WHERE enforced AND reached IS NOT NULL;
 END $$;

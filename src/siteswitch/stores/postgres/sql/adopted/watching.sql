@@ -89,7 +89,7 @@ BEGIN
         refusal := format('The triggers that copy %s to the other site have been disabled. Run `siteswitch adopt`.', unseen);
         RETURN;
     END IF;
-    PERFORM mend_sequences(a, altered) FROM adopted a WHERE enforced AND relation IN (
+    PERFORM mend_sequences(a, altered), note_positions(relation) FROM adopted a WHERE enforced AND relation IN (
         SELECT refobjid FROM pg_depend JOIN pg_sequence ON seqrelid = objid
         WHERE classid = 'pg_class'::regclass AND objid = ANY ((written || altered)::oid[])
         AND refclassid = 'pg_class'::regclass AND deptype IN ('a', 'i'));
