@@ -2,8 +2,10 @@
 
 import asyncio
 import time
+import tomllib
 
 import pytest
+import tomli_w
 
 from siteswitch_lab import seed
 from siteswitch_lab.drills.base import NO_FAILOVER, findings, lose_writer, repair, switch_under_load
@@ -33,7 +35,13 @@ def drill(app, django_site, tmp_path_factory):
 pages = Page.objects.bulk_create(Page(f"Page-{n}", seed.page_text(n)) for n in range(1000))
 Edit.objects.bulk_create(Edit(page=page, summary=page.text[:100]) for page in pages)""",
     )
+    # The bucket is left for a drill to adopt under load.
+    whole = app.path.read_text()
+    app.path.write_text(
+        tomli_w.dumps((config := tomllib.loads(whole)) | {"adopt": {"tables": config["adopt"]["tables"]}})
+    )
     app.must("adopt", "--overwrite-standby")
+    app.path.write_text(whole)
     for site, environment in django_site.environments.items():
         environment["DJANGO_SETTINGS_MODULE"] = "judged_site"
         django_site.start(site)
@@ -71,7 +79,7 @@ async def test_planned(app, django_site, drill):
     def planned(trial):
         with trial.load(file_share=0.4, delete_share=0.2):  # The old bucket's files are in use as they are copied.
             time.sleep(2)
-            app.must("adopt")
+            assert app.must("adopt")["buckets"]["media"]["objects"] == len(WORKLOAD.files)
         trial.fault("lag", "rows", 1)
         switch_under_load(trial)
         trial.fault("lag", "rows", 0)

@@ -225,6 +225,5 @@ class Auditor:
         for duty in [duty for duty in self._running if duty not in mine]:
             self._running.pop(duty).cancel()
         for duty in mine:
-            # `repeat` outlives any error, but not a cancellation that a store's driver lets out.
-            if duty not in self._running or self._running[duty].done():
+            if duty not in self._running:
                 self._running[duty] = self._site.tasks.spawn(repeat(duty.name, duty.work, duty.pause_s))
