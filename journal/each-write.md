@@ -31,6 +31,7 @@ controllers would have counted those lines twice. Marking the first shard's copy
 - We took the losses of one failover for one history. The simulator's new rule at once showed [a write dropped for a rival's](bugs/rival-write-taken-for-a-replacement.md).
 - The first test of whether a site is gone used the controllers' cached pings. They are two seconds old, so a site that had just stopped seemed to answer. Everything is now asked afresh.
 - Listing the other site's losses before each repair cost a round trip when there was nothing to repair. Only a rejoin, and the leading controller in the background, read those.
+- Each question about a write first went through all of its key's findings, which is quadratic for a busy key. They are now indexed once.
 - The longer check before a takeover let a controller take over its own operation, whose end was waiting to be saved (seed 15). A refused failover then ran. It now saves that end instead.
 
 ## The simulator

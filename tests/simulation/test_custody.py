@@ -5,7 +5,7 @@ import contextlib
 from dataclasses import replace
 
 import pytest
-from steps import refuse
+from steps import refuse, until
 
 from siteswitch.protocol.cases import DAMAGE, Failover, Reconcile, Rejoin, Resolve
 from siteswitch.protocol.journal import LANES
@@ -280,6 +280,41 @@ def test_a_busy_keys_history_is_never_fetched_whole():
         assert (
             len((await stage.world.ask("west-controller-0", desk.explain(PAGE), 5))["sites"]["west"]["revisions"]) > 2
         )
+
+    play(script)
+
+
+def test_many_lost_writes_of_one_key_make_one_line_and_one_replay():
+    async def script(stage):
+        with stage.faults.lagging("rows", 30):
+            writes = await asyncio.gather(*(stage.put(PAGE, "east") for _ in range(300)))
+            await asyncio.sleep(0.5)
+            with stage.faults.stopped("east"):
+                assert (await stage.fail_over("west")).counts == {"lost": 1}
+        assert (await stage.order(Rejoin("east"))).counts == {"restored": 1}
+        assert await is_served(stage, max(writes, key=lambda write: write.version))
+        assert sum(bool(write.origin) for write in stage.world.storage.committed.values()) == 1
+        await until(lambda: not any(site.rows[0].tables.stranded for site in stage.world.storage.sites.values()))
+
+    play(script)
+
+
+def test_a_database_that_restarts_while_it_is_being_checked_serves_again():
+    async def script(stage):
+        [server] = stage.world.storage.sites["east"].servers["rows"]
+        await asyncio.sleep(2)
+        server.down += 1
+        stage.world.events.tripwires["content.put"] = lambda: stage.world.loop.after(
+            0, stage.world.loop.outside, stage.world.kill, "east-web-0"
+        )
+        await stage.put(PAGE, "east")  # Its body is stored, and its intent stays open.
+        stage.world.start("east-web-0")
+        server.down -= 1
+        for _ in range(2):
+            server.store.restart()
+            await asyncio.sleep(1.5)
+        await asyncio.sleep(15)
+        assert (await stage.put(FILE, "east")).outcome == "acknowledged"
 
     play(script)
 

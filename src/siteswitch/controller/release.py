@@ -4,9 +4,9 @@ import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 
 from siteswitch.controller.safekeeping import Safekeeper
-from siteswitch.protocol.findings import End, by_key
+from siteswitch.protocol.findings import End
 from siteswitch.protocol.journal import Loss, State
-from siteswitch.protocol.lost_writes import end_of, is_needed
+from siteswitch.protocol.lost_writes import dossiers
 from siteswitch.protocol.transactions import is_row
 from siteswitch.recovery.accounts import expect_whole, list_losses, recall_failover
 from siteswitch.runtime import clock
@@ -89,9 +89,9 @@ class Releaser:
 async def _ends(site: Site, kept: Sequence[Cell], rows: Rows, losses: list[Loss]) -> list[End]:
     """By their own findings, or else by the other site's record."""
     keys = list({loss.intent.key: None for loss in losses})
-    known = by_key(await site.stores.findings_of(keys))
-    free = [loss.intent for loss in losses if not is_needed(loss.intent.version, known.get(loss.intent.key, ()))]
-    ends = {i.version: end for i in free if (end := end_of(i.version, known.get(i.key, ())))}
+    known = dossiers(await site.stores.findings_of(keys))
+    free = [loss.intent for loss in losses if not known[loss.intent.key].needs(loss.intent.version)]
+    ends = {i.version: end for i in free if (end := known[i.key].end_of(i.version))}
     for cell in kept:
         if cell.rows is not rows:
             ends |= {

@@ -79,7 +79,7 @@ async def repair_dangling(site: Site, operation: str) -> None:
     casebook, after = site.stores.casebook, None
     with repair_writer(site) as writer, contextlib.suppress(WrongSite):
         means = Means(site, writer, site.peer if both else None)
-        while page := await casebook.findings(operation, ["open"], after=after, limit=_PAGE):
+        while page := await casebook.findings(operation, ["open"], after=after, limit=_PAGE, each=True):
             if dangling := [line for line in page if line.finding == "dangling" and not is_row(line.key)]:
                 await casebook.record(await repair_keys(means, dangling))
             after = page[-1].key, page[-1].operation

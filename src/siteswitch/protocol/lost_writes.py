@@ -4,13 +4,14 @@ Each is judged by itself, and a key's are taken from the newest down. So a write
 it is known to have committed.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from siteswitch.protocol.cases import DAMAGE, LOST, Finding, FindingState
+from siteswitch.protocol.cases import DAMAGE, Finding, FindingState
 from siteswitch.protocol.findings import UNSETTLED, End, Ending
 from siteswitch.protocol.journal import Loss, State
-from siteswitch.protocol.keys import Head, Revision
+from siteswitch.protocol.keys import Head, Key, Revision
 from siteswitch.protocol.versions import Version, epoch_of, show
 
 UNCOMMITTED = "no site has it, and its own site never acknowledged it"
@@ -28,38 +29,61 @@ _FOLLOWED: dict[FindingState | None, FindingState] = {
 """How an open finding ends when its write has ended so elsewhere."""
 
 
+class Dossier:
+    """One key's findings. A busy key can lose thousands of writes at once, so no question goes through them all."""
+
+    def __init__(self, findings: Iterable[Finding] = ()) -> None:
+        self._of_write: defaultdict[Version, list[Finding]] = defaultdict(list)
+        self._unsettled: Version = 0
+        self.found: list[Finding] = []
+        """Those of the lost writes that have turned up."""
+        for finding in findings:
+            self.add(finding)
+
+    def add(self, finding: Finding) -> None:
+        if finding.state in UNSETTLED:
+            self._unsettled = max(self._unsettled, finding.version)
+        if finding.is_loss:
+            # Up to 0.4.0 a conflict could stand at the version of a later write that never committed.
+            for version in {finding.version, finding.stranded or finding.version}:
+                self._of_write[version].append(finding)
+            if finding.state in _FOUND:
+                self.found.append(finding)
+
+    def of_write(self, version: Version) -> list[Finding]:
+        return self._of_write.get(version, [])
+
+    def needs(self, version: Version) -> bool:
+        """A later write that is unsettled may be this one's replay, or may have been taken to replace it."""
+        return version <= self._unsettled
+
+    def end_of(self, version: Version) -> End | None:
+        settled = [line for line in self.of_write(version) if line.state not in UNSETTLED]
+        line = min(settled, key=lambda line: line.state == "removed", default=None)
+        return End(version, line.state, line.note) if line else None
+
+
+def dossiers(findings: Iterable[Finding]) -> defaultdict[Key, Dossier]:
+    known = defaultdict[Key, Dossier](Dossier)
+    for finding in findings:
+        known[finding.key].add(finding)
+    return known
+
+
 class Case(NamedTuple):
     finding: Finding
     loss: Loss | None
     revision: Revision | None
     """The stranded write, if either site has it."""
     head: Head | None
-    known: Sequence[Finding]
-    """All of the key's findings."""
     end: End | None
-
-
-def findings_of_write(version: Version, known: Iterable[Finding]) -> list[Finding]:
-    """Up to 0.4.0 a conflict could stand at the version of a later write that never committed."""
-    return [line for line in known if line.finding in LOST and version in (line.version, line.stranded)]
-
-
-def is_needed(version: Version, known: Iterable[Finding]) -> bool:
-    """A later write that is unsettled may be this one's replay, or may have been taken to replace it."""
-    return any(line.state in UNSETTLED and line.version >= version for line in known)
-
-
-def end_of(version: Version, known: Iterable[Finding]) -> End | None:
-    """By the findings of this very write."""
-    settled = [line for line in findings_of_write(version, known) if line.state not in UNSETTLED]
-    line = min(settled, key=lambda line: line.state == "removed", default=None)
-    return End(version, line.state, line.note) if line else None
+    """By another finding of the write, or by the shard's record."""
 
 
 def ended_already(case: Case) -> Ending | None:
     """The write may have been listed again, by a site that had not heard how it ended. Only one that was thought not to
     matter is looked at afresh, if it has turned up."""
-    end = end_of(case.finding.version, case.known) or case.end
+    end = case.end
     if not end or not end.state or (end.state == "removed" and case.revision):
         return None
     return Ending(_FOLLOWED[end.state], end.note)
@@ -119,6 +143,15 @@ def with_nothing_stranded(case: Case, *, unacknowledged: bool, state: State) -> 
     restored = any(state.sites[name].rolled_back >= finding.version for name in makers_of(finding.version, state))
     vouched = unacknowledged and not presumed and not restored
     return Ending("removed", UNCOMMITTED) if finding.finding == "maybe_lost" and vouched else None
+
+
+def newest_by_epoch(versions: Iterable[Version]) -> dict[int, Version]:
+    return {epoch_of(version): version for version in sorted(versions)}
+
+
+def is_moot(lost: Version, arrived: dict[int, Version]) -> bool:
+    """A later write of its own epoch has `arrived`. One of a later epoch may have been made in ignorance of it."""
+    return arrived.get(epoch_of(lost), 0) > lost
 
 
 def left_at(head: Head | None) -> str:

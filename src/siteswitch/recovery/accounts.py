@@ -6,12 +6,14 @@ So a loss that has neither is listed again. Silence never settles one.
 
 import asyncio
 import time
+from bisect import bisect_right
 from collections.abc import Sequence
 
 from siteswitch.protocol.cases import DAMAGE, Failover, Finding, Operation
 from siteswitch.protocol.findings import UNSETTLED, End, by_key, end
 from siteswitch.protocol.journal import Loss
-from siteswitch.protocol.lost_writes import REPLACED, findings_of_write, replacement
+from siteswitch.protocol.keys import Key
+from siteswitch.protocol.lost_writes import REPLACED, dossiers, is_moot, newest_by_epoch, replacement
 from siteswitch.protocol.trust import Record, Verified
 from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.recovery.report.examine import finding_of
@@ -75,8 +77,8 @@ def _is_within(version: Version, voids: Sequence[tuple[Version, Version]]) -> bo
 
 
 async def _unlisted(site: Site, losses: list[Loss], shards: Sequence[Rows]) -> list[Loss]:
-    known = by_key(await site.stores.findings_of(list({loss.intent.key: None for loss in losses})))
-    losses = [loss for loss in losses if not findings_of_write(loss.intent.version, known.get(loss.intent.key, ()))]
+    known = dossiers(await site.stores.findings_of(list({loss.intent.key: None for loss in losses})))
+    losses = [loss for loss in losses if not known[loss.intent.key].of_write(loss.intent.version)]
     for rows in shards if losses else ():
         ended = {one.version for one in await rows.ends([loss.intent.version for loss in losses])}
         losses = [loss for loss in losses if loss.intent.version not in ended]
@@ -100,13 +102,16 @@ async def _await_moot(site: Site, cell: Cell, rows: Rows) -> None:
 
 async def _list(site: Site, cell: Cell, rows: Rows, losses: list[Loss]) -> None:
     state, keys = site.journal.state, list({loss.intent.key: None for loss in losses})
-    known, heads = by_key(await site.stores.findings_of(keys)), await site.stores.heads(keys)
+    lines = [line for line in await site.stores.findings_of(keys) if line.is_loss and line.operation != DAMAGE]
+    known, arrived = by_key(sorted(lines, key=lambda line: line.version)), await _arrived(cell, losses)
+    # An auditor of a release up to 0.4.0 records no end for a moot loss. After a restore the epoch shows nothing.
+    restored = max(one.rolled_back for one in state.sites.values())
     peer, move = state.sites[site.peer_name], await site.stores.casebook.operation(state.operation)
     lost_through = peer.wrote_until if move and isinstance(move.order, Failover) else 0
     findings, moot, voids = [], [], await cell.rows.voids()
     for loss in losses:
         key, version = loss.intent.key, loss.intent.version
-        if key in heads and heads[key].version > version and await _is_moot(site, cell, loss):
+        if version > restored and is_moot(version, arrived.get(key, {})):
             moot.append(End(version, "removed", REPLACED))
         elif line := _covering(version, known.get(key, ())):
             ending = replacement(finding := finding_of(loss, line.operation), [line], state, voids, found=False)
@@ -118,18 +123,19 @@ async def _list(site: Site, cell: Cell, rows: Rows, losses: list[Loss]) -> None:
     await rows.release(moot)
 
 
-async def _is_moot(site: Site, cell: Cell, loss: Loss) -> bool:
-    """An auditor of a release up to 0.4.0 records no end for such a loss. After a restore the epoch shows nothing."""
-    lost = loss.intent.version
-    if any(one.rolled_back >= lost for one in site.journal.state.sites.values()):
-        return False
-    history = await cell.rows.history(loss.intent.key, data=False)
-    later = (r.version for r in history if r.version > lost and not (r.deleted and r.conditional))
-    return any(epoch_of(version) == epoch_of(lost) for version in later)
+async def _arrived(cell: Cell, losses: list[Loss]) -> dict[Key, dict[int, Version]]:
+    """The newest write of each epoch, for the keys that have one above a loss."""
+    _, heads = await cell.rows.heads(list({loss.intent.key: None for loss in losses}))
+    intents = (loss.intent for loss in losses if loss.intent.key in heads)
+    arrived = {}
+    for key in dict.fromkeys(intent.key for intent in intents if intent.version < heads[intent.key].version):
+        history = await cell.rows.history(key, data=False)
+        arrived[key] = newest_by_epoch(r.version for r in history if not (r.deleted and r.conditional))
+    return arrived
 
 
 def _covering(version: Version, known: Sequence[Finding]) -> Finding | None:
-    """Up to 0.4.0 a failover recorded only the newest of a key's lost writes."""
-    later = [line for line in known if line.is_loss and line.operation != DAMAGE and line.version > version]
-    line = min(later, key=lambda line: line.version, default=None)
+    """Up to 0.4.0 a failover recorded only the newest of a key's lost writes. `known` is in version order."""
+    index = bisect_right(known, version, key=lambda line: line.version)
+    line = known[index] if index < len(known) else None
     return line if line and (line.state in UNSETTLED or epoch_of(line.version) == epoch_of(version)) else None

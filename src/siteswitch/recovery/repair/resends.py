@@ -15,7 +15,7 @@ from siteswitch.stores.base import Floors
 
 
 async def list_overwritten(site: Site, first_try: Finding, request: bytes) -> None:
-    """Its replay has just been answered, by itself or by a resend that came first."""
+    """Its request is remembered by now only for its own replay, or for a resend that came first."""
     key, rows = first_try.key, site.stores.shard(first_try.key)
     answer = await rows.preview(Write(Revision(key, 0), request=request), Floors(0, 0))
     if answer.result != Result.DUPLICATE or answer.version <= first_try.version:

@@ -19,7 +19,7 @@ from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.findings import OPEN, End, Ending, by_key, conflict_over, end
 from siteswitch.protocol.journal import Intent, Loss, State
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
-from siteswitch.protocol.lost_writes import DELETED, GIVEN_UP, Case
+from siteswitch.protocol.lost_writes import DELETED, GIVEN_UP, Case, Dossier, dossiers
 from siteswitch.protocol.originals import is_original
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
@@ -47,7 +47,8 @@ class _Evidence:
     losses: dict[Version, Loss]
     ends: dict[Version, End]
     stranded: dict[Key, dict[Version, Revision]]
-    known: dict[Key, list[Finding]]
+    known: dict[Key, Dossier]
+    open: dict[Key, list[Finding]]
     heads: dict[Key, Head]
     unacknowledged: set[Version]
 
@@ -64,24 +65,23 @@ async def settle_lost(means: Means, findings: Sequence[Finding], replay: Replay)
         return [losses[finding.version].intent for finding in of_key if finding.version in losses]
 
     async def settle_key(evidence: _Evidence, of_key: list[Finding]) -> None:
-        known = evidence.known.setdefault(of_key[0].key, [])
+        key, ours = of_key[0].key, {finding.identity for finding in of_key}
+        others = (line for line in evidence.open.get(key, ()) if line.is_loss and line.identity not in ours)
+        waits_below = max((line.version for line in others), default=0)
         with contextlib.suppress(*FAULTS):
             for finding in sorted(of_key, key=lambda finding: -finding.version):
-                if any(other.state == "open" for other in _later_losses(finding, known)):
+                if finding.version < waits_below or (ending := await _settle(means, finding, evidence, replay)) == OPEN:
                     return
-                if (ending := await _settle(means, finding, evidence, replay)) == OPEN:
-                    return
+                loss = evidence.losses.get(finding.version)
+                if loss and loss.intent.request and _is_voided(finding.version, evidence):
+                    await list_overwritten(means.site, finding, loss.intent.request)
                 ended.append(end(finding, ending))
-                known[:] = [*(k for k in known if k.identity != finding.identity), ended[-1]]
+                evidence.known[key].add(ended[-1])
 
     for run in runs_of_rows(by_key(findings).values(), intents):
         work = partial(settle_key, await _gather(means, [of_key[0].key for of_key in run], losses))
         await each_by_size(run, lambda of_key: max(map(body_size, intents(of_key)), default=0), work, _AT_ONCE)
     return ended
-
-
-def _later_losses(finding: Finding, known: list[Finding]) -> list[Finding]:
-    return [other for other in known if other.is_loss and other.version > finding.version]
 
 
 async def _gather(means: Means, keys: list[Key], losses: dict[Version, Loss]) -> _Evidence:
@@ -90,17 +90,19 @@ async def _gather(means: Means, keys: list[Key], losses: dict[Version, Loss]) ->
     others = [version for of_key in stranded.values() for version in of_key if version not in losses]
     losses = losses | {loss.intent.version: loss for loss in await rows.lost(others)}
     known = await stores.findings_of(keys)
-    ends = {one.version: one for one in await rows.ends([line.version for line in known if line.state == "open"])}
+    unended = [line for line in known if line.state == "open"]
+    ends = {one.version: one for one in await rows.ends([line.version for line in unended])}
     voids, heads = await rows.voids(), await stores.heads(keys)
     if voids and means.peer:
         voids = sorted({*voids, *await (theirs := means.peer.shard(keys[0])).voids()})
         # Only the site that made a voided write knows its request.
         asked = [version for of_key in stranded.values() for version in of_key]
         losses |= {loss.intent.version: loss for loss in await theirs.lost(asked) if loss.intent.request}
-    doubted = [f for f in known if (f.finding, f.state) == ("maybe_lost", "open")] if means.peer else []
+    doubted = [line for line in unended if line.finding == "maybe_lost"] if means.peer else []
     absent = {f.version for f in doubted if f.version not in stranded.get(f.key, ())}
     state = means.site.journal.state
-    return _Evidence(state, voids, losses, ends, stranded, by_key(known), heads, await _vouched(means, absent, state))
+    untold = await _vouched(means, absent, state)
+    return _Evidence(state, voids, losses, ends, stranded, dossiers(known), by_key(unended), heads, untold)
 
 
 async def _vouched(means: Means, versions: set[Version], state: State) -> set[Version]:
@@ -114,8 +116,8 @@ async def _vouched(means: Means, versions: set[Version], state: State) -> set[Ve
 async def _settle(means: Means, finding: Finding, evidence: _Evidence, replay: Replay) -> Ending:
     key, version, known = finding.key, finding.version, evidence.known[finding.key]
     loss, revision = evidence.losses.get(version), evidence.stranded.get(key, {}).get(version)
-    case = Case(finding, loss, revision, evidence.heads.get(key), known, evidence.ends.get(version))
-    replaced = lost_writes.replacement(finding, known, evidence.state, evidence.voids, found=bool(revision))
+    case = Case(finding, loss, revision, evidence.heads.get(key), known.end_of(version) or evidence.ends.get(version))
+    replaced = lost_writes.replacement(finding, known.found, evidence.state, evidence.voids, found=bool(revision))
     if ending := lost_writes.ended_already(case) or replaced:
         return ending
     if lost_writes.was_deleted_unseen(case, evidence.voids):
@@ -130,8 +132,6 @@ async def _settle(means: Means, finding: Finding, evidence: _Evidence, replay: R
     if revision := revision or _repeated_by(intent, evidence):
         blind = not is_row(key) and lost_writes.missed_a_delete(case, evidence.voids)
         if ending := await (_keep_as_conflict(means, revision) if blind else replay(revision, intent)):
-            if ending.state == "restored" and intent.request and _is_voided(version, evidence):
-                await list_overwritten(means.site, finding, intent.request)
             return ending
     if with_peer and case.head and case.head.last_delete > version:  # Its own site has swept its row or its body.
         return DELETED
@@ -144,8 +144,8 @@ def _is_voided(version: Version, evidence: _Evidence) -> bool:
 
 def _repeated_by(intent: Intent, evidence: _Evidence) -> Revision | None:
     """A lost write may be the replay of a stranded one, or an operator's choice of one, which then stands in for it."""
-    for version, revision in evidence.stranded.get(intent.key, {}).items():
-        lines = lost_writes.findings_of_write(version, evidence.known[intent.key])
+    for version, revision in evidence.stranded.get(intent.key, {}).items() if intent.request else ():
+        lines = evidence.known[intent.key].of_write(version)
         first = loss.intent.first_version if (loss := evidence.losses.get(version)) else version
         repeats = first == intent.first_version or intent.request == request_for("resolve", version)
         if repeats and version < intent.version and all(line.state in ("open", "restored") for line in lines):

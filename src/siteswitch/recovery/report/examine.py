@@ -9,9 +9,9 @@ from siteswitch.protocol.cases import Finding, newest_by_key, promotion_notes
 from siteswitch.protocol.findings import by_key
 from siteswitch.protocol.journal import STORES, Intent, Loss, Store
 from siteswitch.protocol.keys import Head, Key
-from siteswitch.protocol.lost_writes import findings_of_write
+from siteswitch.protocol.lost_writes import Dossier, is_moot, newest_by_epoch
 from siteswitch.protocol.transactions import transaction_of
-from siteswitch.protocol.versions import Version, epoch_of, show
+from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.report.actions import with_actions
 from siteswitch.recovery.report.window import Window
 from siteswitch.replication.bodies import intents_of, missing_bodies
@@ -52,21 +52,17 @@ def _replaces_below(intent: Intent) -> Version:
     return min(intent.covers + 1, intent.version)
 
 
-async def _standing(site: Site, window: Window, key: Key, head: Head | None) -> list[Version]:
+async def _standing(site: Site, window: Window, key: Key, head: Head | None) -> dict[int, Version]:
     """The key's writes that arrived, as far as they may lie above one of its losses."""
     gone = {loss.intent.version for loss in window.lost[key]}
     written = [window.written[key]] if key in window.written else []
     later = [_replaces_below(i) for i in (*written, *window.beneath.get(key, ())) if i.version not in gone]
-    if head and any(version < head.version and not _is_replaced(version, later) for version in gone):
+    arrived = newest_by_epoch(later)
+    if head and any(version < head.version and not is_moot(version, arrived) for version in gone):
         # A conditional delete may have been applied by a failover, and its tombstone does not say what it expected.
         history = await site.stores.shard(key).history(key, data=False)
         later += [r.version for r in history if r.version not in gone and not (r.deleted and r.conditional)]
-    return later
-
-
-def _is_replaced(lost: Version, standing: list[Version]) -> bool:
-    """A later write of its own epoch arrived. One of a later epoch may have been made in ignorance of it."""
-    return any(version > lost and epoch_of(version) == epoch_of(lost) for version in standing)
+    return newest_by_epoch(later)
 
 
 async def _vanished_among(site: Site, operation: str, keys: set[Key]) -> list[Finding]:
@@ -94,12 +90,12 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
     lost: dict[Key, list[Loss]] = {}
     for key in filter(window.lost.__contains__, keys):
         standing = await _standing(site, window, key, heads.get(key))
-        others = [finding for finding in known.get(key, ()) if finding.operation != operation]
+        others = Dossier(finding for finding in known.get(key, ()) if finding.operation != operation)
         for loss in window.losses(key):
-            if findings_of_write(version := loss.intent.version, others):
+            if others.of_write(version := loss.intent.version):
                 if key in newest and newest[key].version == version:
                     del newest[key]
-            elif _is_replaced(version, standing):
+            elif is_moot(version, standing):
                 window.moot[version] = replace(loss, moot=True)
             else:
                 lost.setdefault(key, []).append(loss)
