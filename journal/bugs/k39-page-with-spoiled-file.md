@@ -12,4 +12,4 @@ bug was listed. A file that cannot be read now also loses its cache entry when t
 
 **Cost.** The first read of a page reads its files.
 
-**Test.** tests/deletes/test_audit.py and tests/simulation/test_held.py.
+**Test.** tests/deletes/test_audit.py, `test_a_page_is_unavailable_while_a_large_file_that_it_lists_is_corrupt`.

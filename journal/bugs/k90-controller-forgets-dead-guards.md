@@ -11,4 +11,5 @@ the bug was listed.
 
 **Cost.** None.
 
-**Test.** See the tests of `controller/roll.py`.
+**Test.** tests/simulation/test_dead_parts.py,
+`test_a_controller_that_restarts_still_knows_that_the_guards_have_died`.

@@ -15,16 +15,22 @@ def adopted(app):
 
 async def test_transactions_that_the_standby_lacks_are_listed_and_counted(adopted):
     app, auditors = adopted, [node.name for node in adopted.lab.nodes("west", "auditor")]
+
+    def listed():
+        return [(write["kind"], write["stores"]) for write in app.lab.run("lagging", "--site", "west")[1]["writes"]]
+
     async with app.connect("west") as migration, migration.transaction():
         await migration.execute("LOCK TABLE notes IN SHARE MODE")
         await app.write("INSERT INTO notes VALUES (1), (2)")
         assert app.lab.run("status")[1]["sites"]["west"]["stores"]["rows"]["behind_keys"] != 0
-        app.lab.kill(*auditors)
+        assert listed() == [("table:notes", ["rows"])] * 2
+    await app.agree("notes")
+    app.lab.kill(*auditors)
     try:
-        lagging = app.lab.run("lagging", "--site", "west")[1]
+        await app.write("INSERT INTO notes VALUES (3)")
+        assert listed() == [("table:notes", ["rows"])]
     finally:
         app.lab.start(*auditors)
-    assert [(write["kind"], write["stores"]) for write in lagging["writes"]] == [("table:notes", ["rows"])] * 2
     await app.agree("notes")
 
 
