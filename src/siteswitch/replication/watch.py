@@ -258,10 +258,9 @@ class BodyWatch:
         cell, store = self._cell, self._store
         record, start = await cell.rows.record(), self._site.journal.tip.start
         found, mark = await stored_mark(cell, store), record.mark(store)
-        if await self._took_back(record, found, start):
+        if took_back := await self._took_back(record, found, start):
             self._expected, self._watched_in = found, record.life
-            return
-        if await self._named_anew(record, found, start):
+        if await self._named_anew(record, found, start) or took_back:  # At once, since the lanes wait for it.
             return
         if mark < start:  # A full copy moves no mark. A count that rises shows a store that goes back under it.
             mark = found + 1 if found < ORIGIN else 1
