@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
+from dataclasses import replace
 from functools import partial
 
 import pytest
-from steps import until, write
+from steps import refuse, until, write
 
 from siteswitch.protocol.cases import Failover, Rejoin, Switch
 from siteswitch.protocol.versions import NEWER_THAN_ANY
@@ -212,3 +213,32 @@ async def edit_alone_a_key_that_the_others_had_deleted(lone, world, clients, fau
 @pytest.mark.parametrize("lone", SITES)
 def test_a_put_from_a_history_that_missed_the_delete_is_a_conflict_though_its_version_is_higher(lone):
     assert run_script(partial(edit_alone_a_key_that_the_others_had_deleted, lone), Layout()).offences == []
+
+
+async def leave_a_delete_open_and_go_on_in_turn(back, world, clients, faults, operator):
+    await write(clients, DELETED)
+    await asyncio.sleep(1)
+    world.storage.sites["east"].rows[0].commit = refuse
+    with contextlib.ExitStack() as later:
+        with contextlib.ExitStack() as away:
+            world.events.tripwires["rows.commit"] = lambda: away.enter_context(faults.stopped("east"))
+            delete = await clients.write(replace(clients.new_put(DELETED), deleted=True), "east")
+            assert delete.outcome == "unknown"
+            del world.storage.sites["east"].rows[0].commit
+            await operator.order(Failover("west", confirm_down=("east",)))
+            await asyncio.sleep(1)
+            later.enter_context(faults.stopped("west"))
+        await asyncio.sleep(3)
+        await operator.order(Failover("east", confirm_down=("west",)))
+        await asyncio.sleep(1)
+        assert (await clients.read(DELETED, "east")).outcome == "found"
+    await asyncio.sleep(5)
+    if back:
+        await operator.order(Failover("west"))
+    await operator.order(Rejoin(operator.standby))
+    assert {(await clients.read(DELETED, site)).outcome for site in SITES} == {"absent"}
+
+
+@pytest.mark.parametrize("back", [False, True], ids=["the loser rejoins", "the loser takes over"])
+def test_an_open_delete_that_only_the_voided_history_applied_ends_at_both_sites(back):
+    assert run_script(partial(leave_a_delete_open_and_go_on_in_turn, back), Layout(witness=False)).offences == []

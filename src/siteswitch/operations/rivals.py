@@ -4,7 +4,7 @@ That epoch voided a range of its own, which may hold writes that this site kept.
 in a history that is not the journal's, and its database will never take those versions.
 """
 
-from itertools import product
+from collections.abc import AsyncIterator
 
 from siteswitch.protocol.election import rival_voids
 from siteswitch.protocol.journal import LANES, Intent, Loss, State
@@ -44,21 +44,40 @@ async def rewind_to_fork(site: Site, state: State) -> None:
             await cell.rows.rewind("tombstones", max(published.get("tombstones", 0), site.journal.tip.start))
 
     await together(map(rewind, site.peer.cells if state.voids else ()))
-    await _take_voided_deletes(site, state)
+    await _share_voided_deletes(site, state)
 
 
-async def _take_voided_deletes(site: Site, state: State) -> None:
-    """The other site's lone deletes in a void range stand, but are in no journal, so nothing else would bring them here
-    and evict their keys. They must be here before any of its puts is replayed."""
+async def _share_voided_deletes(site: Site, state: State) -> None:
+    """The lone deletes of a voided history stand, but are in no journal, so nothing else would bring them to the other
+    site and evict their keys. They must be here before any of that history's puts is replayed.
+
+    If it opened an epoch, its failover also applied the deletes that were open then, which this history may have
+    refused. Their bodies may be gone from both sites.
+    """
     failed: set[str] = set()
-    for cell, (after, below) in product(site.stores.cells, state.voids):
-        while page := await site.peer.rows[cell.index].between(after, below, _PAGE):
-            deletes, after = [i for i in page if i.deleted and not is_row(i.key)], page[-1].version
-            await cell.rows.copy_in([Revision(delete.key, delete.version, deleted=True) for delete in deletes])
+
+    async def before_forks(cell: Cell) -> list[tuple[Version, Version]]:
+        forks = [above for above, _ in await _rival_voids(cell, state)]
+        return [(site.journal.tip.start, max(forks) + 1)] if forks else []
+
+    for own, theirs in zip(site.stores.cells, site.peer.cells, strict=True):
+        async for deletes in _copy_deletes(theirs, own, [*state.voids, *await before_forks(theirs)]):
             await site.stores.evict(objects_of(deletes), failed)
+        async for _ in _copy_deletes(own, theirs, await before_forks(own)):
+            pass  # Its caches are emptied before it serves again.
     if failed:
         versions = await together(site.journal.amend(Distrust(site.name, name)) for name in sorted(failed))
         await site.journal.await_cleared(max(versions), state.voters, _CLEARED_S)
+
+
+async def _copy_deletes(
+    source: Cell, target: Cell, ranges: list[tuple[Version, Version]]
+) -> AsyncIterator[list[Intent]]:
+    for after, below in ranges:
+        while page := await source.rows.between(after, below, _PAGE):
+            deletes, after = [i for i in page if i.deleted and not is_row(i.key)], page[-1].version
+            await target.rows.copy_in([Revision(delete.key, delete.version, deleted=True) for delete in deletes])
+            yield deletes
 
 
 async def hand_over_voided(site: Site, state: State) -> None:
