@@ -108,13 +108,27 @@ async def seed_the_standby(world, clients, faults, operator):
         await asyncio.sleep(3)
         west.rows[0].restore(copy.deepcopy(east.rows[0].tables))
     await asyncio.sleep(5)
-    assert world.state().sites["west"].rolled_back > edit
     assert (await operator.order(Switch("west"))).outcome == "done"
     assert (await clients.read(PAGE, "west")).found.version == edit
+    assert world.state().sites["west"].rolled_back > edit
 
 
 def test_a_standby_that_is_seeded_from_the_writer_evicts_what_it_missed():
     assert run_script(seed_the_standby, Layout()).offences == []
+
+
+async def seed_the_writer(world, clients, faults, operator):
+    faults.loses_data = True
+    east, west = (world.storage.sites[name] for name in ("east", "west"))
+    await write(clients, PAGE)
+    await asyncio.sleep(2)
+    east.rows[0].restore(copy.deepcopy(west.rows[0].tables))
+    await asyncio.sleep(5)
+    await write(clients, PAGE)
+
+
+def test_a_writer_that_is_seeded_from_the_standby_takes_writes_again():
+    assert run_script(seed_the_writer, Layout()).offences == []
 
 
 async def start_empty_beside_a_late_database(world, clients, faults, operator):

@@ -50,6 +50,8 @@ class Office:
         self._ready = False
         self._opened: set[int] = set()
         self.yielded = False
+        self.shut_out = False
+        """A database was closed in this epoch, as a copy of the standby's is. Only a later epoch can open it."""
         self._watermarks = Watermarks(site, term)
         self.promotions = Promotions(site, term, self._open_fence)
         self.preparation = Preparation(site, term)
@@ -96,7 +98,9 @@ class Office:
     def _open_fence(self, shard: int) -> None:
         async def attempt() -> None:
             if not self.yielded and self.term.state.is_promoted(shard):
-                await self._site.stores.rows[shard].fence(self.term.state.epoch, writable=True)
+                rows, epoch = self._site.stores.rows[shard], self.term.state.epoch
+                if not await rows.fence(epoch, writable=True) and (await rows.extent()).epoch == epoch:
+                    self.shut_out = not self.yielded
                 self._opened.add(shard)
                 self._changed.notify()
 

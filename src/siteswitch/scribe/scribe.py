@@ -170,6 +170,8 @@ class Scribe:
             following = {keeper for keeper, held in term.held.items() if held >= term.safe - 10_000 and keeper in tips}
             if term.state.voters != tuple(places) and quorum.is_quorum(places, tuple(places), following):
                 return Mandate(widen=True)
+            if self._office.shut_out:
+                return Mandate()
             # No keeper can take an opening whose base is gone with the only disk that held it.
             unheld = all(tip.last < term.state.opened for tip in tips.values())
             if term.stalled and unheld and not term.safe and self._journal.decisive(tips):
