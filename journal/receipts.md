@@ -26,5 +26,13 @@ We first missed that a safe outcome can be voided, by a failover that too few pl
 
 ## Cost and limits
 
-Each put waits for one local call and a sync of the keeper's disk. A guard of 0.3.0 or 0.4.0 leaves no receipt, so the older test, that the database shows no restore, still applies as well.
+Each put waits for one local call and a sync of the keeper's disk. We measured 2,000 puts from 16 clients on a small lab, in three alternating pairs of runs, on a machine whose 32 cores had a load of 80 to 100:
+
+| | Without receipts | With |
+| --- | --- | --- |
+| The last stage of a put, mean | 2.0, 2.2, 2.0 ms | 9.8, 9.8, 6.9 ms |
+| A whole put, median | 118, 123, 120 ms | 139, 135, 124 ms |
+| A whole put, 99th percentile | 173, 195, 169 ms | 197, 201, 182 ms |
+
+A guard of 0.3.0 or 0.4.0 leaves no receipt, so the older test, that the database shows no restore, still applies as well.
 A copy of a keeper's disk that was taken after the other places last heard from it goes unnoticed. If the database is restored to that moment too, nothing at any place knows of the put.

@@ -8,7 +8,7 @@ from itertools import pairwise
 from siteswitch.guard.guard import _request
 from siteswitch.protocol import cases
 from siteswitch.protocol.cases import Finding
-from siteswitch.protocol.journal import Fate
+from siteswitch.protocol.journal import UNCONFIRMED, Fate
 from siteswitch.protocol.keys import Key, Write
 from siteswitch.protocol.lost_writes import UNCOMMITTED
 from siteswitch.protocol.moves import way_back_of
@@ -307,6 +307,8 @@ class Promises:
             return any(key == read.key and version >= floor for key, version in self._world.storage.tombstones)
         write = self._committed.get(read.found.version)
         origin = write.origin if write else 0
+        if origin == UNCONFIRMED:  # The replay of a presumed write does not name it.
+            origin = min(w.revision.version for w in self._commits[read.key] if w.revision.data == read.found.data)
         # A replay stands for its first version, unless what it replaced was an earlier replay.
         return read.found.version >= floor and (
             not origin or origin >= floor or floor in self._lost or self._is_replay(floor)
