@@ -39,7 +39,7 @@ def config(app):
 
 @pytest.fixture
 def bucket(config):
-    return S3Bodies(config)._client(config.endpoints[0])
+    return S3Bodies(config)._client(config.endpoints[0], None)
 
 
 async def test_a_deleted_file_cannot_be_read_under_a_name_with_a_slash(app, bucket):

@@ -38,7 +38,7 @@ async def test_a_scan_tells_foreign_objects_from_ours(stores_lab, kind):
     config = stores_lab.config().places["east"].blobs
     store = S3Bodies(config)
     await store.set_beacon(1)
-    await obstore.put_async(store._client(config.endpoints[0]), f"{kind}/photo.jpg", b"")
+    await obstore.put_async(store._client(config.endpoints[0], None), f"{kind}/photo.jpg", b"")
     assert [found async for _, page in store.scan() for found in page if isinstance(found, str)] == [
         f"{kind}/photo.jpg"
     ]
