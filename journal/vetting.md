@@ -27,3 +27,6 @@ A bucket, Cassandra or a cache has no life to admit. A wrong one is used for up 
 
 Trying [every kind of backup](../tests/cli/test_restoring.py) showed two more faults. A connection that outlasted a restore had statements prepared for types that were gone, so one write on each was refused,
 even much later. It is now dropped when the schema's object id changes. And the auditors made the publication again just after `pg_restore --clean` had dropped it, which made the restore exit 1.
+
+Looking again also broke a test. A careless sync from the other site's bucket copies its record of its owner, and running processes then refused their own files. Now a bucket that has passed is not refused for
+naming the deployment's other site, and the auditors write its record again.

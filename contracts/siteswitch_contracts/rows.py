@@ -487,3 +487,12 @@ async def test_a_request_that_was_copied_with_its_version_is_forgotten_when_its_
     await writer.apply([Intent(("", ""), v(7), request=b"copied", origin=v(7))])
     await writer.strand([loss(B, 7, b"copied")])
     assert (await commit(writer, revision(B, 8), request=b"copied")).committed
+
+
+async def test_a_shard_that_has_gone_backwards_retires_nothing_until_it_is_whole(rows):
+    await rows.copy_in([revision(A, 1), revision(A, 2)])
+    await rows.admit((await rows.record()).life, v(5), v(5))
+    assert await rows.retire(0, v(9), 1, 10) == 0
+    for lane in ("rows", "tombstones"):
+        await rows.advance(lane, None, 0, v(5))
+    assert await rows.retire(0, v(9), 1, 10) == 1

@@ -10,7 +10,7 @@ from steps import FILE, PAGE, refuse, until, write
 
 from siteswitch.guard import Payload
 from siteswitch.guard.errors import Unavailable
-from siteswitch.protocol.cases import DAMAGE, Failover, Finding, Reconcile, Switch
+from siteswitch.protocol.cases import DAMAGE, Failover, Finding, Reconcile, Rejoin, Switch
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -199,3 +199,29 @@ async def repair_in_the_middle_of_a_full_copy(world, clients, faults, operator):
 def test_a_key_is_not_taken_for_deleted_while_a_full_copy_has_brought_only_its_older_tombstone():
     """Seen in seed 505492701."""
     assert run_script(repair_in_the_middle_of_a_full_copy, Layout()).offences == []
+
+
+async def restore_a_backup_with_writes_that_were_lost(world, clients, faults, operator):
+    faults.loses_data, [rows] = True, world.storage.sites["east"].rows
+    kept = await write(clients, FILE)
+    await asyncio.sleep(2)
+    with faults.lagging("rows", 600):
+        await write(clients, FILE)
+        await asyncio.sleep(1)
+        backup, rows.outbox = copy.deepcopy(rows.tables), []
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+            await operator.order(Reconcile(give_up_on="east"))
+    assert (await operator.order(Rejoin("east"))).outcome == "done"
+    await asyncio.sleep(3)
+    rows.restore(backup)
+    rows.strand = refuse
+    await asyncio.sleep(3)
+    del rows.strand
+    await asyncio.sleep(5)
+    assert (head := rows.head(FILE))
+    assert head.version == kept
+
+
+def test_a_restored_standby_retires_no_revision_beneath_a_write_that_it_has_yet_to_set_aside():
+    assert run_script(restore_a_backup_with_writes_that_were_lost, Layout(revisions=1)).offences == []

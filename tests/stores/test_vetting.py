@@ -95,6 +95,24 @@ async def test_any_store_has_its_owner_compared_again(monkeypatch):
         await owned.vet(read)
 
 
+async def test_a_bucket_that_has_passed_is_not_refused_when_a_sync_brings_the_other_sites_record():
+    running, new = (Ownership("the bucket", "remove it", synced=True) for _ in range(2))
+    wests = Owner("ours", "west", ("east", "west"), 1)
+
+    async def vet(owned, owner):
+        async def read():
+            return msgspec.json.encode(owner).decode()
+
+        owned.expect(ours)
+        await owned.vet(read, afresh=True)
+
+    await vet(running, OURS)
+    await vet(running, wests)
+    assert running.is_overwritten(wests, OURS)
+    with pytest.raises(Foreign, match="belongs to west"):
+        await vet(new, wests)
+
+
 async def test_nothing_is_installed_subscribed_or_admitted_until_a_restore_has_made_the_triggers(make, east, west):
     casebook = make.adapter(west.port, kind=PostgresCasebook)
     await casebook.install()

@@ -68,8 +68,9 @@ async def deployment_id(site: Site) -> str:
 
 async def claim_stores(site: Site) -> None:
     async def claim(store: Owned, owner: Owner) -> None:
-        if not await store.owner():
-            await store.set_owner(msgspec.json.encode(replace(owner, deployment=deployment)).decode())
+        owner, recorded = replace(owner, deployment=deployment), store.ownership.decode(await store.owner())
+        if not recorded or store.ownership.is_overwritten(recorded, owner):
+            await store.set_owner(msgspec.json.encode(owner).decode())
 
     if deployment := site.journal.state.deployment:
         await regardless(claim(*each) for each in _owned(site, site.name, site.stores))

@@ -217,6 +217,7 @@ class Rows(Protocol):
         Its newest tombstone stays, and so does its newest that is at most `deleted_through`.
         The `spared` keys keep their superseded revisions, until a later call that does not name them.
         It also forgets requests that are over two hours old, and `settle`'s refusals up to `Floors.rows`.
+        It does nothing in a life that has not been admitted, or while the shard's marks are below what it owes.
         """
 
     async def discard(self, garbage: Sequence[Garbage]) -> None:

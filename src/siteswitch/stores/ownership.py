@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from typing import Protocol
 
 import msgspec
+from msgspec.structs import replace
 
 from siteswitch.protocol.owners import Owner, mismatch
 from siteswitch.runtime import clock
@@ -19,8 +20,10 @@ class Foreign(NotSent):
 
 
 class Ownership:
-    def __init__(self, name: str, removal: str) -> None:
-        """`removal` tells an operator how to remove the record."""
+    def __init__(self, name: str, removal: str, *, synced: bool = False) -> None:
+        """`removal` tells an operator how to remove the record. If the store may be `synced` from the other site's,
+        that brings the other's record too, which does not make a store that has passed another one."""
+        self._synced, self._has_passed = synced, False
         self._name, self._removal = name, removal
         self.others: list[Ownership] = []
         """Those of other ways to the same store, such as its replica, which can be wrong by themselves."""
@@ -50,10 +53,18 @@ class Ownership:
         """False while the journal cannot say which deployment this is."""
         if not recorded:
             return True
-        if why := mismatch(recorded, expected := await ask()):
+        expected = await ask()
+        if not self.is_overwritten(recorded, expected) and (why := mismatch(recorded, expected)):
             fix = f"Correct the configuration. Only if the store is really meant for this use now, {self._removal}"
             raise Foreign(f"{self._name} is refused: {why}. {fix}")
+        self._has_passed |= bool(expected.deployment)
         return bool(expected.deployment)
+
+    def is_overwritten(self, recorded: Owner, expected: Owner) -> bool:
+        differs_in_site = recorded.site != expected.site and not mismatch(
+            replace(recorded, site=expected.site), expected
+        )
+        return self._synced and self._has_passed and differs_in_site
 
     def decode(self, record: str) -> Owner | None:
         try:

@@ -100,7 +100,7 @@ class S3Bodies:
     def __init__(self, config: BlobsConfig) -> None:
         self._config = config
         self._name = f"bucket {config.bucket}"
-        self.ownership = Ownership(self._name, f"remove its object {_OWNER}")
+        self.ownership = Ownership(self._name, f"remove its object {_OWNER}", synced=True)
         self._large_digests = asyncio.Semaphore(_LARGE_READS_AT_ONCE)
         self._small = SmallObjects(config)
         self.sightings = Sightings()

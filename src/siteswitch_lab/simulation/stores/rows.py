@@ -286,7 +286,9 @@ class MemoryRows:
     async def retire(
         self, deleted_through: Version, superseded_through: Version, keep: int, limit: int, spared: Sequence[Key] = ()
     ) -> int:
-        tables, retired = self.tables, 0
+        tables, retired, record = self.tables, 0, await self.record()
+        if not record.admitted or record.mark("rows") < record.owed["rows"]:
+            return 0
         for key in tables.versions:
             higher, last_delete, buried = 0, 0, False
             for revision in self._history(key):
