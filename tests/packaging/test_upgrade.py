@@ -262,3 +262,41 @@ def test_it_is_upgraded_one_process_at_a_time_under_load(old, tmp_path):
     wait_until_readable(lab, *SITES)
     assert new.holdings(*SITES) == held
     assert_it_goes_on(old, new)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+def test_conflicts_of_several_shards_stay_whole_however_long_each_step_of_an_upgrade_takes(releases, release, tmp_path):
+    lab, titles = Lab(tmp_path / "lab"), [f"Contested-{number}" for number in range(8)]
+    old, new = Release(lab, releases(release)), Release(lab, os.environ)
+
+    def conflicts():
+        shown = (old.run("conflicts", "show", "page", title) for title in titles)
+        return old.reports(), [(one["version"], one["stranded"]["sha256"]) for one in shown]
+
+    try:
+        assert "nodes" in old.run("lab", "up", "--shards=2", "--no-content")
+        assert ask(lab, "east", "PUT", "/media/Film", b"film")[0] == 201
+        with old.losing("east", "rows"):
+            for title in titles:
+                put(lab, "east", title, f"stranded {title}")
+            stranded = [ask(lab, "east", "GET", f"/pages/{title}")[2] for title in titles]
+        for title in titles:
+            put(lab, "west", title, "newer")
+        old.run("lab", "start", "east")
+        old.rejoin("east")
+        held = conflicts()
+        for role in ORDER:
+            for node in lab.nodes(role=role):
+                lab.restart(node.name)
+                old.wait_until_sound("Upgrade the auditors")
+            # The gap: whichever controller leads has a whole repair's time to drop what it thinks is settled.
+            eventually(lambda: old.run("reconcile")["outcome"] == "done")
+            assert conflicts() == held, role
+        for title in titles:
+            assert new.run("conflicts", "resolve", "page", title, "--keep", "stranded")["outcome"] == "done"
+        assert [ask(lab, "west", "GET", f"/pages/{title}")[2] for title in titles] == stranded
+    finally:
+        lab.down()
+        for part in ("data", "copies"):
+            shutil.rmtree(lab.folder.path / part, ignore_errors=True)

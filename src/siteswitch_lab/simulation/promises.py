@@ -253,12 +253,17 @@ class Promises:
                 yield "true_report", f"{said}, though it arrived"
             elif line.stranded and self._was_overwritten_by_a_resend(line):
                 continue
-            elif line.operation == cases.DAMAGE and line.version in reported:
+            elif line.operation == cases.DAMAGE and line.version in reported and not self._was_damage_first(line):
                 yield "true_report", f"{said}, though a failover had reported it"
             elif (line.operation, line.finding) == (cases.DAMAGE, "maybe_lost"):
                 continue  # It is listed as its database restarts, and the same site writes on in the same epoch.
             elif any(line.version < other and epoch_of(other) == epoch_of(line.version) for other in in_its_epoch):
                 yield "true_report", f"{said}, though its own site had replaced it with a write that arrived"
+
+    def _was_damage_first(self, line: Finding) -> bool:
+        """A failover must list a write though the lost site had just done so, since it cannot know that."""
+        (first, site), *later = self._world.storage.listed_by[line.version].items()
+        return first == cases.DAMAGE and all(other != site for _, other in later)
 
     def _was_overwritten_by_a_resend(self, line: Finding) -> bool:
         """Of an older write, which the site had never heard of."""

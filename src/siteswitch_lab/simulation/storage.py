@@ -103,14 +103,15 @@ class _WatchedRows(MemoryRows):
 
 
 class _WatchedCasebook(MemoryCasebook):
-    def __init__(self, storage: "Storage") -> None:
+    def __init__(self, site: str, storage: "Storage") -> None:
         super().__init__()
-        self._storage = storage
+        self._site, self._storage = site, storage
 
     async def record(self, findings: Sequence[Finding]) -> None:
         await super().record(findings)
         for finding in findings:
             self._storage.states_of.setdefault(finding.version, set()).add(finding.state)
+            self._storage.listed_by.setdefault(finding.version, {}).setdefault(finding.operation, self._site)
 
 
 class SiteStorage:
@@ -121,7 +122,7 @@ class SiteStorage:
         self.content = MemoryContent()
         self.bodies: dict[BodyStore, MemoryBlobs] = {"content": self.content, "blobs": MemoryBlobs()}
         self.caches = [MemoryCache() for _ in range(caches)]
-        self.casebooks = [_WatchedCasebook(storage) for _ in range(shards)]
+        self.casebooks = [_WatchedCasebook(name, storage) for _ in range(shards)]
         self.casebook = self.casebooks[0]
         by_role: dict[str, Sequence[object]] = {
             "rows": self.rows,
@@ -162,6 +163,8 @@ class Storage:
         self.applied_requests: set[bytes | None] = set()
         self.states_of: dict[Version, set[FindingState]] = {}
         """Every state that a finding of the write has had at either site."""
+        self.listed_by: dict[Version, dict[str, str]] = {}
+        """The operations that have listed each write, in order, with the site where each first did."""
         self.on_release: Callable[[str, Version], None] = lambda _site, _version: None
         self.sites = {site: SiteStorage(site, layout.shards, layout.caches, self) for site in SITES}
         self._hints: list[tuple[str, ObjectId, int, Payload | None]] = []
