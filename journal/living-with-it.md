@@ -40,7 +40,8 @@ A pattern decided which statements need the guard, and no pattern can see into `
 ## An ordinary user's `pg_dump` failed
 
 It locks and reads every schema. Granting ours to everyone would give away every row's revisions and the sealing key. Making the tables members of an
-extension would hide them from the superuser's backup too. So `adopt` grants reading only to an owner who can already read all the adopted tables.
+extension would hide them from the superuser's backup too. So `adopt` granted reading to an owner who could already read all the adopted tables. That gave away the same to the application,
+and was taken out: see [the bug](bugs/k67-pg-dump.md).
 
 ## What a report's line says of its write
 

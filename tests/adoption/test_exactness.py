@@ -1,10 +1,16 @@
 """A table is kept exactly, or a commit, `adopt` or a switch is refused. The tests share a lab, and no table."""
 
 import asyncio
+import os
+import subprocess
+from pathlib import Path
 
+import psycopg
 import pytest
+from psycopg.conninfo import conninfo_to_dict
 
 from siteswitch import guard
+from siteswitch_lab import binaries
 
 SCHEMA = """
     CREATE SCHEMA util;
@@ -162,6 +168,32 @@ async def test_rows_that_a_migration_has_changed_travel_in_the_journal(app):
         await asyncio.sleep(4)
     assert (await adopting)["tables"]["app_notes"]["copied"] == len(await app.agree("app_notes"))
     assert (await app.rows(app.standby, replicated))[0][0] <= before
+
+
+async def test_an_ordinary_user_dumps_and_restores_its_tables_as_the_manual_says(app, tmp_path):
+    await app.everywhere(
+        """CREATE ROLE shop LOGIN PASSWORD 'shop';
+           GRANT SELECT ON ALL TABLES IN SCHEMA public TO shop;
+           GRANT SELECT ON ALL SEQUENCES IN SCHEMA public TO shop"""
+    )
+    await app.write("INSERT INTO app_orders DEFAULT VALUES")
+    await app.sql(app.writer, "CREATE DATABASE copy OWNER shop")
+    await app.everywhere("ALTER TABLE app_orders OWNER TO shop")
+    app.must("adopt")
+    manual = (Path(__file__).parents[2] / "docs" / "adoption.md").read_text()
+    steps = manual.split("## Dumps")[1].split("```sh")[1].split("```")[0]
+    login = conninfo_to_dict(app.login(app.writer)[0]) | {"user": "shop", "password": "shop"}
+    names = {"host": "PGHOST", "port": "PGPORT", "dbname": "PGDATABASE", "user": "PGUSER", "password": "PGPASSWORD"}
+    environment = {variable: login[name] for name, variable in names.items()}
+    environment["PATH"] = f"{Path(binaries.program('pg_dump')).parent}:{os.environ['PATH']}"
+    await app.write("DELETE FROM app_checked")  # Its check needs another schema.
+    subprocess.run(["sh", "-ec", steps], env=environment, cwd=tmp_path, check=True)
+
+    with psycopg.connect(**login | {"dbname": "copy"}) as copy:
+        assert copy.execute("TABLE app_orders").fetchall() == await app.rows(app.writer, "TABLE app_orders")
+        copy.execute("INSERT INTO app_orders DEFAULT VALUES")
+    with psycopg.connect(**login) as own, pytest.raises(psycopg.errors.InsufficientPrivilege):
+        own.execute("TABLE siteswitch.sealing_keys")
 
 
 async def test_a_failover_s_report_is_incomplete_while_a_table_is_forgotten(app):

@@ -12,10 +12,11 @@ WIDE = ", ".join(f"c{n} int CHECK (c{n} >= 0)" for n in range(24))
 SCHEMA = f"""
     CREATE TABLE app_customers (id int PRIMARY KEY);
     CREATE TABLE app_orders (id serial PRIMARY KEY, customer int REFERENCES app_customers ON DELETE CASCADE);
-    CREATE TABLE app_stock (id int PRIMARY KEY, count int);
+    CREATE TABLE app_items (id int PRIMARY KEY, count int);
     CREATE TABLE app_sales (id int PRIMARY KEY);
     CREATE FUNCTION take_stock() RETURNS trigger LANGUAGE plpgsql AS
-        'BEGIN UPDATE public.app_stock SET count = count - 1; RETURN NEW; END';
+        'BEGIN UPDATE public.app_items SET count = count - 1; INSERT INTO public.sold DEFAULT VALUES; RETURN NEW; END';
+    CREATE TABLE sold ();
     CREATE TRIGGER always AFTER INSERT ON app_sales FOR EACH ROW EXECUTE FUNCTION take_stock();
     CREATE TRIGGER replica AFTER INSERT ON app_sales FOR EACH ROW EXECUTE FUNCTION take_stock();
     ALTER TABLE app_sales ENABLE ALWAYS TRIGGER always, ENABLE REPLICA TRIGGER replica;
@@ -84,9 +85,9 @@ async def test_a_new_epoch_at_the_same_site_refuses_no_transaction(app):
 
 
 async def test_no_trigger_runs_again_whatever_its_mode(app):
-    await app.write("INSERT INTO app_stock VALUES (1, 10)", "INSERT INTO app_sales VALUES (1), (2), (3)")
+    await app.write("INSERT INTO app_items VALUES (1, 10)", "INSERT INTO app_sales VALUES (1), (2), (3)")
     await app.agree("app_sales")
-    assert await app.rows(app.standby, "TABLE app_stock") == [(1, 7)]
+    assert await app.rows(app.standby, "SELECT count, (SELECT count(*) FROM sold) FROM app_items") == [(7, 0)]
     modes = "SELECT tgenabled::text FROM pg_trigger WHERE tgname IN ('always', 'replica') ORDER BY tgname"
     assert await app.rows(app.standby, modes) == [("A",), ("R",)]
     app.must("switch", "--to", app.standby, "--dry-run")

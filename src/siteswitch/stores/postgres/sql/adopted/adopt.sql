@@ -233,24 +233,3 @@ BEGIN
                                     f.child, f.unfinished_orphaned) USING f.name;
     END LOOP;
 END $$;
-
--- pg_dump reads every schema, so the harness's would stop the application's own backups. An owner who can read all the
--- adopted tables may read these too. Its application holds the harness's password anyway.
-CREATE FUNCTION let_owners_dump() RETURNS void LANGUAGE plpgsql WITH SETTINGS AS $$
-DECLARE
-    owner regrole;
-    schemas text := (SELECT string_agg(nspname, ', ') FROM pg_namespace
-                     WHERE nspname IN ('siteswitch', 'siteswitch_casebook', 'siteswitch_tables'));
-BEGIN
-    FOR owner IN
-        WITH tables AS (SELECT c.oid, relowner FROM adopted JOIN pg_class c ON c.oid = relation)
-        SELECT r.oid FROM pg_roles r WHERE NOT rolsuper AND r.oid IN (SELECT relowner FROM tables)
-        AND NOT EXISTS (SELECT FROM tables t WHERE NOT has_table_privilege(r.oid, t.oid, 'SELECT'))
-    LOOP
-        EXECUTE format('GRANT USAGE ON SCHEMA %1$s TO %2$s;
-                        GRANT SELECT ON ALL TABLES IN SCHEMA %1$s TO %2$s;
-                        GRANT SELECT ON ALL SEQUENCES IN SCHEMA %1$s TO %2$s;
-                        ALTER DEFAULT PRIVILEGES IN SCHEMA %1$s GRANT SELECT ON TABLES TO %2$s;
-                        ALTER DEFAULT PRIVILEGES IN SCHEMA %1$s GRANT SELECT ON SEQUENCES TO %2$s', schemas, owner);
-    END LOOP;
-END $$;
