@@ -9,7 +9,7 @@ from siteswitch import guard
 
 @pytest.fixture(scope="module", autouse=True)
 def _adopted(app):
-    asyncio.run(app.everywhere("CREATE TABLE app_first (id serial PRIMARY KEY)"))
+    asyncio.run(app.everywhere("CREATE TABLE app_first (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), n serial)"))
     app.configure('\n[adopt]\ntables = ["app_*"]\n')
     app.must("adopt")
 
@@ -97,16 +97,12 @@ async def test_a_restored_writer_does_not_hand_out_a_deleted_row_s_number_again(
     app.lab.snapshot(database(app.writer))
     await verified_everywhere(app)
     await app.write("INSERT INTO app_first SELECT FROM generate_series(1, 40)")
-    await verified_everywhere(app)
-    await app.write(
-        "SELECT nextval('app_first_id_seq') FROM generate_series(1, 40); INSERT INTO app_first DEFAULT VALUES"
-    )
-    [(highest,)] = await app.rows(app.writer, "SELECT max(id) FROM app_first")
-    await app.write(f"DELETE FROM app_first WHERE id = {highest}")
+    [(highest,)] = await app.rows(app.writer, "SELECT max(n) FROM app_first")
+    await app.write("DELETE FROM app_first")
     await app.agree("app_first")
     app.lab.restore(database(app.writer))
     await write_when_it_can(app, "INSERT INTO app_first DEFAULT VALUES")
-    assert await app.rows(app.writer, f"SELECT FROM app_first WHERE id > {highest}")
+    assert await app.rows(app.writer, f"SELECT FROM app_first WHERE n > {highest}")
 
 
 async def test_rows_that_the_harness_knows_nothing_of_are_left_for_the_operator(app):

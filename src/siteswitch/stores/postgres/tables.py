@@ -109,7 +109,8 @@ class Description(Struct, frozen=True):
 class Tables:
     def __init__(self, config: RowsConfig, database: Database) -> None:
         self._config, self.database = config, database
-        self._installed = self._upgraded = False
+        self._installed = False
+        self._upgraded_in = ""
         self._life_without_strays = ""
 
     async def call(self, function: str, *args: object, timeout_s: float = TIMEOUT_S) -> Any:
@@ -142,11 +143,11 @@ class Tables:
         )
 
     async def tend(self) -> None:
-        """Upgrade the functions at the first call, and try again the rows that did not fit."""
+        """Upgrade the schema, which a restore may have taken back, and try again the rows that did not fit."""
         if await self.installed():
-            if not self._upgraded:
+            if (life := await self.database.value("SELECT life()")) != self._upgraded_in:
                 await self.install()
-                self._upgraded = True
+                self._upgraded_in = life
             await self.place_again()
 
     async def place_again(self) -> None:

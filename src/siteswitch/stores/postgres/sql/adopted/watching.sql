@@ -50,16 +50,19 @@ FROM adopted, description(relation) present, is_rewritten(verified, present, 'ke
 WHERE enforced AND relation IS NOT NULL;
 
 -- Keeps each description's storage current, so that a harmless change to a column and a later VACUUM FULL do not add up to
--- a rewrite. A table that an earlier release adopted is taken as it stands.
+-- a rewrite. A table that an earlier release adopted is taken as it stands, unless that release ran its triggers again or
+-- dropped its blanks.
 CREATE FUNCTION note_storage() RETURNS void LANGUAGE plpgsql WITH SETTINGS AS $$
 DECLARE
     c record;
     noted jsonb;
 BEGIN
-    FOR c IN SELECT kind, verified, present FROM adopted, description(relation) present WHERE enforced AND present IS NOT NULL
-    LOOP
+    FOR c IN SELECT * FROM adopted, description(relation) present WHERE enforced AND present IS NOT NULL LOOP
         IF c.verified IS NULL THEN
-            noted := c.present;
+            noted := c.present || jsonb_build_object('rewritten_columns',
+                EXISTS (SELECT FROM pg_trigger
+                        WHERE tgrelid = c.relation AND tgenabled IN ('A', 'R') AND tgfoid <> 'capture'::regproc)
+                OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.relation AND keeps_blanks(atttypid, atttypmod)));
         ELSIF (c.verified->'table', c.verified->'storage'->'file') = (c.present->'table', c.present->'storage'->'file') THEN
             noted := c.verified || jsonb_build_object('storage', c.present->'storage');
         ELSE
