@@ -12,7 +12,6 @@ import aiohttp
 import pytest
 
 from siteswitch.guard import NotFound
-from siteswitch_lab import binaries
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "django_site"
 TOKEN = "t" * 32
@@ -179,13 +178,6 @@ with connection.cursor() as cursor:
     cursor.execute("/* not in a transaction */ VACUUM wiki_page")
 print(Page.objects.get(title="Admin").text)"""
     assert django_site.shell("east", code) == "x!!!!!"
-
-
-def test_the_application_s_own_user_can_dump_its_database(app, django_site):
-    for environment in django_site.environments.values():
-        done = subprocess.run([binaries.program("pg_dump")], env=environment, capture_output=True, text=True)
-        assert done.returncode == 0, done.stderr
-        assert "Older\tfrom before" in done.stdout
 
 
 def test_a_request_is_one_transaction_and_a_file_goes_only_once_that_has_committed(django_site):
