@@ -535,3 +535,18 @@ def test_a_key_that_was_not_read_first_is_held_to_how_the_lab_loaded_it():
         run.call("GET", "Page-7", "west", status=404)
 
     assert failures(Run().play(before_switch=deny)) == {"no_wrong_data": ["page/Page-7"]}
+
+
+@pytest.mark.parametrize("stalled", [False, True])
+@pytest.mark.parametrize("status", [200, 504])
+def test_only_an_unanswered_write_behind_a_stalled_replica_may_be_read_and_then_listed_as_damage(stalled, status):
+    def list_it(run):
+        for fault in ("pause", "kill") if stalled else ():
+            run.step("fault", fault, "west-rows-1")
+        write = run.write("undone", status=status)
+        version = write.version if status == 200 else run.version()
+        run.read("undone", write, version=version)
+        line = Finding("page", "undone", show_version(version), "maybe_lost", "open")
+        run.step("command", "report", "--operation", "damage", findings=[line])
+
+    assert ("true_findings" in failures(Run().play(at_the_end=list_it))) != (stalled and status == 504)

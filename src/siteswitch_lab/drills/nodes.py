@@ -114,6 +114,29 @@ def restored_primary(trial: Trial) -> None:
     switch_under_load(trial)
 
 
+def stalled_replica(trial: Trial) -> None:
+    """The replica stalls while writes get no answer and are read, and then takes over without them."""
+    members = trial.lab.nodes(trial.writer, "rows")[:2]
+    patroni = Patroni(trial.lab.folder, members[0])
+    with trial.load(file_share=0.15, delete_share=0.15):
+        for _ in range(2):
+            time.sleep(2)
+            primary = patroni.leader()
+            [replica] = [node.name for node in members if node.name != primary]
+            trial.fault("pause", replica)
+            keys = [key_at("page", n) for n in trial.workload.pages[:8]]
+            unanswered = [(call.kind, call.key) for call in trial.send("PUT", keys) if call.status == 504]
+            trial.premise(bool(unanswered), "a write that the database did not answer")
+            trial.send("GET", unanswered)
+            trial.fault("kill", primary, replica)
+            trial.fault("start", replica)
+            expect_writes(trial, f"once {replica} has taken over")
+            trial.fault("start", primary)
+            patroni.settle()
+            trial.settle()
+    switch_under_load(trial)
+
+
 def hasty_wipes(trial: Trial) -> None:
     """Each site's Garage nodes are wiped in turn, too fast to refill. The lost files come back with no operator."""
     with trial.load(file_share=0.15, delete_share=0.15):
