@@ -17,6 +17,7 @@ from django.core.exceptions import PermissionDenied
 from django.core.files.base import ContentFile
 from django.core.files.storage import default_storage as files
 from django.core.handlers.asgi import ASGIHandler
+from django.core.management import call_command
 from django.db import DatabaseError, IntegrityError, close_old_connections, connection, connections, transaction
 from django.http import HttpResponse, StreamingHttpResponse
 from django.test import Client, override_settings
@@ -151,6 +152,31 @@ def the_view_chooses_its_own_ending():
     assert ask(lambda request: add("failure noted") or HttpResponse(status=500)) == 500
     assert ask(lambda request: add("attempt") or HttpResponse(), lambda _: HttpResponse(status=429)) == 429
     assert titles() == ["attempt", "failure noted", "log"]
+
+
+def a_framework_answers_for_the_view_s_exception():
+    def view(request):
+        add("half")
+        for one in connections.all():  # As `set_rollback` of Django REST framework does.
+            if one.settings_dict["ATOMIC_REQUESTS"] and one.in_atomic_block:
+                one.set_rollback(True)
+        return HttpResponse(status=400)
+
+    assert (ask(view), titles()) == (400, [])
+
+
+def the_reply_to_the_commit_is_lost():
+    def view(request):
+        execute = connection.cursor().connection.execute
+
+        def lose_the_reply(sql, **options):
+            cursor = execute(sql, **options)
+            return execute("SELECT pg_terminate_backend(pg_backend_pid())") if sql == "COMMIT" else cursor
+
+        connection.connection.execute = lose_the_reply
+        return add(request.method) or HttpResponse()
+
+    assert (ask(view, method="GET"), ask(view), titles()) == (504, 504, ["GET", "POST"])
 
 
 def a_later_write_is_refused_with_the_view_s():
@@ -345,6 +371,15 @@ def a_delete_voids_what_was_read_through_the_search_path():
     assert cached("tenant") == [["secret"]]
     connection.cursor().execute("DELETE FROM tenant.wiki_page")
     assert cached("tenant") == [None]
+
+
+def a_delete_voids_what_was_read_after_migrating():
+    add("secret")
+    call_command("migrate", verbosity=0)
+    ask(lambda _: HttpResponse(cache.get_or_set("titles", titles)), method="GET")
+    assert cached("titles") == [["secret"]]
+    Page.objects.all().delete()
+    assert cached("titles") == [None]
 
 
 def a_delete_voids_a_counter():

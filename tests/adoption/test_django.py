@@ -314,6 +314,9 @@ async def test_a_failover_leaves_no_wrong_answer_and_a_rejoin_repairs_it(app, dj
     await browser.edit("east", "Lost", "text", ("lost.txt", "lost"))
     [lost_link] = await browser.links("east", "Lost")
     assert "Lost" in await browser.titles("east")
+    await app.agree("wiki_page", "wiki_attachment")
+    for path in ("/wiki/Lost/", lost_link):  # The standby has its rows, and has not heard of its file.
+        assert (await browser.send("west", path))[0] == 503
     app.lab.cut("east", "west")
     app.lab.cut("east", "witness")
     app.fail_over()
@@ -327,6 +330,8 @@ async def test_a_failover_leaves_no_wrong_answer_and_a_rejoin_repairs_it(app, dj
     assert (await browser.send("west", "/wiki/Older/delete", {}))[0] == 302
     assert await browser.titles("east") == 503
     assert "Unavailable" in django_site.shell("east", "print(Page.objects.count())", check=False)
+    is_lost = "from siteswitch.django import guard; print(guard().is_lost('media', 'attachments/lost.txt'))"
+    assert "Unavailable" in django_site.shell("east", is_lost, check=False)
     await browser.edit("west", "Lost", "written anew", ("lost.txt", "another"))
 
     app.lab.heal()

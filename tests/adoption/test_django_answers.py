@@ -34,3 +34,48 @@ def test_case(shell, case, atomic_requests):
     print(case, atomic_requests, file=shell.stdin, flush=True)
     failure = json.loads(shell.stdout.readline())
     assert not failure, failure
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="An eviction reaches only the writer's cache.")
+async def test_an_eviction_reaches_the_standby_s_cache(app, django_site, shell):
+    read = (
+        "from django.core.cache import cache; print(cache.get_or_set('text', lambda: Page.objects.get(title='E').text))"
+    )
+    await app.write("INSERT INTO wiki_page VALUES ('E', 'old')")
+    await app.agree("wiki_page")
+    django_site.shell("west", read)
+    evict = (
+        "from django.core.cache import cache; Page.objects.filter(title='E').update(text='new'); cache.delete('text')"
+    )
+    django_site.shell("east", evict)
+    await app.agree("wiki_page")
+    assert django_site.shell("west", read) == "new"
+
+
+LOST_FILE = """if True:
+    from django.core.files.storage import default_storage as files
+    from siteswitch.django import guard
+    from siteswitch.guard import NotFound, Payload
+
+    def size_and_then_repaired(*key, size=guard().size):
+        try:
+            return size(*key)
+        except NotFound:
+            guard().put(*key, body=Payload(b"repaired"))
+            raise
+
+    guard().size = size_and_then_repaired
+    print(files.size("repaired.txt"))"""
+
+
+async def test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_given_up(app, django_site, shell):
+    app.lab.stall("rows")
+    save = (
+        "from django.core.files import base, storage; print(storage.default_storage.save({!r}, base.ContentFile('x')))"
+    )
+    django_site.shell("east", "; ".join(map(save.format, ["scan.txt", "repaired.txt"])))
+    app.lab.kill("east")
+    app.fail_over()
+    assert django_site.shell("west", LOST_FILE) == "8"
+    app.must("reconcile", "--give-up-on", "east")
+    assert re.fullmatch(r"scan_\w+\.txt", django_site.shell("west", save.format("scan.txt")))

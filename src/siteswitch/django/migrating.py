@@ -8,7 +8,7 @@ import logging
 import re
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import nullcontext
-from functools import partial
+from functools import partial, wraps
 from typing import Any
 
 from django.db import InterfaceError, OperationalError, connections, migrations, transaction
@@ -25,6 +25,21 @@ def adapt_plan(plan: Iterable[tuple[migrations.Migration, bool]], using: str, **
         for step in _data_steps(migration.operations):
             if method not in vars(step):
                 setattr(step, method, partial(_run, migration, step, getattr(step, method)))
+
+
+def ending_migration(handle: Callable[..., Any]) -> Callable[..., Any]:
+    """Wraps `migrate`, which sends no signal if it fails or has only to check."""
+
+    @wraps(handle)
+    def run(*args: Any, **options: Any) -> Any:
+        try:
+            return handle(*args, **options)
+        finally:
+            for connection in connections.all(initialized_only=True):
+                if end := getattr(connection, "end_migration", None):
+                    end()
+
+    return run
 
 
 def _data_steps(operations: Iterable[Any]) -> Iterator[Any]:

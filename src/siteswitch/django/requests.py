@@ -53,6 +53,9 @@ class RequestTransaction:
                 connection.holds = True
                 if not connection.settings_dict["ATOMIC_REQUESTS"]:
                     blocks.enter_context(transaction.atomic(connection.alias))
+                    # Code that answers for an exception itself, as Django REST framework does, rolls back only then.
+                    blocks.callback(setattr, connection, "settings_dict", connection.settings_dict)
+                    connection.settings_dict = connection.settings_dict | {"ATOMIC_REQUESTS": True}
             self.rolled_back = any(one.in_atomic_block for one in covered)  # Unless the view returns.
             response = view()
             for connection in covered:

@@ -4,11 +4,11 @@ import contextlib
 import io
 import mimetypes
 import tempfile
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
 from gzip import GzipFile
-from typing import Any
+from typing import Any, TypeVar
 
 from django.core import signing
 from django.core.files import File, storage
@@ -35,6 +35,8 @@ from siteswitch.guard import (
 from siteswitch.payload import CHUNK_BYTES
 from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.versions import Version
+
+T = TypeVar("T")
 
 _ABSENT = Condition(exists=False)
 
@@ -98,17 +100,24 @@ class Storage(storage.Storage):
         self.kind, self.url_seconds, self.gzip = kind, url_seconds, gzip
         self.signer = signing.TimestampSigner(salt=f"siteswitch {kind}")
 
-    @contextlib.contextmanager
-    def _reading(self, name: str) -> Iterator[None]:
+    def _read(self, read: Callable[[str, str], T], name: str) -> T:
         current().read(self.kind)
         try:
-            yield
+            with contextlib.suppress(NotFound):
+                return read(self.kind, name)
+            guard().run(lambda opened: opened.absence.settle((self.kind, name)))
+            return read(self.kind, name)
         except Missing as error:
             raise _missing(str(error)) from error
         except (NotFound, InvalidRequest) as error:
-            if isinstance(error, NotFound) and guard().is_lost(self.kind, name):
-                raise _missing("The file was lost in a failover, and has not been repaired yet.") from error
             raise FileNotFoundError(name) from error
+
+    def _was_ever_lost(self, name: str) -> bool:
+        return guard().run(lambda opened: opened.absence.was_ever_lost((self.kind, name)))
+
+    def is_name_available(self, name: str, max_length: int | None = None) -> bool:
+        """The name of a file that was given up stays taken, since a row may still have it."""
+        return super().is_name_available(name, max_length) and bool(self._change(name) or not self._was_ever_lost(name))
 
     def _open(self, name: str, mode: str = "rb") -> "File[Any]":
         if set(mode) - set("rbt"):
@@ -126,8 +135,7 @@ class Storage(storage.Storage):
         """The stored bytes, and the headers that they had in an adopted bucket."""
         if change := self._change(name):
             return _spool(change.read().chunks()), {}
-        with self._reading(name):
-            found = guard().get(self.kind, name)
+        found = self._read(guard().get, name)
         return _spool((found.body or Payload()).chunks()), found.headers or {}
 
     def _change(self, name: str) -> _Change | None:
@@ -163,10 +171,10 @@ class Storage(storage.Storage):
                 guard().delete(self.kind, name)
         elif change := self._change(name):
             connection.effects.append(_Change(change.key, change.version))
-        elif version := current().writing(
-            lambda: guard().run(lambda opened: opened.version_to_change(self.kind, name))
-        ):
-            connection.effects.append(_Change((self.kind, name), version))
+        else:
+            look = partial(guard().run, lambda opened: opened.version_to_change(self.kind, name))
+            if (version := current().writing(look)) or self._was_ever_lost(name):
+                connection.effects.append(_Change((self.kind, name), version))
 
     def exists(self, name: str) -> bool:
         try:
@@ -174,14 +182,13 @@ class Storage(storage.Storage):
         except FileNotFoundError:
             return False
         except Missing:
-            pass  # Its name is still taken.
+            current().forbid_caching()  # Its name is still taken, but it may turn out never to have existed.
         return True
 
     def size(self, name: str) -> int:
         if change := self._change(name):
             return change.read().size
-        with self._reading(name):
-            return guard().size(self.kind, name)
+        return self._read(guard().size, name)
 
     def url(self, name: str | None) -> str:
         """So that a page is unavailable while a file that it links to is. A deleted file is just a dead link."""

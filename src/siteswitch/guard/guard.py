@@ -11,6 +11,7 @@ import msgspec
 
 from siteswitch.config import Config
 from siteswitch.guard import arguments, transactions
+from siteswitch.guard.absence import Absence
 from siteswitch.guard.carrying import Transactions
 from siteswitch.guard.counting import counted
 from siteswitch.guard.errors import InvalidRequest, asking_the_database
@@ -55,6 +56,7 @@ class Guard:
         self._fillers: list[Filler] = []
         self._commits: set[asyncio.Future[None]] = set()
         site.tasks.spawn(drop_unheard_deletes(site, self._lease, self.reader))
+        self.absence = Absence(site, self._lease, self.reader)
         self._viewer = Viewer(site, self._lease)
         self.transactions = Transactions(site, self._writer)
         self.cells: Sequence[int] = ()
@@ -139,10 +141,7 @@ class Guard:
 
     async def is_lost(self, kind: str, name: str) -> bool:
         """Whether a failover lost the key's newest write, which is yet to be repaired."""
-        key = self._key(kind, name)
-        tables = self._site.stores.tables(key)
-        with asking_the_database():
-            return tables is not None and await tables.is_lost(key)
+        return await self.absence.is_lost(self._key(kind, name))
 
     async def expect_read(self) -> View:
         """Call it before reading adopted tables. Once it returns, they lack all that was deleted before it began."""

@@ -6,13 +6,14 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, Self
 
+from django.core.management.commands import migrate
 from django.db import ProgrammingError, connections, transaction
 from django.db.backends import utils
 from django.db.backends.postgresql import schema
 from django.db.models.signals import pre_migrate
 from psycopg.pq import TransactionStatus
 
-from siteswitch.django.migrating import adapt_plan
+from siteswitch.django.migrating import adapt_plan, ending_migration
 from siteswitch.django.postgresql.holding import HoldingWrapper
 from siteswitch.django.scope import current, end_job, guard
 from siteswitch.guard import GuardError, OutcomeUnknown, Unavailable, WrongSite
@@ -29,6 +30,7 @@ _HAS_ADOPTED = """SELECT to_regproc('siteswitch_tables.take_writers_rows') IS NO
                      AND EXISTS (SELECT FROM pg_trigger WHERE tgname = 'siteswitch_insert')"""
 
 pre_migrate.connect(adapt_plan)
+migrate.Command.handle = ending_migration(migrate.Command.handle)  # type: ignore[method-assign]
 
 
 def _is_standby() -> bool:
@@ -101,6 +103,10 @@ class DatabaseWrapper(HoldingWrapper):
         with self.cursor() as cursor:
             cursor.execute(_HAS_ADOPTED)
             self.migrates_standby = cursor.fetchone()[0] and _is_standby()
+
+    def end_migration(self) -> None:
+        """The process may go on to serve, and its reads must be checked again."""
+        self._migrating = self.migrates_standby = False
 
     def take_writers_rows(self, *, arrived_too: bool) -> None:
         """Undoes the transaction's changes to adopted rows. It can also put in those that the schema had kept out."""

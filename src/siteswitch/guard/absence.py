@@ -1,0 +1,57 @@
+"""Tells a key that does not exist from one that an adopted row may name, and that is lost or yet to arrive."""
+
+import asyncio
+
+from siteswitch.guard.errors import Missing, asking_the_database
+from siteswitch.guard.lease import Lease
+from siteswitch.guard.reads import Reader
+from siteswitch.protocol.keys import Key
+from siteswitch.runtime import clock
+from siteswitch.site import Site
+
+_ARRIVAL_S = 1.5
+_AGAIN_S = 0.05
+
+
+class Absence:
+    def __init__(self, site: Site, lease: Lease, reader: Reader) -> None:
+        self._site, self._stores, self._lease, self._reader = site, site.stores, lease, reader
+        self._lagging_until = 0.0
+
+    async def is_lost(self, key: Key) -> bool:
+        """Under the rules of a read: a site that is cut off, or has gone backwards, may not know of the loss."""
+        await self._lease.regain()
+        with asking_the_database():
+            await self._reader.freshness.look_up(key, use_cache=False)
+            return (tables := self._stores.tables(key)) is not None and await tables.is_lost(key)
+
+    async def was_ever_lost(self, key: Key) -> bool:
+        """Even if it was given up, a row may still name it."""
+        from siteswitch.stores.postgres import absence  # It loads the driver.
+
+        with asking_the_database():
+            return (tables := self._stores.tables(key)) is not None and await absence.was_ever_lost(tables, key)
+
+    async def settle(self, key: Key) -> None:
+        """For a key that a read did not find. Once this returns, the next read's "not found" can be believed."""
+        if await self.is_lost(key):
+            raise Missing("The file was lost in a failover, and has not been repaired yet.")
+        if (state := self._lease.holder.state) and state.writer != self._site.name:
+            with asking_the_database():
+                await self._catch_up(key)
+
+    async def _catch_up(self, key: Key) -> None:
+        """Transactions reach the standby through the journal, ahead of the keys that were written before them."""
+        from siteswitch.stores.postgres import absence
+
+        if not (tables := self._stores.tables()):
+            return
+        mark = (await self._stores.marks([key]))["rows"]
+        needed, deadline = await absence.newest_transaction(tables, mark), clock.now() + _ARRIVAL_S
+        while mark < needed:
+            if clock.now() > deadline:  # For a while no read waits, since each would tie up a thread.
+                self._lagging_until = clock.now() + 2 * _ARRIVAL_S
+            if clock.now() < self._lagging_until:
+                raise Missing("The file may be yet to arrive at this site.")
+            await asyncio.sleep(_AGAIN_S)
+            mark = (await self._stores.marks([key]))["rows"]
