@@ -1,10 +1,11 @@
 """A body in transit: bytes of known size and digest, in memory while small and in a temporary file when large."""
 
+import asyncio
 import hashlib
 import os
 import tempfile
 from collections.abc import AsyncIterable, Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import IO, Self
 
 from siteswitch.protocol.keys import Body
@@ -12,49 +13,63 @@ from siteswitch.protocol.keys import Body
 CHUNK_BYTES = 1 << 20
 
 
+def _is_small(size: int) -> bool:
+    return size <= CHUNK_BYTES
+
+
 class Payload:
     """Any number of readers may use it at once. Its file goes when the last reference does."""
 
-    __slots__ = ("_file", "_held", "digest", "size")
+    __slots__ = ("_file", "_held", "_start", "digest", "size")
 
     def __init__(self, data: bytes = b"") -> None:
         self.digest = hashlib.sha256(data).digest()
         self._held = bytes(data)  # A copy of whatever its owner could change.
         self._file: IO[bytes] | None = None
+        self._start = 0
         self.size = len(self._held)
 
     @classmethod
-    async def gather(cls, chunks: AsyncIterable[bytes]) -> Self:
-        with cls()._filling() as (payload, add):
+    async def gather(cls, chunks: AsyncIterable[bytes], may_hold: Callable[[int], bool] = _is_small) -> Self:
+        """`may_hold` says whether so many bytes may stay in memory. After its first no, they go to a file."""
+        with cls()._filling(may_hold) as (payload, add):
             async for chunk in chunks:
                 add(chunk)
+                del chunk  # The next may be long in coming.
         return payload
 
     @classmethod
     def collect(cls, chunks: Iterable[bytes]) -> Self:
         """`gather`, for blocking code."""
-        with cls()._filling() as (payload, add):
+        with cls()._filling(_is_small) as (payload, add):
             for chunk in chunks:
                 add(chunk)
         return payload
 
     @contextmanager
-    def _filling(self) -> Iterator[tuple[Self, Callable[[bytes], None]]]:
+    def _filling(self, may_hold: Callable[[int], bool]) -> Iterator[tuple[Self, Callable[[bytes], None]]]:
         digest, held = hashlib.sha256(), bytearray()
 
         def add(chunk: bytes) -> None:
             digest.update(chunk)
             self.size += len(chunk)
-            if self.size <= CHUNK_BYTES:
+            if not self._file and may_hold(self.size):
                 held.extend(chunk)
                 return
             self._file = self._file or tempfile.TemporaryFile()  # noqa: SIM115 - closed with the payload
             self._file.writelines((held, chunk))
             held.clear()
 
-        yield self, add
-        if self._file:
-            self._file.flush()
+        try:
+            yield self, add
+            if self._file:
+                self._file.flush()
+        except BaseException:  # The error's traceback keeps this payload, perhaps for long.
+            held.clear()
+            if self._file:
+                with suppress(OSError):
+                    self._file.close()
+            raise
         self._held, self.digest = bytes(held), digest.digest()
 
     @property
@@ -69,12 +84,24 @@ class Payload:
             yield self._held
             return
         for offset in range(0, self.size, CHUNK_BYTES):
-            yield os.pread(self._file.fileno(), CHUNK_BYTES, offset)
+            yield self.piece(offset, CHUNK_BYTES)
 
     def piece(self, offset: int, length: int) -> bytes:
         if self._file is None:
             return self._held[offset : offset + length]
-        return os.pread(self._file.fileno(), length, offset)
+        return os.pread(self._file.fileno(), length, self._start + offset)
+
+    async def after(self, offset: int) -> "Payload":
+        """Its bytes from there on. They stay in the same file."""
+        if not offset or self._file is None:
+            return Payload(self._held[offset:]) if offset else self
+        rest, digest = Payload(), hashlib.sha256()
+        rest._file, rest._start, rest.size = self._file, self._start + offset, self.size - offset
+        for chunk in rest.chunks():
+            digest.update(chunk)
+            await asyncio.sleep(0)
+        rest.digest = digest.digest()
+        return rest
 
     def read(self) -> bytes:
         return self._held if self._file is None else b"".join(self.chunks())

@@ -2,11 +2,11 @@
 
 import tracemalloc
 
-from siteswitch.guard import Form
+from siteswitch.guard import Form, Found
 from siteswitch.guard.held import Copy, Held
-from siteswitch.guard.http.room import ROOM_BYTES, Room
+from siteswitch.guard.http.room import LOBBY_BYTES, ROOM_BYTES, Room
+from siteswitch.guard.reads import AS_FOUND
 from siteswitch.protocol.keys import key_hash
-from siteswitch.runtime import clock
 
 PAGES, FILES = Form(bytes), Form(bytes, share=0.1)
 
@@ -54,18 +54,26 @@ def test_a_drop_takes_every_form_and_bars_the_reads_that_began_before_it():
     assert len(held) == 2
 
 
-def test_one_large_claim_drops_any_number_of_small_stalled_ones(monkeypatch):
+def test_a_full_lobby_drops_any_number_of_stalled_clients_and_a_full_room_drops_none():
     room, dropped = Room(), []
 
     class Client:
         def drop(self):
             dropped.append(self)
-            room.claim(self, 0)
+            room.claim(self, 0, 0)
 
-    monkeypatch.setattr(clock, "now", lambda: 0)
+    room.claim(Client(), 2 * ROOM_BYTES, 0)
     stalled = [Client() for _ in range(5000)]
     for client in stalled:
-        room.claim(client, 100)
-    monkeypatch.setattr(clock, "now", lambda: 2)
-    room.claim(Client(), ROOM_BYTES - 1000)
+        room.claim(client, 0, 100)
+    room.claim(Client(), 0, LOBBY_BYTES - 1000)
+    assert room.is_full
     assert dropped == stalled[:-10]
+
+
+def test_links_count_whether_or_not_their_keys_exist():
+    tracemalloc.start()
+    links = tuple((f"media{number}", f"{number:250}") for number in range(1000))
+    taken = tracemalloc.get_traced_memory()[0]
+    tracemalloc.stop()
+    assert taken <= AS_FOUND.size(Found(1, b"", None, links)) < 1.2 * taken

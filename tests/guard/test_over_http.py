@@ -6,7 +6,7 @@ import os
 import shutil
 import subprocess
 import sys
-from contextlib import closing
+from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -145,6 +145,24 @@ def test_a_listing_has_each_key_once_and_at_neither_site_a_deleted_one(ask, modu
     for query in ("after=junk", "after=9.", "limit=0", "limit=x", "prefix=a"):
         assert ask("GET", f"/v1/media?{query}")[0] == 400
     assert [ask("GET", "/v1/media", token="")[0], ask("DELETE", "/v1/media")[0]] == [401, 405]
+
+
+def test_half_sent_rows_take_little_memory_and_can_be_finished(served, ask):
+    def peak_mib():
+        return int(Path(f"/proc/{served.pid}/status").read_text().partition("VmHWM:")[2].split()[0]) >> 10
+
+    data, body = os.urandom(4 << 20), os.urandom(1_500_000)
+    Path(f"/proc/{served.pid}/clear_refs").write_text("5")
+    before = peak_mib()
+    with ExitStack() as stack:
+        for _ in range(150):
+            client = stack.enter_context(closing(http.client.HTTPConnection(urlsplit(served.url).netloc)))
+            headers = {"Authorization": f"Bearer {TOKEN}", DATA: len(data), "Content-Length": len(data + body)}
+            client.request("PUT", "/v1/page/Slow", data, headers)
+        client.send(body)
+        assert client.getresponse().status == 201
+        assert peak_mib() - before < 288
+    assert ask("GET", "/v1/page/Slow")[2] == data + body
 
 
 def test_the_standby_sends_no_write_to_a_dead_site_and_then_says_what_was_lost(ask, module_lab):

@@ -3,16 +3,21 @@
 import hashlib
 import http.client
 import json
+import os
 import random
+import re
+import signal
 import socket
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from urllib.parse import quote
 
 import pytest
+
+from siteswitch_lab.waiting import wait_for
 
 MIB = 1 << 20
 PATIENCE_S = 600
@@ -310,3 +315,65 @@ def test_a_file_of_1_gib_is_streamed_in_bounded_memory(module_lab, east, file):
         connection.request("GET", file)
         assert hashlib.file_digest(connection.getresponse(), "sha256").digest() == sent.digest()
     assert peak_bytes() - before < 256 * MIB
+
+
+@pytest.mark.parametrize("protocol", ["h2c", "websocket"])
+def test_no_request_behind_an_offer_to_upgrade_gets_another_s_answer(east, file, protocol):
+    put = "PUT {} HTTP/1.1\nHost: x\nContent-Length: 5\n{}\nhello".format
+    offer = f"GET /pages/Page-0 HTTP/1.1\nHost: x\nConnection: Upgrade\nUpgrade: {protocol}\n\n"
+    with east.raw(offer + put(file, "")) as link:
+        said = link.recv(MIB)
+        with suppress(ConnectionError):
+            link.sendall(put(file + "2", "Connection: close\n").replace("\n", "\r\n").encode())
+            while more := link.recv(MIB):
+                said += more
+    stored = [b"201" for name in (file, file + "2") if east.get(name).status == 200]
+    assert re.findall(rb"HTTP/1.1 (\d+)", said) == [b"200", *stored]
+    assert len(stored) != 1
+
+
+def test_a_chunk_that_is_malformed_is_refused_as_such(east, file):
+    with east.raw(f"PUT {file} HTTP/1.1\nHost: x\nExpect: 100-continue\nTransfer-Encoding: chunked\n\n") as link:
+        assert link.recv(100).startswith(b"HTTP/1.1 100")
+        link.sendall(b"5\r\nhello\r\nnot-a-length\r\n")
+        assert_problem(answer_on(link), 400, "broke off")
+    assert east.get(file).status == 404
+
+
+def test_a_download_that_is_given_up_keeps_no_file(module_lab, east, file):
+    def spooled():
+        with suppress(OSError):
+            descriptors = Path(f"/proc/{module_lab.pid('east-web-0')}/fd").iterdir()
+            return [
+                one for one in descriptors if one.readlink().name.endswith("(deleted)") and one.stat().st_size > MIB
+            ]
+
+    for number in range(10):
+        assert east.send("PUT", f"{file}{number}", bytes(16 * MIB)).status == 201
+        with east.raw(f"GET {file}{number} HTTP/1.1\nHost: x\n\n") as link:
+            assert link.recv(12) == b"HTTP/1.1 200"
+            assert east.get("/pages/Page-0").status == 200
+            time.sleep(1.2)  # So that the download outlives a collection of the young objects.
+    wait_for(module_lab.folder, "the files to be closed", lambda: spooled() == [], seconds=20)
+
+
+def test_a_read_that_cannot_be_spooled_is_unavailable(module_lab, east, file):
+    assert east.send("PUT", file, bytes(3 * MIB)).status == 201
+    module_lab.fill("east-web-0")
+    try:
+        assert_problem(east.get(file), 503, "cannot hold")
+    finally:
+        module_lab.free("east-web-0")
+
+
+def test_an_upload_in_progress_is_finished_after_sigterm(module_lab, file):
+    site = Site(module_lab.urls("east")[1])
+
+    with site.raw(f"PUT {file} HTTP/1.1\nHost: x\nExpect: 100-continue\nContent-Length: 5\n\n") as link:
+        assert link.recv(100).startswith(b"HTTP/1.1 100")
+        with site.raw("GET /pages/Page-0 HTTP/1.1\nHost: x\n\n") as idle:
+            assert answer_on(idle).status == 200
+            os.kill(module_lab.pid("east-web-1"), signal.SIGTERM)
+            assert idle.recv(1) == b""
+        link.sendall(b"hello")
+        assert answer_on(link).status == 201

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import resource
 import shutil
 import socket
 import time
@@ -91,17 +92,19 @@ def test_clients_that_stop_reading_large_pages(web):
         ),
         (800, b"PUT /media/Half HTTP/1.1\r\nHost: x\r\nContent-Length: 2000000\r\n\r\n" + bytes(MIB - 1000)),
         (80, b"PUT /pages/Half HTTP/1.1\r\nHost: x\r\nContent-Length: 12000000\r\n\r\n" + bytes(11 * MIB)),
+        (3000, b"PUT /media/Half HTTP/1.1\r\nHost: x\r\nContent-Length: 200000\r\n\r\n" + bytes(150_000)),
     ],
-    ids=["headers", "files", "edits"],
+    ids=["headers", "files", "edits", "small files"],
 )
 def test_clients_that_stop_sending(web, count, sent):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     web.forget_peak()
     for _ in range(count):
         web.stall(sent)
     web.wait_until_it_has_read_everything()
     assert web.send("PUT", "/media/Whole", bytes(3 * MIB))[0] in (200, 201)
     assert web.send("GET", "/pages/Page-0")[0] == 200
-    assert web.growth_mib() < 400
+    assert web.growth_mib() < 288
 
 
 def test_more_large_writes_at_once_than_a_frame_holds_all_succeed_at_a_site_with_relays(web):
@@ -111,3 +114,14 @@ def test_more_large_writes_at_once_than_a_frame_holds_all_succeed_at_a_site_with
             201
         }
         assert {status for status, _ in pool.map(lambda n: web.send("GET", f"/pages/Wide-{n}"), range(50))} == {200}
+
+
+def test_idle_connections_keep_none_of_their_last_responses(web):
+    assert web.send("PUT", "/media/Kept", bytes(MIB))[0] == 201
+    web.forget_peak()
+    with ExitStack() as stack:
+        for _ in range(500):
+            connection = stack.enter_context(closing(http.client.HTTPConnection(web._node.address, timeout=300)))
+            connection.request("GET", "/media/Kept?ordinary")
+            assert len(connection.getresponse().read()) == MIB
+        assert web.growth_mib() < 288

@@ -14,7 +14,8 @@ from hypothesis import strategies as st
 
 from lorewiki.app import Lorewiki
 from siteswitch.guard import Payload, connect, http
-from siteswitch.guard.http.connection import Connection, Connections
+from siteswitch.guard.http import room
+from siteswitch.guard.http.connection import TICK_S, Connection, Connections
 
 ODD_TITLES = ["a b", "a+b", "a%20b", "a/b", "/a", "..", "é", "a?b", "a#b", "a;b=c", "\0", "x" * 255]
 BROWSER = [
@@ -160,3 +161,67 @@ async def is_vouched_for(front):
     (*key, form), reader = front.wanted("/pages/Page-2", ""), front.guard.reader
     reader.freshness.confirm(reader.held.peek(tuple(key), form), lambda _, yes: answer.set_result(yes))
     return await answer
+
+
+READ = b"GET /pages/Page-2 HTTP/1.1\r\nHost: x\r\n"
+
+
+async def accept(stack, front, shared):
+    """A client with a small window, the server's transport and its connection."""
+    assert await front.guard.wait_readable(30)
+    listener, client = stack.enter_context(socket.create_server(("127.0.0.1", 0))), stack.enter_context(socket.socket())
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    client.connect(listener.getsockname())
+    client.setblocking(False)
+    transport, connection = await asyncio.get_running_loop().connect_accepted_socket(shared, listener.accept()[0])
+    stack.callback(transport.abort)
+    return client, transport, connection
+
+
+@pytest.mark.parametrize(
+    "before", [[], [READ + b"\r\n"] * 2, [READ + b"Connection: Upgrade\r\nUpgrade: h2c\r\n\r\n"]], ids=len
+)
+def test_half_a_head_is_dropped_after_a_minute_whatever_came_before(site, before):
+    front, run = site
+
+    async def stall():
+        async with AsyncExitStack() as stack:
+            _, transport, connection = await accept(stack, front, Connections(front))
+            for piece in [*before, READ]:
+                connection.data_received(piece)
+            while not await is_quiet(front, connection):
+                pass
+            for _ in range(60 // TICK_S + 2):
+                connection.tick()
+            return transport.is_closing()
+
+    assert run(stall())
+
+
+def test_a_slow_reader_is_dropped_only_once_it_stops_and_others_are_refused_for_want_of_room(site, monkeypatch):
+    front, run = site
+    monkeypatch.setattr(room, "ROOM_BYTES", 1000)
+    request = b"GET /media/Film HTTP/1.1\r\nHost: x\r\n\r\n"
+
+    async def download():
+        receive, shared = asyncio.get_running_loop().sock_recv, Connections(front)
+        async with AsyncExitStack() as stack:
+            client, transport, connection = await accept(stack, front, shared)
+            await front.guard.put("media", "Film", body=Payload.collect([bytes(16 << 20)]))
+            connection.data_received(request)
+            while not connection._unsent:
+                await asyncio.sleep(0.01)
+            other, _, theirs = await accept(stack, front, shared)
+            theirs.data_received(request)
+            assert await receive(other, 12) == b"HTTP/1.1 503"
+            for _ in range(2 * 60 // TICK_S):
+                taken = 0
+                while taken < 20_000 and not transport.is_closing():
+                    taken += len(await receive(client, 4096))
+                connection.tick()
+            assert not transport.is_closing()
+            for _ in range(60 // TICK_S + 2):
+                connection.tick()
+            assert transport.is_closing()
+
+    run(download())

@@ -36,6 +36,8 @@ _STRIPE_BITS, _REVISIONS_AT_ONCE = 14, 500
 _SINGLY_AT_ONCE = 50
 _PATIENCE_S = 30.0
 """How long the first pass waits for a store that brings it no further."""
+_INSIST_S = 24.0
+"""It passes over that store's keys somewhat sooner, to go on with the others before its patience ends."""
 _AGAIN_S = 0.25
 _KEYS_PER_S = 1000
 _BETWEEN_PASSES_S = 10.0
@@ -57,12 +59,13 @@ class Filler:
     def __init__(self, site: Site, lease: Lease, reader: Reader, kind: str, form: Form[Any], share: Share) -> None:
         self._stores, self._lease, self._reader = site.stores, lease, reader
         self._kind, self._form, self._share = kind, form, share
-        self._stuck_since = 0.0
+        self._stuck_since, self._advanced_at = 0.0, clock.now()
         self._breakers = [Breaker(_PATIENCE_S, _PATIENCE_S) for _ in site.stores.rows]
         self._renders, self._fetched = bool(site.config.kinds[kind].render), 0
         self._first_links_read = asyncio.Event()
         self.filled = False
         reader.freshness.favour(share.cell, Renewer(site, lease, reader.freshness, reader.loader, share.cell).confirm)
+        site.tasks.spawn(self._watch())
         site.tasks.spawn(repeat(f"filling with keys of kind {kind}", self._pass, _BETWEEN_PASSES_S))
         site.tasks.spawn(repeat(f"reading what keys of kind {kind} list", self._read_links, _BETWEEN_PASSES_S))
 
@@ -72,9 +75,18 @@ class Filler:
                 await self._bring(drops, heads)
             return
         await each_streamed(self._pages(_FIRST_PAGE), lambda page: self._insist(*page), _FIRST_PAGES_AT_ONCE)
+        self._advanced_at = clock.now()
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self._first_links_read.wait(), _FIRST_LINKS_S)
         self.filled = True
+
+    async def _watch(self) -> None:
+        """Whichever store is silent, and wherever the first pass waits for it, the process serves in the end."""
+        while not self.filled:
+            await asyncio.sleep(min(_AGAIN_S, max(self._advanced_at + _PATIENCE_S - clock.now(), 0.001)))
+            if not self._lease.valid:
+                self._advanced_at = clock.now()
+            self.filled |= clock.now() - self._advanced_at >= _PATIENCE_S
 
     async def _pages(self, size: int, keys_per_s: float = 0) -> AsyncIterator[tuple[int, list[Head]]]:
         """The heads to hold, with the count of drops from before they were read. Unpaced, it stops when full."""
@@ -107,9 +119,10 @@ class Filler:
             heads, again = [head for head in heads if head.key in left], True
             await asyncio.sleep(_AGAIN_S)
         self._stuck_since = 0.0
+        self._advanced_at = clock.now()
 
     def _is_patient(self) -> bool:
-        return not self.filled and not 0 < self._stuck_since < clock.now() - _PATIENCE_S
+        return not self.filled and not 0 < self._stuck_since < clock.now() - _INSIST_S
 
     async def _bring(self, drops: int, heads: list[Head]) -> set[Key]:
         """Returns the keys for which a store did not answer. One that cannot be read is left to the next pass."""
@@ -147,6 +160,8 @@ class Filler:
                 if None in verdicts:
                     left.add(head.key)
                 elif all(verdicts) and (head.key in bodies or not head.body):
+                    if not reader.held.peek(head.key, form):
+                        self._advanced_at = clock.now()
                     reader.keep(head, Parts(pointer.row.data or b"", bodies.get(head.key)), form, checked, drops)
                     done.append(pointer)
                 else:

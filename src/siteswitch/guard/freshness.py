@@ -223,7 +223,9 @@ class Freshness:
         self._nodes = [
             _CacheNode(site, lease, self.doubts, index, self._lacking) for index in range(len(site.stores.caches))
         ]
-        self._rows = [Batcher(site.tasks, partial(_rows, rows), at_once=2, size=200) for rows in site.stores.rows]
+        self._rows = [
+            Batcher(site.tasks, partial(_rows, rows), at_once=2, size=200, sheds=True) for rows in site.stores.rows
+        ]
 
     def favour(self, cell: int, renew: _Confirm) -> None:
         """Most of this process's reads are of that cell's keys. `renew` is asked about those that the cache lacks."""

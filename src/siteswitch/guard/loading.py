@@ -41,8 +41,12 @@ async def _revisions(rows: Rows, versions: list[Version]) -> Sequence[Revision |
 class Loader:
     def __init__(self, site: Site, lease: Lease) -> None:
         self._site, self._stores, self._holder = site, site.stores, lease.holder
-        self._data = [Batcher(site.tasks, partial(_revisions, rows), at_once=2, size=50) for rows in site.stores.rows]
-        self._records = [Batcher(site.tasks, partial(self.on_record, cell), at_once=2) for cell in site.stores.cells]
+        self._data = [
+            Batcher(site.tasks, partial(_revisions, rows), at_once=2, size=50, sheds=True) for rows in site.stores.rows
+        ]
+        self._records = [
+            Batcher(site.tasks, partial(self.on_record, cell), at_once=2, sheds=True) for cell in site.stores.cells
+        ]
         self._loading: dict[tuple[Key, Version], asyncio.Task[Parts | None]] = {}
         self._large = asyncio.Semaphore(_LARGE_AT_ONCE)
 

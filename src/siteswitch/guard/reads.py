@@ -40,8 +40,16 @@ _EARLIER_S = 0.05
 """How long a read waits for an earlier one of its key, which will most likely bring what it needs."""
 _UNDECIDED_S = 0.5
 _ATTEMPTS = 4
+_LINK_BYTES = 80
+"""What each link of a `Found` takes besides its two strings, whether or not its key exists."""
 
-AS_FOUND = Form[Found](lambda _, found: found, lambda found: 300 + len(found.data) + found.size)
+
+def _size_of(found: Found) -> int:
+    links = sum(_LINK_BYTES + sys.getsizeof(kind) + sys.getsizeof(name) for kind, name in found.links)
+    return 300 + len(found.data) + found.size + links + (len(str(found.headers)) + 600 if found.headers else 0)
+
+
+AS_FOUND = Form[Found](lambda _, found: found, _size_of)
 ABSENT = Form[None](lambda *_: None, lambda _: 0, share=0.02)
 """That a key is deleted, or was never written. It has its tombstone's version, or 0, and is confirmed like any copy."""
 NO_SUCH_KEY = "There is no such key."
@@ -141,6 +149,8 @@ class Reader:
                     failed = pointer.row.head.version
         except StoreError as error:
             raise Unavailable("A store at this site does not answer.") from error
+        except OSError as error:  # A large body passes through the temporary directory.
+            raise Unavailable(f"This process cannot hold the body: {error.strerror}.") from error
         raise Missing("Its content or file is missing at this site.")
 
     async def _is_live(self, pointer: Pointer) -> bool:

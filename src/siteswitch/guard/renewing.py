@@ -8,7 +8,6 @@ from functools import partial
 from typing import Any
 
 from siteswitch.guard import counting
-from siteswitch.guard.errors import GuardError
 from siteswitch.guard.freshness import Freshness, Pointer, Then
 from siteswitch.guard.held import Copy
 from siteswitch.guard.lease import Lease
@@ -16,7 +15,6 @@ from siteswitch.guard.loading import Loader
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
 from siteswitch.site import Site
-from siteswitch.stores.base import StoreError
 
 _EDITS_PER_S = 50
 """So few are most likely of edited keys, which have to be loaded anyway."""
@@ -26,7 +24,7 @@ class Renewer:
     def __init__(self, site: Site, lease: Lease, freshness: Freshness, loader: Loader, cell: int) -> None:
         self._tasks, self._cell, self._holder = site.tasks, site.stores.cells[cell], lease.holder
         self._freshness, self._loader = freshness, loader
-        self._asks = Batcher(site.tasks, self._ask, at_once=2, size=1000)
+        self._asks = Batcher(site.tasks, self._ask, at_once=2, size=1000, sheds=True)
         self._second_ends, self._count = 0.0, 0
 
     def confirm(self, copy: Copy[Any], then: Then) -> None:
@@ -39,11 +37,8 @@ class Renewer:
 
     async def _ask(self, copies: list[Copy[Any]]) -> list[bool]:
         freshness, keys = self._freshness, list({copy.key: None for copy in copies})
-        try:
-            since = await freshness.hear_all(keys)
-            pointers = await freshness.look_up_all(self._cell.index, keys, with_data=False, insist=False)
-        except (StoreError, GuardError):
-            return [False] * len(copies)
+        since = await freshness.hear_all(keys)
+        pointers = await freshness.look_up_all(self._cell.index, keys, with_data=False, insist=False)
         found = {pointer.row.head.key: pointer for pointer in pointers}
 
         def is_current(copy: Copy[Any]) -> bool:

@@ -14,6 +14,9 @@ from siteswitch.runtime.tasks import Tasks
 T = TypeVar("T")
 R = TypeVar("R")
 
+_SILENT_S = 1.0
+"""A call that fails sooner was turned away, and the next may well succeed."""
+
 
 def batches(items: Sequence[T], size: int) -> list[Sequence[T]]:
     return [items[start : start + size] for start in range(0, len(items), size)]
@@ -42,6 +45,9 @@ class Batcher(Generic[T, R]):
 
     A call has at most `size` items, and ends with the one that brings what they `weigh` to `max_bytes`. One that is not
     full waits `linger_s` for more, and until `apart_s` after the last began, which costs a lone item nothing.
+
+    If it `sheds`, a call that times out also fails the items that are waiting. A silent store would otherwise take a
+    whole timeout for each batch, and the queue would grow for as long as it stayed silent.
     """
 
     def __init__(
@@ -55,11 +61,12 @@ class Batcher(Generic[T, R]):
         apart_s: float = 0,
         weigh: Callable[[T], int] | None = None,
         max_bytes: int = 1 << 20,
+        sheds: bool = False,
     ) -> None:
         self._tasks, self._send = tasks, send
         self._at_once, self._size, self._linger_s = at_once, size, linger_s
         self._apart_s, self._next_at = apart_s, -math.inf
-        self._weigh, self._max_bytes = weigh, max_bytes
+        self._weigh, self._max_bytes, self._sheds = weigh, max_bytes, sheds
         self._queue: list[tuple[T, asyncio.Future[R]]] = []
         self._senders = 0
         self._gathering: list[tuple[T, asyncio.Future[R]]] | None = None
@@ -81,6 +88,8 @@ class Batcher(Generic[T, R]):
         wait_s = max(self._linger_s, self._next_at - clock.now()) if self._apart_s else self._linger_s
         if wait_s and len(self._queue) < self._size:
             await asyncio.sleep(wait_s)
+        if not self._queue:  # It was shed meanwhile.
+            return
         if self._apart_s:
             self._next_at = clock.now() + self._apart_s
         batch += self._queue[: self._size]
@@ -89,12 +98,16 @@ class Batcher(Generic[T, R]):
         del self._queue[: len(batch)]
         self._gathering = None
         self._start()
+        began = clock.now()
         try:
             for (_, future), result in zip(batch, await self._send([item for item, _ in batch]), strict=True):
                 if not future.done():
                     future.set_result(result)
         except Exception as error:
             _fail(batch, error)
+            if self._sheds and isinstance(error, StoreError) and clock.now() - began > _SILENT_S:
+                _fail(self._queue, error)
+                self._queue = []
 
     def _flushed(self, batch: list[tuple[T, asyncio.Future[R]]], task: asyncio.Task[None]) -> None:
         """A store's driver may let a cancellation out. The callers were not cancelled, so to them it is a failure."""

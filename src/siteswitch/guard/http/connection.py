@@ -1,7 +1,10 @@
 """One client's connection. Plain reads of keys are answered here, and all else is passed on to aiohttp."""
 
 import asyncio
+import fcntl
 import socket
+import sys
+import termios
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -19,7 +22,8 @@ from siteswitch.guard.http import plain
 from siteswitch.guard.http.bodies import STALL_TIMEOUT_S
 from siteswitch.guard.http.finished import Finished
 from siteswitch.guard.http.loads import Loads
-from siteswitch.guard.http.problems import Problem, problem_of
+from siteswitch.guard.http.ordinary import ALWAYS_SENT_BYTES, OVERLOADED, Ordinary
+from siteswitch.guard.http.problems import problem_of
 from siteswitch.guard.http.room import Room
 from siteswitch.guard.reads import ABSENT, NO_SUCH_KEY
 from siteswitch.payload import CHUNK_BYTES
@@ -29,16 +33,14 @@ if TYPE_CHECKING:
     from siteswitch.guard.http.server import Front
 
 PROBES = frozenset(("/readable", "/writable", "/serving", "/metrics"))
-OVERLOADED = "This server is overloaded."
 TICK_S = 5
 _ACKNOWLEDGED_S = 0.02
 _IDLE_S = 3630
 """Longer than a reverse proxy keeps a connection."""
-# How long the rest of a refused upload is read and dropped. Closing sooner would reset the connection, and a client
-# that sends everything before it reads would never see the answer.
-_LINGER_S = 120
-_SPOOLED_BYTES = 256 << 10
-"""What a request still takes once it is large enough to be in a file."""
+_CROWDED_STALL_S = 15
+"""How long a client may stand still while others are being refused for want of room."""
+_REQUEST_BYTES = 32 << 10
+"""What a connection and its request take besides the bytes that came."""
 
 _OUTCOMES = {200: "ok", 304: "ok", 404: "declined", 503: "unavailable"}
 _Read = asyncio.Future[Copy[Finished]]
@@ -53,14 +55,6 @@ def _refusal(kind: type[GuardError], why: str, site_header: str, site: str) -> t
     return response.status, "".join(f"{name}: {value}\r\n" for name, value in headers.items()).encode() + b"\r\n" + body
 
 
-def handed_over(request: web.BaseRequest) -> _Read | None:
-    """The read that was made for this request, if it ended in something that only aiohttp can send."""
-    if not isinstance(handler := request.protocol, _Ordinary):
-        return None
-    read, handler.read = handler.read, None
-    return read
-
-
 class Connections:
     """What all of one listener's connections share. Calling it makes the protocol for a new one."""
 
@@ -70,6 +64,7 @@ class Connections:
         self.open: set[Connection] = set()
         self.quick = True
         """Whether plain reads are answered without aiohttp."""
+        self.closing = False
         self.openings: dict[int, bytes] = {}
         self.second_ends = 0.0
         self.uncounted = dict.fromkeys(_OUTCOMES, 0)
@@ -94,42 +89,16 @@ class Connections:
             connection.tick()
 
     async def close(self, timeout_s: float) -> None:
-        self.quick = False
-        await asyncio.sleep(0.05)  # aiohttp would take a connection whose plain read is being checked for idle.
+        """aiohttp reads nothing more once it is told to stop, so it is told only when the uploads have arrived."""
+        self.quick, self.closing, deadline = False, True, time.monotonic() + timeout_s
+        while True:
+            await asyncio.sleep(0.05)
+            if not [one for one in list(self.open) if not one.close_if_idle()] or time.monotonic() > deadline:
+                break
+        for connection in list(self.open):
+            connection.drop_if_receiving()
         self.server.pre_shutdown()
-        await self.server.shutdown(timeout_s)
-
-
-class _Ordinary(web.RequestHandler):
-    def __init__(self, shared: Connections, sending: Callable[[int], None], sent: Callable[[bool], None]) -> None:
-        super().__init__(
-            shared.server,
-            loop=asyncio.get_running_loop(),
-            auto_decompress=False,
-            lingering_time=_LINGER_S,
-            keepalive_timeout=1e9,  # It does not see every request, so it cannot tell when a connection is idle.
-            access_log=None,  # type: ignore[arg-type]
-        )
-        self._front, self._sending, self._sent = shared.front, sending, sent
-        self.read: _Read | None = None
-
-    def handle_error(
-        self, request: web.BaseRequest, status: int = 500, exc: BaseException | None = None, message: str | None = None
-    ) -> web.StreamResponse:
-        """Answer a request that is not HTTP in the same form as any other error."""
-        if status >= 500:
-            return super().handle_error(request, status, exc, message)
-        site = {self._front.site_header: self._front.site}
-        response = Problem(status, f"Malformed HTTP: {message!a}", site).response()
-        response.force_close()
-        return response
-
-    async def finish_response(self, request: web.BaseRequest, resp: web.StreamResponse, *rest: Any) -> Any:
-        self.read = None  # The request may have been refused before it took it.
-        self._sending(len(resp.body) if isinstance(resp, web.Response) and isinstance(resp.body, bytes) else 0)
-        result = await super().finish_response(request, resp, *rest)
-        self._sent(bool(resp.keep_alive))
-        return result
+        await self.server.shutdown(timeout_s / 2)
 
 
 class Connection(asyncio.Protocol):
@@ -140,7 +109,7 @@ class Connection(asyncio.Protocol):
         self._reader = reader = shared.front.guard.reader
         self._use: Callable[[Key, Form[Any]], Copy[Any] | None] = reader.held.use
         self._confirm = reader.freshness.confirm
-        self._ordinary = _Ordinary(shared, self._sending, self._sent)
+        self._ordinary = Ordinary(shared, self)
         self._follower: httptools.HttpRequestParser | None = httptools.HttpRequestParser(
             SimpleNamespace(on_message_begin=self._begin, on_headers_complete=self._head, on_message_complete=self._end)
         )
@@ -150,8 +119,8 @@ class Connection(asyncio.Protocol):
         self._checking: tuple[bytes, Form[Finished], bytes | None, float] | None = None
         """The plain request in hand, the form that it wants, its `If-None-Match`, and when it came."""
         self._on_checked = self._checked
-        self._unanswered = self._received = self._unsent = self._body_size = self._still_s = 0
-        self._in_request = False
+        self._unanswered = self._queued = self._unsent = self._reserved = self._untaken = self._still_s = 0
+        self._in_request = self._in_head = self._pipelines = self._ended = False
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -161,7 +130,7 @@ class Connection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._shared.open.discard(self)
-        self._shared.room.claim(self, 0)
+        self._shared.room.claim(self, 0, 0)
         self._checking = self._follower = None
         self._ordinary.connection_lost(exc)
 
@@ -186,7 +155,7 @@ class Connection(asyncio.Protocol):
         if self._checking:
             # The client does not wait for answers, so they must queue. The check's result is ignored when it comes,
             # and could be taken for that of a later read, so no later read is plain.
-            earlier, self._checking, self._follower = self._checking[0], None, None
+            earlier, self._checking, self._pipelines = self._checking[0], None, True
             self._pass_on(earlier)
         self._pass_on(data)
 
@@ -240,9 +209,15 @@ class Connection(asyncio.Protocol):
     def _send(self, status: int, rest: bytes) -> None:
         if (checking := self._checking) and not self._transport.is_closing():
             self._checking, self._at_rest, shared = None, True, self._shared
+            if large := len(rest) > ALWAYS_SENT_BYTES:
+                if shared.room.is_full:
+                    status, rest = _refusal(Unavailable, OVERLOADED, self._front.site_header, self._front.site)
+                self._reserved = len(rest)
             if (now := time.perf_counter()) >= shared.second_ends:
                 shared.begin_second()
             self._transport.write(shared.openings[status] + rest)
+            if large:  # The transport keeps all of it until the last byte has gone.
+                self.reserve(len(rest) if self._unsent else 0)
             shared.uncounted[status] += 1
             self._front.answered("GET", status, seconds := now - checking[3])
             if seconds > _ACKNOWLEDGED_S:
@@ -254,63 +229,100 @@ class Connection(asyncio.Protocol):
             self._transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
 
     def _pass_on(self, data: bytes) -> None:
-        self._received += len(data)
         try:
             if self._follower:
                 self._follower.feed_data(data)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade):
             self._follower = None
-        if self._follower and not self._in_request and self._unanswered <= 1:
-            self._received = 0
-        self._take_stock()
+        self._queued += len(data) if self._has_queue() else 0
         self._ordinary.data_received(data)
+        self.take_stock()
+
+    def _has_queue(self) -> bool:
+        """Whether aiohttp may have bytes that are not of the request in hand."""
+        if not self._follower:
+            return not self._ordinary.awaits_body
+        return self._unanswered > 1 or self._in_head
 
     def _begin(self) -> None:
-        self._in_request = True
+        self._in_request = self._in_head = True
 
     def _head(self) -> None:
         self._unanswered += 1
+        self._in_head = False
 
     def _end(self) -> None:
         self._in_request = False
 
-    def _sending(self, size: int) -> None:
-        self._body_size = size
+    @property
+    def is_ending(self) -> bool:
+        """The response in hand must be the last, since it is not known where the next request begins."""
+        return (self._shared.closing or not self._follower) and self._unanswered <= 1
 
-    def _sent(self, keeps_alive: bool) -> None:
+    def reserve(self, size: int) -> None:
+        self._reserved = size
+        self.take_stock()
+
+    def sent(self, *, keeps_alive: bool) -> None:
+        self._queued -= self._queued // max(self._unanswered + self._in_head, 2)  # About the next one's share.
         self._unanswered -= 1
-        self._body_size = self._still_s = 0
+        self._still_s = self._reserved = 0
         if not keeps_alive:
-            self._follower = None
-        if self._unanswered <= 0 and not (self._follower and self._in_request):
-            self._received = 0
-        self._take_stock()
+            self._follower, self._ended = None, True
+        self.take_stock()
 
     def pause_writing(self) -> None:
-        self._unsent = 2 * max(self._transport.get_write_buffer_size(), self._body_size)
+        self._unsent = self._transport.get_write_buffer_size() + _REQUEST_BYTES
         self._ordinary.pause_writing()
-        self._take_stock()
+        if self._shared.room.is_crammed and not self._reserved:
+            asyncio.get_running_loop().call_soon(self.drop)
+        self.take_stock()
 
     def resume_writing(self) -> None:
         self._unsent = self._still_s = 0
+        self._reserved *= self._unanswered > 0
         self._ordinary.resume_writing()
-        self._take_stock()
+        self.take_stock()
 
-    def _take_stock(self) -> None:
+    def take_stock(self) -> None:
         busy = self._checking or self._in_request or self._unanswered or self._unsent
-        self._at_rest = bool(self._follower) and not busy
-        if self._follower and self._unanswered == 1:
-            received = self._received if self._received <= CHUNK_BYTES else _SPOOLED_BYTES
-        else:
-            received = 2 * min(self._received, CHUNK_BYTES)  # aiohttp keeps each header as bytes and as text.
+        self._at_rest = bool(self._follower) and not (busy or self._pipelines)
+        ordinary = self._ordinary
+        self._queued *= self._has_queue() and not self._ended
+        # aiohttp keeps each header as bytes and as text, and stops reading when it has a queue.
+        waiting = 2 * min(self._queued, CHUNK_BYTES) + _REQUEST_BYTES * bool(self._queued or self._ended)
+        admitted = max(self._unsent, self._reserved) + 2 * ordinary.head_bytes + ordinary.untaken_bytes
         if self in self._shared.open:
-            self._shared.room.claim(self, self._unsent + received)
+            self._shared.room.claim(self, admitted + _REQUEST_BYTES * ordinary.awaits_body, waiting)
 
     def tick(self) -> None:
         """A request's own handler watches over its body. This watches over its head, and over the response."""
-        self._still_s += TICK_S
-        waiting_for_client = self._unsent or (self._follower and self._in_request and not self._unanswered)
-        if self._still_s > (STALL_TIMEOUT_S if waiting_for_client else _IDLE_S):
+        owed = self._transport.get_write_buffer_size()
+        untaken, self._untaken = self._untaken, owed and owed + self._bytes_in_kernel()
+        self._still_s = 0 if untaken != self._untaken else self._still_s + TICK_S
+        if self._shared.room.is_full and (owed or self._ordinary.awaits_body):
+            patience_s = _CROWDED_STALL_S
+        elif owed or (self._unanswered <= 0 and (self._in_request or not self._follower) and not self._ended):
+            patience_s = STALL_TIMEOUT_S
+        else:
+            patience_s = _IDLE_S
+        if self._still_s > patience_s:
+            self.drop()
+
+    def _bytes_in_kernel(self) -> int:
+        """A slow reader can take minutes to make room for another write, and only this shows that it moves."""
+        with suppress(OSError, AttributeError, ValueError):
+            count = fcntl.ioctl(self._transport.get_extra_info("socket").fileno(), termios.TIOCOUTQ, bytes(4))
+            return int.from_bytes(count, sys.byteorder)
+        return 0
+
+    def close_if_idle(self) -> bool:
+        if idle := self._ended or not (self._checking or self._in_request or self._unanswered > 0):
+            self._ordinary.force_close()
+        return idle
+
+    def drop_if_receiving(self) -> None:
+        if self._ordinary.awaits_body:
             self.drop()
 
     def drop(self) -> None:

@@ -3,12 +3,14 @@
 from collections import OrderedDict
 from typing import Protocol
 
-from siteswitch.runtime import clock
-
-ROOM_BYTES = 192 << 20
-_STALLED_S = 1.0
-_CRAMMED = 1.5
-"""With this many times the room claimed, even a client that has only just moved is cut off."""
+ROOM_BYTES = 128 << 20
+"""For the transfers that have been admitted. While it is full, further ones are refused."""
+CRAMMED_BYTES = 160 << 20
+"""Small responses are never refused. Beyond this, a client that does not even take those is dropped."""
+LOBBY_BYTES = 48 << 20
+"""For what has not been admitted: half-sent heads, requests that wait behind another, and refused uploads."""
+UPLOADS_BYTES = 32 << 20
+"""For the uploads that are gathered in memory. The others go to files, however small."""
 
 
 class Claimant(Protocol):
@@ -16,24 +18,30 @@ class Claimant(Protocol):
 
 
 class Room:
-    """When it is full, the connections that have stood still for longest are dropped."""
+    """An admitted transfer is never dropped to make room. A full lobby drops those that have stood still longest."""
 
     def __init__(self) -> None:
-        self._claims: OrderedDict[Claimant, tuple[int, float]] = OrderedDict()
-        """The bytes of each, and when it last moved. The stillest comes first."""
-        self._claimed = 0
+        self._admitted: dict[Claimant, int] = {}
+        self._waiting: OrderedDict[Claimant, int] = OrderedDict()
+        self._taken = self._lobby = 0
 
-    def claim(self, connection: Claimant, size: int) -> None:
-        """The connection has moved, and now ties up so many bytes."""
-        now = clock.now()
-        self._claimed += size - self._claims.pop(connection, (0, 0))[0]
-        if not size:
-            return
-        self._claims[connection] = size, now
-        while self._claimed > ROOM_BYTES:
-            stillest, (taken, moved_at) = next(iter(self._claims.items()))
-            if now - moved_at < _STALLED_S and self._claimed < _CRAMMED * ROOM_BYTES:
-                return
-            del self._claims[stillest]
-            self._claimed -= taken
+    @property
+    def is_full(self) -> bool:
+        return self._taken >= ROOM_BYTES
+
+    @property
+    def is_crammed(self) -> bool:
+        return self._taken >= CRAMMED_BYTES
+
+    def claim(self, connection: Claimant, admitted: int, waiting: int) -> None:
+        """The connection has moved, and now ties up so many bytes of each sort."""
+        self._taken += admitted - self._admitted.pop(connection, 0)
+        self._lobby += waiting - self._waiting.pop(connection, 0)
+        if admitted:
+            self._admitted[connection] = admitted
+        if waiting:
+            self._waiting[connection] = waiting
+        while waiting and self._lobby > LOBBY_BYTES:
+            stillest, size = self._waiting.popitem(last=False)
+            self._lobby -= size
             stillest.drop()

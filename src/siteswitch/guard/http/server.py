@@ -21,8 +21,9 @@ from siteswitch.guard import Config, ConfigError, Guard, GuardError, Unavailable
 from siteswitch.guard.counting import counted
 from siteswitch.guard.guard import HELD_BYTES
 from siteswitch.guard.held import Form
-from siteswitch.guard.http.connection import OVERLOADED, PROBES, TICK_S, Connections, handed_over
+from siteswitch.guard.http.connection import PROBES, TICK_S, Connections
 from siteswitch.guard.http.finished import Finished, Show, Wanted, finishing, respond
+from siteswitch.guard.http.ordinary import ALWAYS_SENT_BYTES, OVERLOADED, ordinary_of
 from siteswitch.guard.http.problems import Problem, problem_of
 from siteswitch.network.rotation import reload_on_hangup
 from siteswitch.runtime import clock
@@ -95,6 +96,8 @@ class Front(ABC):
 
     async def answer(self, request: web.BaseRequest) -> web.StreamResponse:
         started = time.perf_counter()
+        if ordinary := ordinary_of(request):
+            ordinary.begin(request)
         try:
             if request.rel_url.raw_path in PROBES:
                 response = await self._probe(request)
@@ -107,6 +110,9 @@ class Front(ABC):
                         response = await respond(request, await self._read(request, wanted))
                     else:
                         response = await self.route(request)
+                body = response.body if isinstance(response, web.Response) and request.method == "GET" else None
+                if ordinary and isinstance(body, bytes) and len(body) > ALWAYS_SENT_BYTES:
+                    ordinary.admit(2 * len(body))
         except Problem as problem:
             response = problem.response()
         except WrongSite as error:
@@ -123,7 +129,7 @@ class Front(ABC):
         return response
 
     async def _read(self, request: web.BaseRequest, wanted: Wanted) -> Finished:
-        if read := handed_over(request):
+        if (ordinary := ordinary_of(request)) and (read := ordinary.read):
             with counted("read"):
                 return read.result().value
         return await self.guard.get_as(*wanted)

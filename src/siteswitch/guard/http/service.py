@@ -4,8 +4,9 @@ A message's content is the row's data, then its links as JSON, then the body. Tw
 so nothing is escaped, and the body streams.
 """
 
+import asyncio
 import ipaddress
-from collections.abc import AsyncIterator
+from contextlib import nullcontext
 from functools import partial
 from itertools import chain
 
@@ -13,7 +14,18 @@ import msgspec
 from aiohttp import web
 
 from siteswitch.config import split_address
-from siteswitch.guard import Config, ConfigError, Found, Guard, Key, Payload, WrongSite, show_version
+from siteswitch.guard import (
+    Config,
+    ConfigError,
+    Found,
+    Guard,
+    Key,
+    Payload,
+    Receipt,
+    Unavailable,
+    WrongSite,
+    show_version,
+)
 from siteswitch.guard.guard import MAX_CONTENT_BYTES, MAX_DATA_BYTES
 from siteswitch.guard.http import bodies
 from siteswitch.guard.http.headers import etag, parse_name, write_terms
@@ -24,6 +36,7 @@ from siteswitch.network.rotation import ON_HANGUP
 
 _DATA_LENGTH, _LINKS_LENGTH = "Siteswitch-Data-Length", "Siteswitch-Links-Length"
 _MAX_LINKS_BYTES = 2 << 20
+_LARGE_ROWS_AT_ONCE = 16
 _EMPTY = Payload()
 _decode_links = msgspec.json.Decoder(list[Key]).decode
 
@@ -58,6 +71,7 @@ class _Service(Front):
     def __init__(self, config: Config, tokens: Tokens, guard: Guard, site: str) -> None:
         super().__init__(guard, site)
         self._kinds, self._tokens = config.kinds, tokens
+        self._large_rows = asyncio.Semaphore(_LARGE_ROWS_AT_ONCE)
 
     def wrong_site(self, request: web.BaseRequest, error: WrongSite) -> Problem:
         """Not a redirect: it is the application's own client that should move."""
@@ -83,12 +97,10 @@ class _Service(Front):
         allow(request, READS + WRITES)
         if request.method in READS:
             return await self._get(request, kind, name)
-        terms = write_terms(request)
         if request.method == "DELETE":
-            receipt, status = await self.guard.delete(kind, name, **terms), 204
+            receipt, status = await self.guard.delete(kind, name, **write_terms(request)), 204
         else:
-            data, links, body = await self._receive(request, has_body=self._kinds[kind].body is not None)
-            receipt = await self.guard.put(kind, name, data=data, body=body, links=links, **terms)
+            receipt = await self._put(request, kind, name)
             status = 201 if receipt.created else 200
         return web.Response(status=status, headers={"ETag": etag(receipt.version)})
 
@@ -122,31 +134,31 @@ class _Service(Front):
         headers["Content-Type"] = "application/octet-stream"
         before, body = found.data + links, found.body or _EMPTY
         if len(before) + (0 if body.in_file else body.size) > bodies.ONE_WRITE_BYTES and body.size <= MAX_CONTENT_BYTES:
-            return headers, b"", Payload.collect(chain([before], body.chunks()))
+            try:
+                return headers, b"", Payload.collect(chain([before], body.chunks()))
+            except OSError as error:
+                raise Unavailable(f"This server cannot hold the response: {error.strerror}.") from error
         return headers, before, body
 
-    async def _receive(self, request: web.BaseRequest, *, has_body: bool) -> tuple[bytes, list[Key], Payload | None]:
+    async def _put(self, request: web.BaseRequest, kind: str, name: str) -> Receipt:
+        """The row is gathered as a body is, since the client may take its time."""
+        terms, has_body = write_terms(request), self._kinds[kind].body is not None
         data_size = _length(request, _DATA_LENGTH, MAX_DATA_BYTES)
         links_size = _length(request, _LINKS_LENGTH, _MAX_LINKS_BYTES)
         all_data = not has_body and _DATA_LENGTH not in request.headers and not links_size
-        row, row_size = bytearray(), MAX_DATA_BYTES if all_data else data_size + links_size
-
-        async def past_the_row() -> AsyncIterator[bytes]:
-            async for chunk in bodies.receive(request, row_size + has_body * bodies.MAX_BODY_BYTES, self.guard):
-                wanted = row_size - len(row)
-                row.extend(chunk[:wanted])
-                yield chunk[wanted:]
-
-        body = await bodies.gather(past_the_row())
+        row_size = MAX_DATA_BYTES if all_data else data_size + links_size
+        content = await bodies.gather(bodies.receive(request, row_size + has_body * bodies.MAX_BODY_BYTES, self.guard))
         if all_data:
-            return bytes(row), [], None
-        if len(row) < row_size:
+            data_size = row_size = content.size
+        if content.size < row_size:
             raise Problem(400, f"The content is shorter than {_DATA_LENGTH} and {_LINKS_LENGTH} say.")
-        try:
-            links = _decode_links(row[data_size:]) if links_size else []
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise Problem(400, f'The links must be JSON such as [["media", "cat.png"]]: {error}') from None
-        return bytes(row[:data_size]), links, body if has_body else None
+        body = await content.after(row_size) if has_body else None
+        async with self._large_rows if row_size > bodies.SMALL_BYTES else nullcontext():
+            try:
+                links = _decode_links(content.piece(data_size, links_size)) if links_size else []
+            except (msgspec.DecodeError, UnicodeDecodeError) as error:
+                raise Problem(400, f'The links must be JSON such as [["media", "cat.png"]]: {error}') from None
+            return await self.guard.put(kind, name, data=content.piece(0, data_size), body=body, links=links, **terms)
 
 
 def _length(request: web.BaseRequest, header: str, limit: int) -> int:
