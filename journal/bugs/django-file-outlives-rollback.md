@@ -13,3 +13,4 @@ only 5 s for `on_commit` work, which then gets a truthful 504.
 **Cost.** One local call in each request that saves a file. With the scribe down, such a request gets 504 where it got 503.
 
 **Test.** `tests/adoption/test_django_answers.py`, `a_failed_request_leaves_no_file`.
+`test_a_switch_waits_for_slow_work_after_a_commit` shows the limit of 5 s, and is expected to fail.

@@ -52,6 +52,37 @@ async def test_an_eviction_reaches_the_standby_s_cache(app, django_site, shell):
     assert django_site.shell("west", read) == "new"
 
 
+SLOW_WORK = """if True:
+    import subprocess, time
+    from django.db import transaction
+    from siteswitch.django import guard
+    from siteswitch.guard import Refused
+
+    def slow_work():
+        with subprocess.Popen({switch!r}, stdout=subprocess.DEVNULL):
+            deadline = time.monotonic() + 15
+            while guard().writable() and time.monotonic() < deadline:
+                time.sleep(0.1)
+            try:
+                print(Page.objects.create(title="Second half"))
+            except Refused as error:
+                print(error)
+
+    with transaction.atomic():
+        Page.objects.create(title="First half")
+        transaction.on_commit(slow_work)"""
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="A planned switch waits only 5 s for `on_commit` work.")
+def test_a_switch_waits_for_slow_work_after_a_commit(app, django_site, shell):
+    switch = [sys.executable, "-m", "siteswitch", "-c", str(app.path), "switch", "--to", "west", "--yes"]
+    said = django_site.shell("east", SLOW_WORK.format(switch=switch), check=False)
+    app.writer = app.lab.run("status")[1]["writer"]
+    if "Traceback" in said:
+        raise RuntimeError(said)
+    assert said == "Second half"
+
+
 LOST_FILE = """if True:
     from django.core.files.storage import default_storage as files
     from siteswitch.django import guard
@@ -69,13 +100,14 @@ LOST_FILE = """if True:
 
 
 async def test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_given_up(app, django_site, shell):
+    writer, standby = app.writer, app.standby
     app.lab.stall("rows")
     save = (
         "from django.core.files import base, storage; print(storage.default_storage.save({!r}, base.ContentFile('x')))"
     )
-    django_site.shell("east", "; ".join(map(save.format, ["scan.txt", "repaired.txt"])))
-    app.lab.kill("east")
+    django_site.shell(writer, "; ".join(map(save.format, ["scan.txt", "repaired.txt"])))
+    app.lab.kill(writer)
     app.fail_over()
-    assert django_site.shell("west", LOST_FILE) == "8"
-    app.must("reconcile", "--give-up-on", "east")
-    assert re.fullmatch(r"scan_\w+\.txt", django_site.shell("west", save.format("scan.txt")))
+    assert django_site.shell(standby, LOST_FILE) == "8"
+    app.must("reconcile", "--give-up-on", writer)
+    assert re.fullmatch(r"scan_\w+\.txt", django_site.shell(standby, save.format("scan.txt")))

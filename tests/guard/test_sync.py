@@ -79,10 +79,8 @@ def test_a_wrong_site_and_a_closed_guard_are_named(module_lab):
         standby.get("page", "Page-1")
 
 
-@pytest.mark.parametrize(
-    ("before", "in_child"), [("", "ok ok"), ("page", "ok ok"), ("media", "ok This process was forked")]
-)
-def test_a_forked_worker_connects_by_itself_and_leaves_its_parent_connected(module_lab, before, in_child):
+@pytest.mark.parametrize("before", ["", "page", "media"])
+def test_a_forked_worker_connects_by_itself_and_leaves_its_parent_connected(module_lab, before):
     program = """
         import os, sys
         from pathlib import Path
@@ -92,10 +90,7 @@ def test_a_forked_worker_connects_by_itself_and_leaves_its_parent_connected(modu
 
         def use(kind):
             body = os.urandom(1000)
-            try:
-                guard.put(kind, "Forked", body=Payload(body))
-            except RuntimeError as error:
-                return error
+            guard.put(kind, "Forked", body=Payload(body))
             return "ok" if guard.get(kind, "Forked").body.read() == body else "wrong"
 
         if sys.argv[2]:
@@ -106,8 +101,7 @@ def test_a_forked_worker_connects_by_itself_and_leaves_its_parent_connected(modu
     """
     command = [sys.executable, "-c", textwrap.dedent(program), module_lab.config_path, before]
     child, parent = subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines()
-    assert child.startswith(in_child)
-    assert parent == "ok ok"
+    assert child == parent == "ok ok"
 
 
 FORKING = """

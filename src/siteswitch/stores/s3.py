@@ -7,11 +7,11 @@ import os
 import random
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from datetime import timedelta
-from functools import cache, partial
+from functools import partial
 from typing import TypeVar
 
 import obstore
-from obstore.exceptions import BaseError
+import obstore.exceptions
 from obstore.store import S3Store
 
 from siteswitch.config import Authority, BlobsConfig
@@ -21,7 +21,7 @@ from siteswitch.protocol.versions import Version
 from siteswitch.runtime.faults import no_room
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import each
-from siteswitch.stores import s3_checks, s3_listing
+from siteswitch.stores import s3_checks, s3_forks, s3_listing
 from siteswitch.stores.base import Busy, ObjectId, StoreError, Unreadable
 from siteswitch.stores.endpoints import Endpoints, failed
 from siteswitch.stores.object_names import name_of, object_of
@@ -52,8 +52,10 @@ _RETRIES: "obstore.store.RetryConfig" = {
     "retry_timeout": timedelta(seconds=1),
 }
 """S3 answers 500 or 503 now and then, and closes idle connections, and expects the request again."""
-_ERRORS = (BaseError, OSError)
-_first_user = cache(os.getpid)
+
+
+def _errors() -> tuple[type[Exception], ...]:
+    return obstore.exceptions.BaseError, OSError
 
 
 async def _open(store: S3Store, name: str) -> "obstore.GetResult | None":
@@ -116,12 +118,8 @@ class S3Bodies:
         return self._opened[1]
 
     def _open(self, authority: str | None) -> Endpoints[S3Store]:
-        if _first_user() != os.getpid():  # The library's threads stay with the parent, and every call would hang.
-            raise RuntimeError(
-                "This process was forked from one that had already used the blob store. "
-                'Fork before the first read or write of a file, or start workers with "spawn".'
-            )
-        return Endpoints(self._name, (self._client(url, authority) for url in self._config.endpoints), _ERRORS)
+        s3_forks.make_usable()
+        return Endpoints(self._name, (self._client(url, authority) for url in self._config.endpoints), _errors())
 
     def _client(self, endpoint: str, authority: str | None) -> S3Store:
         trusted: obstore.store.ClientConfig = {"root_certificate": authority} if authority else {}
@@ -131,7 +129,7 @@ class S3Bodies:
             "expires_at": None,
         }
         # The library takes whatever is not said here from the AWS_* variables, which are the application's.
-        return S3Store(
+        return obstore.store.S3Store(
             self._config.bucket,
             endpoint=endpoint,
             aws_endpoint_url_s3=endpoint,  # It outranks `endpoint`.
@@ -293,7 +291,7 @@ class S3Bodies:
                 return self._chunks(response.stream(CHUNK_BYTES)), etag
             try:
                 return bytes(await response.bytes_async()), etag
-            except _ERRORS as error:
+            except _errors() as error:
                 raise Unreadable(str(failed(self._name, error))) from error
 
         return await self._call(read)
@@ -302,7 +300,7 @@ class S3Bodies:
         try:
             async for chunk in stream:
                 yield chunk
-        except _ERRORS as error:
+        except _errors() as error:
             raise Unreadable(str(failed(self._name, error))) from error
 
     async def _get(self, object_: ObjectId) -> Payload | None:

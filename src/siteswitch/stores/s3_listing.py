@@ -11,7 +11,7 @@ from os.path import commonprefix
 from typing import TypeVar
 
 import obstore
-from obstore.exceptions import InvalidPathError
+import obstore.exceptions
 from obstore.store import S3Store
 
 from siteswitch.runtime.tasks import together
@@ -34,7 +34,7 @@ async def next_page(store: S3Store, after: str) -> tuple[str, list[str]]:
     bound = PREFIX if after < PREFIX else END
     try:
         listed = list(await _list(store, None, after))
-    except InvalidPathError as error:
+    except obstore.exceptions.InvalidPathError as error:
         return bound, [str(error).split('"')[1]]
     names = [name for name in listed if name < bound]
     return names[-1] if names and names[-1] == listed[-1] > after else bound, names
