@@ -35,3 +35,7 @@ A failover that starts days late, because a controller was started again, would 
 each save notes the journal's clock, which is its elapsed time plus the keepers' count of silence. A move is started by
 another controller only within five minutes of that, and in the order's epoch. The epoch covers keepers that have
 restarted, and so lost their count.
+
+The first version forgot that a record can be older than an answer. Seed 49 of the simulator refused a switch, failed to
+save that, took the record over, and moved the writes. So a refusal now first takes the note of the clock out of the
+record, and the answer is `unknown` if it cannot. A record that was only claimed has no such note, and starts nothing.

@@ -189,6 +189,42 @@ def test_a_failover_that_no_scribe_has_had_is_begun_by_the_next_controller():
     assert run_script(lose_the_controller_before_a_scribe_has_the_failover, Layout()).offences == []
 
 
+async def refuse_a_move_and_lose_the_refusal(order, world, clients, faults, operator):
+    """The database takes the order, and then nothing more until the controller has been replaced."""
+    await asyncio.sleep(5)
+    calls, [casebook] = add_hook(world, 1), world.storage.sites["west"].servers["casebook"]
+    move = asyncio.create_task(operator.order(order))
+    await until(lambda: calls)
+    await asyncio.sleep(0.5)
+    casebook.down += 1
+    faults.blocking_until = world.loop.now
+    answer = await move
+    restart(world, "west-controller-0")
+    casebook.down -= 1
+    await asyncio.sleep(10)
+    world.config.hooks.clear()
+    assert answer.outcome == "unknown" or operator.writer == "east", answer.reason
+
+
+async def refuse_a_move_whose_claim_lands_late(order, world, clients, faults, operator):
+    await asyncio.sleep(5)
+    [casebook] = world.storage.sites["west"].servers["casebook"]
+    world.events.tripwires["casebook.save"] = lambda: world.loop.pause(casebook.process)
+    start = world.services["west-controller-0"].start("late", order, "", only_copy=True)
+    assert (await world.ask("west-controller-0", start, 10)).outcome == "refused"
+    world.events.tripwires.clear()
+    restart(world, "west-controller-0")
+    world.loop.resume(casebook.process)
+    await asyncio.sleep(10)
+    assert operator.writer == "east"
+
+
+@pytest.mark.parametrize("order", [Switch("west"), Failover("west")], ids=["switch", "failover"])
+@pytest.mark.parametrize("script", [refuse_a_move_and_lose_the_refusal, refuse_a_move_whose_claim_lands_late])
+def test_a_move_that_was_refused_is_not_started_by_the_next_controller(script, order):
+    assert run_script(partial(script, order), Layout()).offences == []
+
+
 async def audit_by_a_fast_clock_and_fail_over(world, clients, faults, operator):
     await asyncio.sleep(5)
     with patch.object(time, "time", lambda: world.loop.now + 600):

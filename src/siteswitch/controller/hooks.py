@@ -39,6 +39,7 @@ async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
     else:
         ending = await perform(run)
     run.close_step()
+    ending = await run.stand_by(ending)
     moments: tuple[Moment, ...] = ("after", "abort") if ending.outcome == "aborted" else ("after",)
     await _fire(run, moments, ending)
     failures += _failures(run, moments)

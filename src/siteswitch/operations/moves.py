@@ -45,7 +45,7 @@ async def start_over_if_unbegun(run: Run) -> None:
     if await run.unattended_s() is not None and site.journal.state.epoch == epoch_of(operation.position):
         run.resumed = False
     elif not checked:
-        why = "Its controller stopped before it began. Since then a new epoch has opened, or five minutes have passed."
+        why = "Its controller stopped before it began, and nothing shows that the order still holds."
         raise Ended("refused", why, "See `status` before you decide again.")
 
 

@@ -24,6 +24,7 @@ from siteswitch.stores.base import StoreError
 
 log = logging.getLogger(__name__)
 _LAPSE_S = 300.0
+_RECORD_S = 5.0
 
 
 def counted(number: int, noun: str) -> str:
@@ -48,7 +49,7 @@ class Run:
         self.changed = Signal()
         self._started = clock.now() - operation.seconds
         self._step_started = clock.now() - (operation.steps[-1].seconds if operation.steps else 0)
-        self._step_closed = False
+        self._step_closed = self._decided = False
         self._saving = asyncio.Lock()
 
     @property
@@ -92,7 +93,6 @@ class Run:
                 # The journal stands still while no site writes, and orders go on coming.
                 latest = [other.position + 1 for other in await casebook.operations(1)]
                 mine.move_to(max([0, *latest, *(tip.last for tip in self.site.journal.tips.values())]))
-                self._note_tended()
             first = mine if await casebook.save(replace(mine, revision=0)) else await casebook.operation(mine.id)
             if not first:
                 raise StoreError("the casebook has gone back")
@@ -118,8 +118,20 @@ class Run:
 
     def _note_tended(self) -> None:
         with contextlib.suppress(Unreachable):
-            if not self.resumed:
+            if not (self.resumed or self._decided):
                 self.operation.resume["tended"] = str(self._journal_s())
+
+    async def stand_by(self, ending: Ended) -> Ended:
+        """Nobody may hear that a move will not happen while its record would let another controller start it."""
+        operation, order, self._decided = self.operation, self.operation.order, True
+        startable = isinstance(order, Failover) or (isinstance(order, Switch) and not operation.begun)
+        if startable and ending.outcome in ("refused", "aborted") and operation.resume.pop("tended", ""):
+            try:
+                await asyncio.wait_for(self.save(), _RECORD_S)
+            except FAULTS:
+                unsure = "That could not be recorded, so another controller may yet carry the order out."
+                return Ended("unknown", f"{ending.happened} {unsure}", "Ask `status`.")
+        return ending
 
     async def unattended_s(self) -> float | None:
         """How long ago its first controller left it, by the journal's clock.
