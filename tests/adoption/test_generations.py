@@ -9,7 +9,7 @@ from siteswitch import guard
 
 @pytest.fixture(scope="module", autouse=True)
 def _adopted(app):
-    asyncio.run(app.everywhere("CREATE TABLE app_first (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), n serial)"))
+    asyncio.run(app.everywhere("CREATE TABLE app_first (id serial PRIMARY KEY)"))
     app.configure('\n[adopt]\ntables = ["app_*"]\n')
     app.must("adopt")
 
@@ -94,15 +94,18 @@ async def test_a_standby_restored_to_before_a_removal_lets_go_too_and_finds_noth
 
 
 async def test_a_restored_writer_does_not_hand_out_a_deleted_row_s_number_again(app):
+    await app.everywhere("CREATE TABLE app_tickets (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), n serial)")
+    app.must("adopt")
     app.lab.snapshot(database(app.writer))
+    await app.write("INSERT INTO app_tickets SELECT FROM generate_series(1, 5)")
+    [(highest,)] = await app.rows(app.writer, "SELECT max(n) FROM app_tickets")
+    await app.write("DELETE FROM app_tickets")
     await verified_everywhere(app)
-    await app.write("INSERT INTO app_first SELECT FROM generate_series(1, 40)")
-    [(highest,)] = await app.rows(app.writer, "SELECT max(n) FROM app_first")
-    await app.write("DELETE FROM app_first")
-    await app.agree("app_first")
-    app.lab.restore(database(app.writer))
-    await write_when_it_can(app, "INSERT INTO app_first DEFAULT VALUES")
-    assert await app.rows(app.writer, f"SELECT FROM app_first WHERE n > {highest}")
+    kept = "SELECT FROM siteswitch.revisions WHERE substr(key, 1, 17) = 'table:app_tickets' AND NOT deleted"
+    await app.until(lambda: app.rows(app.standby, f"SELECT WHERE NOT EXISTS ({kept})"))
+    await restore(app, app.writer)
+    await write_when_it_can(app, "INSERT INTO app_tickets DEFAULT VALUES")
+    assert await app.rows(app.writer, f"SELECT n > {highest} FROM app_tickets") == [(True,)]
 
 
 async def test_rows_that_the_harness_knows_nothing_of_are_left_for_the_operator(app):

@@ -172,8 +172,9 @@ async def test_values_arrive_exactly_whatever_the_session_s_settings(app, settin
 async def test_no_number_is_handed_out_twice_whatever_column_it_feeds(app):
     issued = []
 
-    async def issue():
+    async def issue(first="SELECT"):
         async with app.guard() as opened, app.connect() as connection, opened.transaction(connection):
+            await connection.execute(first)
             rows = await connection.fetch("INSERT INTO app_bills SELECT FROM generate_series(1, 3) RETURNING *")
         issued.extend((row["number"], int(row["label"][2:])) for row in rows)
 
@@ -183,6 +184,7 @@ async def test_no_number_is_handed_out_twice_whatever_column_it_feeds(app):
     await issue()
     await app.write("SELECT setval('labels', 2), setval('app_bills_number_seq', 2)")
     await issue()
+    await issue("SELECT setval('labels', 1), setval('app_bills_number_seq', 1)")
     app.switch()
     await issue()
     for column in zip(*issued, strict=True):

@@ -37,17 +37,18 @@ DECLARE
 BEGIN
     PERFORM lock_table(of, CASE WHEN enforced IS NULL THEN 'ACCESS EXCLUSIVE' ELSE 'SHARE ROW EXCLUSIVE' END);
     FOR t IN
-        SELECT 'siteswitch_' || event AS name, * FROM (VALUES
-            ('insert', 'REFERENCING NEW TABLE new_rows'),
-            ('update', 'REFERENCING OLD TABLE old_rows NEW TABLE new_rows'),
-            ('delete', 'REFERENCING OLD TABLE old_rows'),
-            ('truncate', '')) events (event, referencing)
+        SELECT 'siteswitch_' || suffix AS name, * FROM (VALUES
+            ('numbers', 'BEFORE INSERT', ''),
+            ('insert', 'AFTER INSERT', 'REFERENCING NEW TABLE new_rows'),
+            ('update', 'AFTER UPDATE', 'REFERENCING OLD TABLE old_rows NEW TABLE new_rows'),
+            ('delete', 'AFTER DELETE', 'REFERENCING OLD TABLE old_rows'),
+            ('truncate', 'AFTER TRUNCATE', '')) events (suffix, event, referencing)
     LOOP
         IF enforced IS NULL THEN
             EXECUTE format('DROP TRIGGER IF EXISTS %I ON %s', t.name, of);
         ELSE
             EXECUTE format(
-                'CREATE OR REPLACE TRIGGER %I AFTER %s ON %s %s FOR EACH STATEMENT
+                'CREATE OR REPLACE TRIGGER %I %s ON %s %s FOR EACH STATEMENT
                  WHEN (current_setting(''siteswitch.fitting'', true) IS DISTINCT FROM ''on'')
                  EXECUTE FUNCTION siteswitch_tables.capture(%L, %L)', t.name, t.event, of, t.referencing, kind, enforced);
             EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', of, t.name);
@@ -72,6 +73,8 @@ BEGIN
         PERFORM set_triggers(of, of_kind, enforce);
         UPDATE adopted SET verified = coalesce(verified, description(of)) || '{"rewritten_columns": true, "unwatched": true}'
         WHERE kind = of_kind AND enforced;
+    ELSIF NOT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname, tgenabled) = (of, 'siteswitch_numbers', 'A')) THEN
+        PERFORM set_triggers(of, of_kind, true);  -- Releases up to 0.4.0 made no such trigger.
     END IF;
     INSERT INTO adopted VALUES (of_kind, of, enforce, enforce AND source, own_parity, description(of))
     ON CONFLICT (kind) DO UPDATE SET parity = own_parity;

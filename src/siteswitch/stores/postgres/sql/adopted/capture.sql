@@ -28,7 +28,10 @@ DECLARE
     naming text;
     noted bigint := 1;
 BEGIN
-    IF NOT TG_ARGV[1]::boolean THEN
+    IF TG_WHEN = 'BEFORE' THEN  -- By the commit, a sequence that was just set back would have repeated its numbers.
+        PERFORM mend_sequences(a, '{}') FROM adopted a WHERE kind = TG_ARGV[0] AND enforced;
+        RETURN NULL;
+    ELSIF NOT TG_ARGV[1]::boolean THEN
         INSERT INTO pending VALUES ('observed', TG_ARGV[0], TG_OP);
     ELSIF TG_OP = 'TRUNCATE' THEN
         RAISE insufficient_privilege USING
