@@ -83,6 +83,35 @@ async def test_a_column_that_was_narrowed_and_widened_holds_back_a_switch(app):
     assert await app.agree("app_prices") == ["(1,19.49)"]
 
 
+@pytest.mark.parametrize("order", [1, -1])
+async def test_placing_gives_way_to_a_migration_of_several_tables(app, order):
+    first, second = ("app_prices", "app_shifted")[::order]
+    waiting = f"SELECT FROM pg_locks WHERE relation = '{first}'::regclass AND mode = 'RowExclusiveLock' AND NOT granted"
+    async with app.connect(app.standby) as migration, migration.transaction():
+        await migration.execute(f"LOCK {first}")
+        await app.write("UPDATE app_prices SET price = price; UPDATE app_shifted SET name = name")
+        await app.until(lambda: app.rows(app.standby, waiting))
+        await migration.execute(f"LOCK {second}")
+
+
+async def test_a_table_that_has_become_a_partition_takes_no_commit(app):
+    """Only the parent's triggers would fire."""
+    await app.sql(
+        app.writer,
+        """CREATE TABLE all_prices (LIKE app_prices) PARTITION BY RANGE (id);
+           ALTER TABLE all_prices ATTACH PARTITION app_prices DEFAULT""",
+    )
+    try:
+        for change in ("INSERT INTO all_prices VALUES (9, 9)", "DELETE FROM all_prices"):
+            with pytest.raises(guard.Unavailable, match="app_prices is a partition"):
+                await app.write(change)
+        await app.until(lambda: app.rows(app.writer, "SELECT FROM siteswitch_tables.changes WHERE changed"))
+    finally:
+        await app.sql(app.writer, "ALTER TABLE all_prices DETACH PARTITION app_prices; DROP TABLE all_prices")
+    assert "app_prices has changed" in problems(app)  # Others may have written through it.
+    app.must("adopt")
+
+
 async def test_the_three_steps_work_for_a_new_primary_key(app):
     """The standby's rows are in another order, so its migration numbers them differently."""
     await app.sql(app.standby, "CLUSTER app_surrogate USING app_surrogate_name_key")

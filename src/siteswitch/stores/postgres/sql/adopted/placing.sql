@@ -235,9 +235,10 @@ BEGIN
 END $$;
 
 -- An application's transaction that holds a row here cannot commit unless this site writes, so after a moment it is
--- ended. A schema change is waited for.
+-- ended. A schema change is waited for. If it wants a table that this transaction has, this one finds the deadlock first,
+-- and so is the one to be rolled back.
 CREATE FUNCTION place(of_kind text, names text[]) RETURNS void LANGUAGE plpgsql
-SET lock_timeout = '500ms' SET session_replication_role = replica SET siteswitch.fitting = on AS $$
+SET lock_timeout = '500ms' SET deadlock_timeout = '50ms' SET session_replication_role = replica SET siteswitch.fitting = on AS $$
 DECLARE
     of regclass := relation_of(of_kind);
     images jsonb[];

@@ -2,14 +2,17 @@
 
 -- The adopted tables whose triggers are not as `adopt` left them. ENABLE TRIGGER does not put them back as they were,
 -- so a table stays here until `adopt` has compared its rows. `blind` says that a change made now would go unseen.
+-- Nor do they fire for a change that is made through a parent table.
 CREATE VIEW unwatched AS
 SELECT kind, relation,
        count(*) FILTER (WHERE tgenabled = 'A' OR tgenabled = 'O' AND current_setting('session_replication_role') <> 'replica') < 4
-           AS blind
-FROM adopted LEFT JOIN pg_trigger ON tgrelid = relation AND tgname = ANY (
+           OR has_parent AS blind,
+       has_parent
+FROM adopted CROSS JOIN LATERAL (SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relation OFFSET 0)) p (has_parent)
+LEFT JOIN pg_trigger ON tgrelid = relation AND tgname = ANY (
     '{siteswitch_insert,siteswitch_update,siteswitch_delete,siteswitch_truncate}')
 WHERE enforced AND relation IS NOT NULL
-GROUP BY kind, relation HAVING count(*) FILTER (WHERE tgenabled = 'A') < 4;
+GROUP BY kind, relation, has_parent HAVING count(*) FILTER (WHERE tgenabled = 'A') < 4 OR has_parent;
 
 -- What a migration may change with no trigger seeing it. A rewrite makes a new file, and so does VACUUM FULL, which
 -- unlike a migration leaves the columns' rows in the catalog as they were. Null if the table has been dropped.
@@ -71,6 +74,9 @@ BEGIN
                 'rewritten_columns', is_rewritten(c.verified, c.present, 'columns'),
                 'rewritten_key_columns', is_rewritten(c.verified, c.present, 'key_columns'));
         END IF;
+        IF EXISTS (SELECT FROM unwatched WHERE kind = c.kind) THEN  -- It may be put back with no trace.
+            noted := noted || '{"rewritten_columns": true, "unwatched": true}';
+        END IF;
         UPDATE adopted SET verified = noted
         WHERE kind = c.kind AND verified IS NOT DISTINCT FROM c.verified AND verified IS DISTINCT FROM noted;
     END LOOP;
@@ -82,14 +88,15 @@ CREATE FUNCTION vet_commit(OUT refusal text, OUT unverified text) LANGUAGE plpgs
 DECLARE
     written regclass[];
     altered regclass[];
-    unseen text;
 BEGIN
     SELECT array_agg(relation) FILTER (WHERE mode = 'RowExclusiveLock'),
            array_agg(relation) FILTER (WHERE mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock'))
     INTO written, altered FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation';
-    SELECT substr(kind, 7) INTO unseen FROM unwatched WHERE relation = ANY (written) AND (blind OR relation = ANY (altered));
+    SELECT format(CASE WHEN has_parent THEN '%s is a partition or a child table, whose changes are not copied. Detach it.'
+                  ELSE 'The triggers that copy %s to the other site have been disabled. Run `siteswitch adopt`.' END,
+                  substr(kind, 7))
+    INTO refusal FROM unwatched WHERE relation = ANY (written) AND (blind OR relation = ANY (altered));
     IF FOUND THEN
-        refusal := format('The triggers that copy %s to the other site have been disabled. Run `siteswitch adopt`.', unseen);
         RETURN;
     END IF;
     PERFORM mend_sequences(a, altered), note_positions(relation) FROM adopted a WHERE enforced AND relation IN (
