@@ -22,7 +22,7 @@ from django.db import DatabaseError, IntegrityError, close_old_connections, conn
 from django.http import HttpResponse, StreamingHttpResponse
 from django.test import Client, override_settings
 from django.urls import path
-from wiki.models import Page
+from wiki.models import Attachment, Page
 
 from siteswitch.django import guard, reading
 from siteswitch.guard import OutcomeUnknown, Payload, Refused
@@ -277,6 +277,27 @@ def a_file_is_deleted_and_saved_again():
     assert replace("first") == (200, "first")
     assert replace("second") == (200, "second")
     assert replace("third", fails=True) == (400, "second")
+
+
+def a_field_s_file_is_stored_before_its_row_commits():
+    def view(request):
+        files.delete(old)
+        row = Attachment(page=Page.objects.create(title="page"))
+        row.file.save("report", ContentFile("new"))
+        assert elsewhere(lambda: read(row.file.name)) == "new"
+        return HttpResponse()
+
+    old = files.save("attachments/report", ContentFile("old"))
+    assert (ask(view), files.exists(old)) == (200, False)
+
+
+def a_file_saved_after_the_commit_outlasts_a_failure():
+    def view(request):
+        transaction.on_commit(lambda: files.save("avatar", ContentFile("kept")))
+        transaction.on_commit(lambda: 1 / 0)
+        return create(request)
+
+    assert (ask(view), read("avatar")) == (500, "kept")
 
 
 def a_delete_that_waits_spares_a_later_file():

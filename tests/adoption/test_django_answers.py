@@ -41,7 +41,7 @@ async def test_an_eviction_reaches_the_standby_s_cache(app, django_site, shell):
     read = (
         "from django.core.cache import cache; print(cache.get_or_set('text', lambda: Page.objects.get(title='E').text))"
     )
-    await app.write("INSERT INTO wiki_page VALUES ('E', 'old')")
+    django_site.shell("east", "Page.objects.create(title='E', text='old')")
     await app.agree("wiki_page")
     django_site.shell("west", read)
     evict = (

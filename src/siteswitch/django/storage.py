@@ -24,6 +24,7 @@ from siteswitch.django.scope import current, guard
 from siteswitch.guard import (
     Condition,
     ConditionFailed,
+    GuardError,
     InvalidRequest,
     Key,
     Missing,
@@ -81,13 +82,17 @@ class _Change(Effect):
         return self.body
 
     def settle(self, fate: Fate) -> None:
-        if fate == Fate.COMMITTED and self.body is None:
+        if fate != Fate.COMMITTED:
+            return None
+        if self.body is None:
+            return _remove(guard().delete, *self.key, self.version)
+        try:
+            guard().put(*self.key, body=self.body, condition=Condition(one_of=(self.version,)))
+        except (ConditionFailed, Overtaken):  # Somebody else has deleted it, or has taken its name.
+            guard().put(*self.key, body=self.body, condition=_ABSENT)
+        except GuardError:  # The old bytes must not pass for the new.
             _remove(guard().delete, *self.key, self.version)
-        elif fate == Fate.COMMITTED:
-            try:
-                guard().put(*self.key, body=self.body, condition=Condition(one_of=(self.version,)))
-            except (ConditionFailed, Overtaken):  # Somebody else has deleted it, or has taken its name.
-                guard().put(*self.key, body=self.body, condition=_ABSENT)
+            raise
 
 
 @deconstructible(path="siteswitch.django.storage.Storage")
@@ -116,8 +121,14 @@ class Storage(storage.Storage):
         return guard().run(lambda opened: opened.absence.was_ever_lost((self.kind, name)))
 
     def is_name_available(self, name: str, max_length: int | None = None) -> bool:
-        """The name of a file that was given up stays taken, since a row may still have it."""
-        return super().is_name_available(name, max_length) and bool(self._change(name) or not self._was_ever_lost(name))
+        """The name of a file that was given up stays taken, since a row may still have it.
+
+        A model's field, which gives a `max_length`, keeps whatever name it gets. So it never takes that of a file whose
+        delete is waiting: its row would name the old bytes from the commit until they were replaced.
+        """
+        if not super().is_name_available(name, max_length):
+            return False
+        return max_length is None if self._change(name) else not self._was_ever_lost(name)
 
     def _open(self, name: str, mode: str = "rb") -> "File[Any]":
         if set(mode) - set("rbt"):
@@ -158,7 +169,7 @@ class Storage(storage.Storage):
             except (ConditionFailed, Overtaken):
                 name = self.get_available_name(name, max_length=len(name) + 8)
                 continue
-            if scope.request:
+            if scope.request and not scope.outcome.took_effect:  # Or else a committed row may name it.
                 scope.outcome.files.append(
                     partial(_remove, partial(SyncGuard.delete, guard()), self.kind, name, version)
                 )
