@@ -128,6 +128,8 @@ class Run:
         if startable and ending.outcome in ("refused", "aborted") and operation.resume.pop("tended", ""):
             try:
                 await asyncio.wait_for(self.save(), _RECORD_S)
+            except Ended as taken_over:
+                return taken_over
             except FAULTS:
                 unsure = "That could not be recorded, so another controller may yet carry the order out."
                 return Ended("unknown", f"{ending.happened} {unsure}", "Ask `status`.")
