@@ -1,4 +1,4 @@
-"""A lab that the last release started, filled and failed over runs on today's code, with everything that it held."""
+"""A lab that an earlier release started, filled and failed over runs on today's code, with everything that it held."""
 
 import asyncio
 import hashlib
@@ -142,10 +142,11 @@ class Release:
 
 
 @pytest.fixture
-def old(released, tmp_path):
-    """West writes, after a failover and a rejoin that left a page and a transaction as conflicts."""
-    lab = Lab(tmp_path / "lab")
+def old(releases, release, tmp_path):
+    """West writes, after a failover and a rejoin that left a page as a conflict. 0.3.0 left a transaction too."""
+    lab, released = Lab(tmp_path / "lab"), releases(release)
     old = Release(lab, released)
+    old.loses_transactions = release == "0.3.0"
     try:
         assert "nodes" in old.run("lab", "up", *(f"--{name}={value}" for name, value in OPTIONS.items()))
         assert released["PYTHONPATH"] in Path(f"/proc/{lab.pid('east-keeper-0')}/environ").read_text()
@@ -168,7 +169,7 @@ def old(released, tmp_path):
         old.rejoin("east")
         eventually(lambda: [ask(lab, "east", "GET", path)[0] for path in PATHS] == [200, 200, 404, 200, 200])
         old.wait_until_copied()
-        assert {key for key, _ in old.holdings()["conflicts"]} == {"Contested", "3", "4"}
+        assert {key for key, _ in old.holdings()["conflicts"]} == {"Contested", *"34" * old.loses_transactions}
         yield old
     finally:
         lab.down()
@@ -191,12 +192,13 @@ def assert_it_goes_on(old, new):
             assert new.run("conflicts", "resolve", kind, key, "--keep", "stranded")["outcome"] == "done"
     assert ask(lab, writer, "GET", "/pages/Contested")[2] == old.contested
     new.commit(writer, transfer(11, 12))
-    expected = {1: 99, 2: 101, 3: 99, 4: 101, 5: 101, 11: 99, 12: 101}
+    expected = {1: 99, 2: 101, 3: 99, 4: 100 + old.loses_transactions, 5: 101, 11: 99, 12: 101}
     eventually(lambda: all(expected.items() <= balances(lab, site).items() for site in SITES))
     audit = new.run("audit")
     assert (audit["outcome"], audit["counts"]) == ("done", {})
 
 
+@pytest.mark.parametrize("release", ["0.3.0", pytest.param("0.4.0", marks=pytest.mark.long)])
 def test_it_is_stopped_amid_an_emergency_and_repaired_by_todays_code(old):
     lab, new = old.lab, Release(old.lab, os.environ)
     with old.losing("west", "rows", "blobs"):
@@ -208,9 +210,9 @@ def test_it_is_stopped_amid_an_emergency_and_repaired_by_todays_code(old):
         old.commit("west", transfer(6, 7), transfer(8, 9))
     put(lab, "east", "Rivalled", "newer")
     old.commit("east", transfer(9, 10))
-    held = old.holdings("east")
+    held, rows = old.holdings("east"), "6789" * old.loses_transactions
     [(failover, lines)] = [(name, lines) for name, lines in held["reports"].items() if "Lost" in lines]
-    assert {key for key, line in lines.items() if line[-1] == "open"} == {"Lost", "Lost2", "Rivalled", *"6789"}
+    assert {key for key, line in lines.items() if line[-1] == "open"} == {"Lost", "Lost2", "Rivalled", *rows}
 
     old.run("lab", "down")
     Lab.up(lab.folder.path, **OPTIONS)
@@ -221,21 +223,24 @@ def test_it_is_stopped_amid_an_emergency_and_repaired_by_todays_code(old):
     states = {key: line[-1] for key, line in new.reports()[failover].items()}
     assert states == {
         **dict.fromkeys(["Lost", "Lost2"], "restored"),
-        **dict.fromkeys(["Rivalled", *"6789"], "conflict"),  # As the changelog says, stranded rows are not replayed.
+        **dict.fromkeys(["Rivalled", *rows], "conflict"),  # As the changelog says, stranded rows are not replayed.
         "Page-1": "removed",
     }
-    for account in "67":
+    for account in rows[:2]:
         assert new.run("conflicts", "resolve", "table:accounts", account, "--keep", "stranded")["outcome"] == "done"
     wait_until_readable(lab, "west")
     eventually(lambda: balances(lab, "west") == balances(lab, "east"))
     for site in SITES:
         assert {path: ask(lab, site, "GET", path)[2] for path in lost} == lost
         assert ask(lab, site, "GET", "/pages/Page-1")[0] == 404
-        assert [balances(lab, site)[account] for account in range(6, 11)] == [99, 101, 100, 99, 101]
+        assert [balances(lab, site)[account] for account in range(6, 11)] == (
+            [99, 101, 100, 99, 101] if rows else [99, 101, 99, 100, 101]
+        )
     assert_it_goes_on(old, new)
     assert new.run("switch", "--to", "west")["outcome"] == "done"
 
 
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
 def test_it_is_upgraded_one_process_at_a_time_under_load(old, tmp_path):
     lab, new, held = old.lab, Release(old.lab, os.environ), old.holdings(*SITES)
 
