@@ -4,7 +4,8 @@ Each page records one problem: how we knew of it, the options and their numbers,
 Pages speak of the code as it was then, and the [manual](../README.md#manual) of how it is now. The
 [glossary](../docs/glossary.md) has the terms. The folders hold the scripts and patches behind the figures.
 
-To see why the system has its shape, read the first four.
+To see why the system has its shape, read the first four. [bugs/](bugs/) has one page for each bug that the checks of 0.4.0 and its fixes found: who found it,
+how it showed, its cause, the fix, its cost and its test. Those checks numbered theirs K1 to K100, the console's C1 to C12, and failed runs L1 to L6.
 
 ## The protocol
 
@@ -18,6 +19,11 @@ To see why the system has its shape, read the first four.
 | [read-leases](read-leases.md) | Deletes travel with the read leases, so none waits for a lagging store. |
 | [certain-deaths](certain-deaths.md) | A killed guard's lease and a killed primary's key are given up at once, and never on silence. |
 | [losses](losses.md) | A failover writes its losses into the journal, and `rejoin` does not compare the sites. |
+| [each-write](each-write.md) | Each lost write has its own finding, and is dropped only on a record of how it ended. |
+| [receipts](receipts.md) | A site's own keepers prove that a put was never acknowledged. |
+| [undone-writes](undone-writes.md) | Nothing rests on a write that a database's takeover has undone. |
+| [abandoned-histories](abandoned-histories.md) | What becomes of a history that an operator gave up, or that two places overruled |
+| [orders-that-meet](orders-that-meet.md) | Orders that overlap, are repeated or are taken over end as they say. |
 | [store-states](store-states.md) | Each store of each shard has one state and an incarnation, and a restarted database's word proves no refusal. |
 | [pulse](pulse.md) | Replaced by store states: the scribe wrote to each database ten times a second, to notice one that had gone backwards. |
 | [trade-offs](trade-offs.md) | The handoff and Cassandra's own replication stay, each measured against its alternative. |
@@ -44,6 +50,8 @@ To see why the system has its shape, read the first four.
 | [object-names](object-names.md) | How any key becomes a name that S3 stores accept |
 | [store-endpoints](store-endpoints.md) | When to give up on a store's node and ask another |
 | [store-tls](store-tls.md) | How the stores' ports are closed to strangers |
+| [vetting](vetting.md) | A store is vetted again for as long as it is used. |
+| [stamps](stamps.md) | A listing shows which files were replaced, without reading them. |
 | [scrubber](scrubber.md) | One scrubber compares sets of hashes, and how fast |
 | [vanished-bodies](vanished-bodies.md) | How the auditors notice a store that has lost some of its bodies |
 | [audit](audit.md) | What an audit may judge and remove while writes go on |
@@ -56,6 +64,10 @@ To see why the system has its shape, read the first four.
 | --- | --- |
 | [guard-forms](guard-forms.md) | One guard serves async code, blocking code and HTTP. |
 | [exact-tables](exact-tables.md) | An adopted table is kept exactly, or a commit or a switch is refused. |
+| [unverified-tables](unverified-tables.md) | A table that has changed is unverified until `adopt` has compared it. |
+| [generations-of-adoptions](generations-of-adoptions.md) | What is adopted outlasts a restore of either database. |
+| [django-answers](django-answers.md) | A Django request is answered by what became of its transaction. |
+| [slow-clients](slow-clients.md) | How the web front bounds what slow clients take |
 | [originals](originals.md) | A file copied from an adopted bucket is marked, and stands for the time before every write. |
 | [cache-sources](cache-sources.md) | The Django cache believes only queries in which it knows every word. |
 | [adoption](adoption.md) | Each row of an application's own table becomes a key. |
