@@ -296,4 +296,5 @@ class Controller:
     async def _guards(self, call: Guards) -> tuple[list[Problem], list[Process]]:
         guards, vanished = await self._roll.guards(roll_call=call.roll_call)
         problems = [*readiness.of_guards(self.site, guards, vanished), *self._survey.of_processes(guards)]
+        problems += readiness.of_machines(guards)
         return problems, guards if call.listed else []

@@ -119,6 +119,7 @@ class Survey:
         await self._lost_journal.get(0, LONGEST_S)
         sites, tables = await asyncio.gather(together(self.ask(of, "check") for of in config.sites), self._tables())
         found = [problem for of, answers in zip(config.sites, sites, strict=True) for problem in self._all(of, answers)]
+        found += readiness.of_machines(self.processes())
         for part in self._parts[self._site.name]:
             shapes = {of: answers.shapes.get(part.name, {}) for of, answers in zip(config.sites, sites, strict=True)}
             found += readiness.of_shapes(part.name, shapes)
@@ -146,7 +147,9 @@ class Survey:
 
     def _judge(self, of: str, answers: Answers | None) -> Verdict:
         state = self._state()
-        return readiness.verdict(self._all(of, answers), writer=bool(state and state.writer == of))
+        peer = self._site.config.peer_of(of)
+        own = readiness.of_machines(process for process in self.processes() if process.place != peer)
+        return readiness.verdict([*self._all(of, answers), *own], writer=bool(state and state.writer == of))
 
     def _all(self, of: str, answers: Answers | None) -> Iterator[Problem]:
         """The witness's problems are shown with each site's."""

@@ -225,16 +225,20 @@ def of_processes(processes: Sequence[Process], reference: Process, silent: Colle
                 found[words, "Correct that address, and restart them.", True].append(process.name)
     for (words, fix, blocks), names in found.items():
         yield Problem(CONFIGURATION, f"{words} {_some(names)}.", fix, "blocker" if blocks else "warning")
+    days = {each.name: each.days_left for each in processes if each.days_left is not None}
+    if expiring := [name for name in days if days[name] < _EXPIRY_DAYS]:
+        problem = f"That of {_some(expiring)}, or its authority, expires in {max(0, min(days.values()))} days."
+        yield Problem("certificate", problem, "Replace the files that `tls` names. No restart is needed.")
+
+
+def of_machines(processes: Iterable[Process]) -> Iterator[Problem]:
+    """Each problem that processes have with what their own machines give them, once, with all who have it."""
     sayers: dict[tuple[str, str, str], list[str]] = defaultdict(list)
     for process in processes:
         for own in process.own_problems:
             sayers[own.where, own.problem, own.fix].append(process.name)
     for (where, problem, fix), names in sayers.items():
         yield Problem(where, f"{problem} So says {_some(names)}.", fix)
-    days = {each.name: each.days_left for each in processes if each.days_left is not None}
-    if expiring := [name for name in days if days[name] < _EXPIRY_DAYS]:
-        problem = f"That of {_some(expiring)}, or its authority, expires in {max(0, min(days.values()))} days."
-        yield Problem("certificate", problem, "Replace the files that `tls` names. No restart is needed.")
 
 
 def of_file(file: Process, processes: Sequence[Process], nodes: Collection[str]) -> Iterator[Problem]:
