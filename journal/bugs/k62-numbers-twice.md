@@ -10,4 +10,4 @@
 
 **Cost.** About 25 bytes for each sequence in each row's revision, and one small row for each commit that draws a number. Each insert statement runs one more trigger, which a table that an earlier release adopted gets with its next `adopt`. A sequence can no longer be set back on purpose.
 
-**Test.** `test_no_number_is_handed_out_twice_whatever_column_it_feeds` in tests/adoption/test_placing.py, and `test_a_restored_writer_does_not_hand_out_a_deleted_row_s_number_again` in tests/adoption/test_generations.py.
+**Test.** `test_no_number_is_handed_out_twice_whatever_column_it_feeds` in tests/adoption/test_placing.py. `test_a_restored_writer_does_not_hand_out_a_deleted_row_s_number_again` in tests/adoption/test_generations.py guards the restore, but passed before the fix too.
