@@ -19,6 +19,7 @@ from siteswitch.protocol.keys import Key, Revision
 from siteswitch.protocol.messages.transfers import Absent, Fetch, FetchStranded, Part, Wanted
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import fitting
+from siteswitch.runtime.faults import no_room
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
@@ -87,7 +88,10 @@ class CellSource:
     async def _load(self, item: Wanted) -> Payload | Absent:
         assert item.store != "rows"
         async with self._reading.get(item.store, contextlib.nullcontext()):
-            payload = await self._cell.bodies[item.store].get((item.key, item.version))
+            try:
+                payload = await self._cell.bodies[item.store].get((item.key, item.version))
+            except OSError as error:
+                raise no_room(error) from error
         if payload is None:
             return Absent.MISSING
         return payload if payload.digest == item.digest else Absent.CORRUPT

@@ -18,7 +18,6 @@ from siteswitch.config import Authority, BlobsConfig
 from siteswitch.payload import CHUNK_BYTES, Payload
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
-from siteswitch.runtime.faults import no_room
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import each
 from siteswitch.stores import s3_checks, s3_forks, s3_listing
@@ -307,10 +306,7 @@ class S3Bodies:
         found, etag = await self._read(name_of(object_))
         if found is None:
             return None
-        try:
-            payload = Payload(found) if isinstance(found, bytes) else await Payload.gather(found)
-        except OSError as error:
-            raise no_room(error) from error
+        payload = Payload(found) if isinstance(found, bytes) else await Payload.gather(found)
         self.sightings.note(object_, payload.digest, etag)
         return payload
 
