@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -50,6 +51,34 @@ async def test_an_eviction_reaches_the_standby_s_cache(app, django_site, shell):
     django_site.shell("east", evict)
     await app.agree("wiki_page")
     assert django_site.shell("west", read) == "new"
+
+
+TWICE = """
+from django.db import migrations, models
+
+def double(apps, editor):
+    apps.get_model("wiki", "Page").objects.update(more=models.functions.Concat("text", "text"))
+
+class Migration(migrations.Migration):
+    dependencies = [("wiki", "0001_initial")]
+    operations = [
+        migrations.AddField("page", "more", models.TextField(default=""), preserve_default=False),
+        migrations.RunPython(double),
+        migrations.RemoveField("page", "text"),
+        migrations.RenameField("page", "more", "text"),
+    ]
+"""
+
+
+async def test_a_migration_that_replaces_a_column_is_not_applied_twice(app, django_site, shell, tmp_path, monkeypatch):
+    django_site.shell("east", "Page.objects.all().delete(); Page.objects.create(title='M', text='a')")
+    monkeypatch.setattr(django_site, "code", shutil.copytree(django_site.code, tmp_path / "site"))
+    (django_site.code / "wiki/migrations/0002_twice.py").write_text(TWICE)
+    django_site.manage("east", "migrate")
+    await app.agree("wiki_page")
+    django_site.manage("west", "migrate")
+    assert await app.rows("west", "SELECT text FROM wiki_page") == [("aa",)]
+    app.must("adopt")
 
 
 SLOW_WORK = """if True:

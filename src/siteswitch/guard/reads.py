@@ -19,6 +19,7 @@ from siteswitch.guard.transit import Transit
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Head, Key, Link, key_hash
 from siteswitch.replication.misses import Misses
 from siteswitch.runtime.batcher import Batcher
+from siteswitch.runtime.faults import NoRoom
 from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
 from siteswitch.site.notices import Notice, doubt_keys
@@ -147,10 +148,10 @@ class Reader:
                     if (result := await complete(pointer)) is not None:
                         return result
                     failed = pointer.row.head.version
+        except (NoRoom, OSError) as error:  # A large body passes through the temporary directory.
+            raise Unavailable(f"This process cannot hold the body: {error}") from error
         except StoreError as error:
             raise Unavailable("A store at this site does not answer.") from error
-        except OSError as error:  # A large body passes through the temporary directory.
-            raise Unavailable(f"This process cannot hold the body: {error.strerror}.") from error
         raise Missing("Its content or file is missing at this site.")
 
     async def _is_live(self, pointer: Pointer) -> bool:

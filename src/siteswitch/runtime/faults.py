@@ -25,6 +25,10 @@ def in_plain_words(error: BaseException) -> str:
     return str(error) or ("no answer came in time" if isinstance(error, TimeoutError) else "the call was broken off")
 
 
+class NoRoom(StoreError):
+    """The store answered, and this process could not hold the answer."""
+
+
 def no_room(error: OSError) -> StoreError:
     """A large body waits in a temporary file. Nothing is known of a body that cannot."""
-    return StoreError(f"a temporary file could not be written: {in_plain_words(error)}")
+    return NoRoom(f"a temporary file could not be written: {in_plain_words(error)}")
