@@ -1,3 +1,4 @@
+import pytest
 from playwright.sync_api import expect
 
 
@@ -41,8 +42,13 @@ def test_a_site_is_moved_lost_and_repaired_from_the_console(lab, page):
     assert "stranded" in page.request.get(east).text()
 
 
-def test_the_console_says_which_writes_are_taken(make_lab, page):
-    lab = make_lab(web=1, content=False)
+@pytest.fixture
+def lean_lab(make_lab):
+    return make_lab(web=1, content=False)
+
+
+def test_the_console_says_which_writes_are_taken(lean_lab, page):
+    lab = lean_lab
     [controller] = lab.config().places["west"].controllers.values()
     page.goto(f"https://{controller.http}/#token={lab.info()['tokens']['operator']}")
 

@@ -161,3 +161,10 @@ async def test_a_row_that_arrived_with_no_trigger_is_not_held_until_a_copy_has_m
     await west.rows.copy_in([second])
     assert await west.rows.holds([(second.key, second.version)]) == {second.version}
     assert (await west.rows.heads([second.key]))[1] == (await east.rows.heads([second.key]))[1]
+
+
+async def test_somebody_elses_table_in_the_schema_is_not_taken_for_half_a_restore(east):
+    await east.rows.tables.database.fetch("CREATE TABLE siteswitch.scratch AS SELECT 1")
+    rows = PostgresRows(RowsConfig(primary=url(east.port), password=Secret(PASSWORD)))
+    assert (await rows.heads([]))[1] == {}
+    await rows.close()

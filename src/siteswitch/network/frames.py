@@ -47,6 +47,8 @@ def tls_context(tls: Tls, purpose: ssl.Purpose, channel: str = "") -> ssl.SSLCon
         raise ConfigError(f"The files named in `tls` cannot be used: {error}") from error
     context.verify_mode = ssl.CERT_REQUIRED
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    if purpose == ssl.Purpose.CLIENT_AUTH:
+        context.num_tickets = 0  # A process that dies with a ticket unread resets its connection, which voids its will.
     context.set_alpn_protocols([WIRE, channel_name(channel)] if channel else [WIRE])
     return context
 

@@ -15,10 +15,13 @@ class Table(Struct, frozen=True):
     name: str
     oid: int
     shape: list[str]
+    """Its columns and keys, in the words of 0.4.0. During an upgrade, that release's controllers compare it."""
     parents: list[str]
     cascades: list[str]
     """The tables whose rows change with its own, by a foreign key's action."""
     problems: list[str]
+    definition: list[str] = []
+    """All that decides which values it holds and accepts."""
 
 
 class Adopted(Struct, frozen=True):
@@ -77,7 +80,7 @@ def obstacles(table: Table, chosen: Collection[str], released: Collection[str]) 
 
 
 def differences(name: str, layouts: Mapping[str, Layout]) -> Iterator[str]:
-    shapes = {site: set(layout.tables[name].shape) for site, layout in layouts.items() if name in layout.tables}
+    shapes = {site: set(layout.tables[name].definition) for site, layout in layouts.items() if name in layout.tables}
     for site in layouts.keys() - shapes.keys():
         yield f"{site} has no table {name}. Run the application's migrations there."
     shared = set.intersection(*shapes.values()) if shapes else set()

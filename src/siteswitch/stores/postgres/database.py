@@ -20,7 +20,7 @@ from siteswitch.runtime import clock
 from siteswitch.runtime.faults import in_plain_words
 from siteswitch.stores.base import NotSent, StoreError
 from siteswitch.stores.ownership import VETTED_S, Ownership
-from siteswitch.stores.postgres.schemas import installer
+from siteswitch.stores.postgres.schemas import installer, vetting
 from siteswitch.stores.postgres.schemas import script as script
 
 Vet = Literal["if due", "first", "not"]
@@ -95,7 +95,7 @@ class Database:
         self.ownership = Ownership(self.name, "run `COMMENT ON SCHEMA siteswitch IS NULL` in it")
         self._schema = schema
         shard, shards = placement or ("NULL", "NULL")
-        self._vetting = script("vetting").format(shard=shard, shards=shards) if schema != "public" else ""
+        self._vetting = vetting(shard, shards) if schema != "public" else ""
         self._vetted_until = -math.inf
         self._role: Any = "any" if role == "standby" and len(self.urls) == 1 else role
         self._turns = asyncio.Semaphore(_CONNECTIONS)

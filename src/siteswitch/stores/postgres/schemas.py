@@ -16,11 +16,19 @@ from importlib import metadata, resources
 
 _SQL = resources.files(__package__) / "sql"
 _STATEMENT = re.compile(r"^(?=(?:CREATE|ALTER|INSERT|DROP|GRANT|REVOKE) )", re.MULTILINE)
+_TABLE = re.compile(r"^CREATE TABLE (\w+)", re.MULTILINE)
 _REPLACEABLE = re.compile(r"CREATE (?=FUNCTION|PROCEDURE|VIEW)")
 
 
 def script(*names: str) -> str:
     return "\n".join((_SQL / f"{name}.sql").read_text(encoding="utf-8") for name in names)
+
+
+@functools.cache
+def vetting(shard: int | str, shards: int | str) -> str:
+    scripts = (file.read_text(encoding="utf-8") for file in _SQL.iterdir() if file.is_file())
+    tables = sorted(name for text in scripts for name in _TABLE.findall(text))
+    return script("vetting").format(shard=shard, shards=shards, tables=", ".join(map(repr, tables)))
 
 
 def _migrations(schema: str) -> list[str]:

@@ -1,5 +1,6 @@
 -- Raises unless the harness may use this database. It needs none of the harness's functions, which may be missing or old.
 -- A restore from a dump makes the tables first, then fills them, and makes their indexes and triggers last.
+-- Only the harness's own tables count: its role's `CREATE TABLE` puts anybody's in this schema.
 DO $$
 DECLARE
     home oid := to_regnamespace('siteswitch');
@@ -29,7 +30,7 @@ BEGIN
         SELECT format('the indexes of %s', relname) FROM pg_class c
         WHERE c.oid IN (SELECT objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass
                           AND refobjid IN (home, to_regnamespace('siteswitch_casebook')))
-          AND relkind = 'r' AND relname NOT IN ('fence', 'format')
+          AND relkind = 'r' AND relname IN ({tables}) AND relname <> 'fence'
           AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid)) parts (part);
     IF FOUND THEN
         RAISE 'its schema lacks %, as when a restore is under way or broke off. Finish the restore, or repeat it', lacking;

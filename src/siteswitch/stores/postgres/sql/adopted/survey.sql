@@ -8,7 +8,17 @@ WITH tables AS (
     WHERE classid = 'pg_class'::regclass AND deptype IN ('a', 'i')
 )
 SELECT name, t.oid,
-    THE SHAPE AS shape,
+    THE SHAPE AS definition,
+    ARRAY(SELECT concat_ws(' ', attname, format_type(atttypid, atttypmod), CASE WHEN attnotnull THEN 'not null' END,
+                           (SELECT 'of ' || string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder)
+                            FROM pg_enum WHERE enumtypid = atttypid),
+                           -- A dump and a restore move an expression's casts and brackets.
+                           (SELECT 'generated as ' || regexp_replace(pg_get_expr(adbin, adrelid), '::[a-z ]+(\[\])?|[() ]', '', 'g')
+                            FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum) AND attgenerated <> ''))
+          FROM pg_attribute WHERE attrelid = t.oid AND attnum > 0 AND NOT attisdropped
+          UNION ALL
+          SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = t.oid AND contype IN ('p', 'u', 'f'))
+        AS shape,
     ARRAY(SELECT p.name FROM pg_constraint JOIN tables p ON p.oid = confrelid WHERE conrelid = t.oid) AS parents,
     ARRAY(SELECT c.name FROM pg_constraint JOIN tables c ON c.oid = conrelid
           WHERE confrelid = t.oid AND conparentid = 0 AND (confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd')))
