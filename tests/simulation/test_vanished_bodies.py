@@ -497,9 +497,8 @@ async def fail_every_read_of_one_body(world, clients, faults, operator):
     audit = await operator.order(Audit())
     assert (audit.outcome, audit.complete, audit.counts) == ("needs_attention", False, {"dangling": 1})
     assert "could not be read" in audit.reason
-    await operator.order(Reconcile(give_up_on="west"))
-    states = {line.state for site in world.storage.sites.values() for line in site.findings()}
-    assert states <= {"open", "restored"}
+    assert (await operator.order(Reconcile(give_up_on="west"))).outcome == "done"
+    assert {line.state for site in world.storage.sites.values() for line in site.findings()} == {"restored"}
     for store in stores:
         del store.digests
     assert (await operator.order(Reconcile())).outcome == "done"

@@ -122,9 +122,12 @@ class History:
         self.caches_planted = {site for step in record.steps if step.name == "plant" for site in step.args}
         disks = (name for step in record.steps if step.name in ("wipe", "restore") for name in step.args)
         self.rows_went_back = {name.partition("-")[0] for name in disks if "-rows-" in name or "-" not in name}
-        paused, killed = ({n for step in record.steps if step.name == s for n in step.args} for s in ("pause", "kill"))
-        # A replica that was frozen and then killed lacks commits that got no answer, and may have been read.
-        self.replica_stalled = any("-rows-" in name for name in paused & killed)
+        # A replica that was killed while frozen lacks commits that got no answer, and may have been read.
+        self.replica_stalled, frozen = False, set[str]()
+        for step in record.steps:
+            nodes = {name for name in step.args if "-rows-" in name}
+            self.replica_stalled |= step.name == "kill" and bool(nodes & frozen)
+            frozen = frozen | nodes if step.name == "pause" else frozen - nodes
         for step in record.steps:
             epoch, writer = step.result.get("epoch"), step.result.get("writer")
             if step.name in ("switch", "failover") and step.result.get("outcome") in MOVED and epoch and writer:

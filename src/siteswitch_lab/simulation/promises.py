@@ -238,8 +238,10 @@ class Promises:
 
     def _no_false_alarm(self) -> Offences:
         """A line that blames the rows alone says that this very write is absent."""
-        reported = {f.version for f in self._findings if f.finding in cases.LOST and f.operation != cases.DAMAGE}
-        for line in dict.fromkeys(f for f in self._findings if f.finding in cases.LOST and f.stores == ("rows",)):
+        newest = {(f.operation, f.key): f for f in sorted(self._of_each_write, key=lambda f: f.version)}
+        lines = [*self._findings, *newest.values()]
+        reported = {f.version for f in lines if f.finding in cases.LOST and f.operation != cases.DAMAGE}
+        for line in dict.fromkeys(f for f in lines if f.finding in cases.LOST and f.stores == ("rows",)):
             said = f"{line.operation} lists {line.key[1]} {show(line.version)} as {line.finding}"
             arrived = (w for w in self._commits[line.key] if w.revision.version not in self._lost)
             in_its_epoch: Iterator[Version] = (w.revision.version for w in arrived if not _spares(w, line.version))
@@ -262,8 +264,8 @@ class Promises:
 
     def _was_damage_first(self, line: Finding) -> bool:
         """A failover must list a write though the lost site had just done so, since it cannot know that."""
-        (first, site), *later = self._world.storage.listed_by[line.version].items()
-        return first == cases.DAMAGE and all(other != site for _, other in later)
+        (first, _), *later = self._world.storage.listed_by[line.version].items()
+        return first == cases.DAMAGE and not any(knew for _, knew in later)
 
     def _was_overwritten_by_a_resend(self, line: Finding) -> bool:
         """Of an older write, which the site had never heard of."""
@@ -271,7 +273,8 @@ class Promises:
         unheard = {
             w.request for w in commits if w.revision.version < line.version and self._is_void(w.revision.version)
         }
-        return any(w.request and w.request in unheard and w.revision.version > line.version for w in commits)
+        following = next((w for w in commits if w.revision.version > line.version), None)
+        return bool(following and following.request and following.request in unheard)
 
     def _acknowledged_before_a_restore(self, line: Finding, versions: set[Version]) -> Iterator[Version]:
         """A restore does not end the epoch, and a write made after it does not undo the loss."""

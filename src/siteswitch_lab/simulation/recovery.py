@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from functools import partial
 
 from siteswitch.protocol import cases
+from siteswitch.protocol.lost_writes import makers_of
 from siteswitch.protocol.versions import show
 from siteswitch_lab.simulation.clients import FILES, KEYS, PAGES, Clients
 from siteswitch_lab.simulation.faults import Faults
@@ -27,8 +28,13 @@ class Stuck(Exception):
 async def recover(world: World, operator: Operator, clients: Clients, faults: Faults) -> None:
     def lacks_receipts() -> bool:
         """A site whose keeper lost its disk cannot show that the puts in flight were never acknowledged."""
-        left = {f.finding for f in world.storage.sites[operator.writer].findings() if f.state == "open"}
-        return left == {"maybe_lost"} and not faults.replaced_keepers.isdisjoint(SITES)
+        left = [f for f in world.storage.sites[operator.writer].findings(each=True) if f.state == "open"]
+        if not (left and (state := world.state())):
+            return False
+        return all(
+            f.finding == "maybe_lost" and not faults.replaced_keepers.isdisjoint(makers_of(f.version, state))
+            for f in left
+        )
 
     def must_give_up() -> bool:
         return faults.loses_data or lacks_receipts()

@@ -8,7 +8,7 @@ from typing import Any
 
 from siteswitch.config import BodyStore
 from siteswitch.payload import Payload
-from siteswitch.protocol.cases import Finding, FindingState
+from siteswitch.protocol.cases import DAMAGE, Finding, FindingState
 from siteswitch.protocol.findings import End
 from siteswitch.protocol.holes import is_hole
 from siteswitch.protocol.journal import Intent, Loss
@@ -103,15 +103,16 @@ class _WatchedRows(MemoryRows):
 
 
 class _WatchedCasebook(MemoryCasebook):
-    def __init__(self, site: str, storage: "Storage") -> None:
+    def __init__(self, storage: "Storage") -> None:
         super().__init__()
-        self._site, self._storage = site, storage
+        self._storage = storage
 
     async def record(self, findings: Sequence[Finding]) -> None:
         await super().record(findings)
         for finding in findings:
             self._storage.states_of.setdefault(finding.version, set()).add(finding.state)
-            self._storage.listed_by.setdefault(finding.version, {}).setdefault(finding.operation, self._site)
+            knew = (finding.key, DAMAGE, finding.version) in self._findings
+            self._storage.listed_by.setdefault(finding.version, {}).setdefault(finding.operation, knew)
 
 
 class SiteStorage:
@@ -122,7 +123,7 @@ class SiteStorage:
         self.content = MemoryContent()
         self.bodies: dict[BodyStore, MemoryBlobs] = {"content": self.content, "blobs": MemoryBlobs()}
         self.caches = [MemoryCache() for _ in range(caches)]
-        self.casebooks = [_WatchedCasebook(name, storage) for _ in range(shards)]
+        self.casebooks = [_WatchedCasebook(storage) for _ in range(shards)]
         self.casebook = self.casebooks[0]
         by_role: dict[str, Sequence[object]] = {
             "rows": self.rows,
@@ -163,8 +164,8 @@ class Storage:
         self.applied_requests: set[bytes | None] = set()
         self.states_of: dict[Version, set[FindingState]] = {}
         """Every state that a finding of the write has had at either site."""
-        self.listed_by: dict[Version, dict[str, str]] = {}
-        """The operations that have listed each write, in order, with the site where each first did."""
+        self.listed_by: dict[Version, dict[str, bool]] = {}
+        """The operations that have listed each write, in order, and whether that site had it as damage by then."""
         self.on_release: Callable[[str, Version], None] = lambda _site, _version: None
         self.sites = {site: SiteStorage(site, layout.shards, layout.caches, self) for site in SITES}
         self._hints: list[tuple[str, ObjectId, int, Payload | None]] = []
