@@ -2,6 +2,7 @@
 
 import asyncio
 import subprocess
+import sys
 
 import msgspec
 import pytest
@@ -168,3 +169,36 @@ async def test_somebody_elses_table_in_the_schema_is_not_taken_for_half_a_restor
     rows = PostgresRows(RowsConfig(primary=url(east.port), password=Secret(PASSWORD)))
     assert (await rows.heads([]))[1] == {}
     await rows.close()
+
+
+async def test_an_earlier_release_s_dump_over_upgraded_tables_is_refused_until_it_is_restored_afresh(make, releases):
+    server = await make.server("upgraded")
+    config = RowsConfig(primary=url(server.port), password=Secret(PASSWORD))
+    install = f"""if True:
+        import asyncio
+        from siteswitch.config import RowsConfig, Secret
+        from siteswitch.stores.postgres import PostgresCasebook, PostgresRows
+        config = RowsConfig(primary={config.primary!r}, password=Secret({PASSWORD!r}))
+        asyncio.run(PostgresRows(config).install(2))
+        asyncio.run(PostgresCasebook(config).install())"""
+    subprocess.run([sys.executable, "-c", install], env=releases("0.4.0"), check=True)
+    backup = dump(server)
+
+    async def upgrade_and_use():
+        rows, casebook = PostgresRows(config), PostgresCasebook(config)
+        try:
+            await rows.heads([])
+            await rows.install(2)
+            await casebook.install()
+            return await casebook.operations(1)
+        finally:
+            await asyncio.gather(rows.close(), casebook.close())
+
+    assert await upgrade_and_use() == []
+    restore(server, backup, "--clean", "--if-exists", "--no-subscriptions")
+    with pytest.raises(StoreError, match="from before an upgrade"):
+        await upgrade_and_use()
+    drop = "DROP SCHEMA IF EXISTS siteswitch, siteswitch_casebook, siteswitch_tables CASCADE"
+    subprocess.run(**tool(server, "psql", "-c", drop), capture_output=True, check=True)
+    assert restore(server, backup, "--clean", "--if-exists", "--no-subscriptions") == 0
+    assert await upgrade_and_use() == []

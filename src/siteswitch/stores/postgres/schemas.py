@@ -28,7 +28,14 @@ def script(*names: str) -> str:
 def vetting(shard: int | str, shards: int | str) -> str:
     scripts = (file.read_text(encoding="utf-8") for file in _SQL.iterdir() if file.is_file())
     tables = sorted(name for text in scripts for name in _TABLE.findall(text))
-    return script("vetting").format(shard=shard, shards=shards, tables=", ".join(map(repr, tables)))
+    added = [
+        (schema, number, name)
+        for schema in ("siteswitch", "siteswitch_casebook")
+        for number, sql in enumerate(_migrations(schema), 1)
+        for name in _TABLE.findall(sql)
+    ]
+    lists = {"tables": ", ".join(map(repr, tables)), "added": ", ".join(map(repr, added))}
+    return script("vetting").format(shard=shard, shards=shards, **lists)
 
 
 def _migrations(schema: str) -> list[str]:

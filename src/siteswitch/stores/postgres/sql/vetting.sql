@@ -7,6 +7,8 @@ DECLARE
     lacking text;
     placed record;
     admitted boolean := false;
+    newest record;
+    applied integer;
 BEGIN
     IF EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'pg_restore' AND datname = current_database()) THEN
         -- It may be restoring only a table of the application's.
@@ -38,6 +40,18 @@ BEGIN
     IF (SELECT count(*) FROM siteswitch.fence) <> 1 THEN
         RAISE 'it was restored without its data, or over tables that were there. Repeat the restore with --clean';
     END IF;
+
+    -- `pg_restore --clean` drops only what its dump has, so a later release's tables outlast it.
+    FOR newest IN
+        SELECT schema, max(migration) AS migration FROM (VALUES {added}) added (schema, migration, name)
+        WHERE to_regclass(format('%I.%I', schema, name)) IS NOT NULL AND to_regclass(schema || '.format') IS NOT NULL
+        GROUP BY schema
+    LOOP
+        EXECUTE format('SELECT min((to_jsonb(f) ->> ''migrations'')::integer) FROM %I.format f', newest.schema) INTO applied;
+        IF coalesce(applied, 0) < newest.migration THEN
+            RAISE 'a backup from before an upgrade was restored over the upgraded tables. The runbook says how to restore it';
+        END IF;
+    END LOOP;
 
     IF to_regclass('siteswitch.placement') IS NOT NULL THEN
         SELECT * INTO placed FROM siteswitch.placement WHERE (shard, shards) <> ({shard}, {shards});
