@@ -27,6 +27,7 @@ from siteswitch.replication import watch
 from siteswitch.replication.abandoned import abandoned_ranges, start_afresh
 from siteswitch.replication.backlog import Backlog, Backlogs
 from siteswitch.replication.progress import Tally
+from siteswitch.replication.rows import awaits_promotion
 from siteswitch.replication.stream import OVERDUE_S
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
 from siteswitch.replication.transactions import apply_transactions
@@ -254,9 +255,8 @@ class Follower:
 def _yields_to_failover(site: Site, lane: Lane, shard: int) -> bool:
     """The promotion and the report do this work and move the marks. Doing it beside them would only slow them."""
     state = site.journal.state
-    return bool(
-        state.writer == site.name and state.failover and (lane in site.stores.bodies or not state.is_promoted(shard))
-    )
+    reporting = state.writer == site.name and state.failover is not None
+    return awaits_promotion(site, shard) or (reporting and lane in site.stores.bodies)
 
 
 async def _evict_on_arrival(site: Site, waiting: list[Intent]) -> None:

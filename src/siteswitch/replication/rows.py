@@ -24,8 +24,15 @@ async def missing_rows(stores: Stores, intents: Sequence[Intent]) -> list[Intent
     return [intent for intent in intents if intent.version not in held]
 
 
+def awaits_promotion(site: Site, shard: int) -> bool:
+    state = site.journal.state
+    return bool(state.writer == site.name and state.failover and not state.is_promoted(shard))
+
+
 async def settle_absent_rows(site: Site, cell: Cell, intents: Sequence[Intent], *, with_peer: bool) -> None:
     """The other site lacks these rows, or may not be asked. Make up for each, or record it lost."""
+    if awaits_promotion(site, cell.index):  # The old site's rows still count if they arrive before it.
+        raise Fault("the failover has yet to decide which rows were lost")
     peer = site.peer if with_peer else None
     intents = await unreleased([site.stores, peer] if peer else [site.stores], intents)
     lacking = [intent for intent in intents if not intent.deleted]
