@@ -201,9 +201,13 @@ async def read_a_corrupt_body(world, clients, faults, operator):
 
 
 async def read_after_each_write(world, clients, faults, operator):
+    await put(clients)
+    world.kill("east-auditor-0")  # It evicts too as it follows the journal, and would race the read.
     for _ in range(3):
         await clients.write(clients.new_put(PAGE), "east")
         await clients.read(PAGE, "east")
+        await asyncio.sleep(0.05)  # The read fills the cache after it has answered.
+    world.start("east-auditor-0")
 
 
 async def lose_the_writer_and_the_witness_disk(world, clients, faults, operator):
