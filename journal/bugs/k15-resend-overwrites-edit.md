@@ -11,3 +11,5 @@
 **Cost.** The resend is served until an operator chooses. Requests are remembered for two hours of a database's running time, so after that the first try is an ordinary conflict and the edit is not listed.
 
 **Test.** `test_an_edit_that_a_resend_overwrote_unawares_becomes_a_conflict` in tests/simulation/test_custody.py, and `test_a_voided_write_keeps_its_request` in the contract suite.
+
+What stays open is shown by `test_a_resend_after_an_incomplete_report_overwrites_no_later_edit` in tests/simulation/test_misjudged_writes.py, which is expected to fail.
