@@ -43,12 +43,12 @@ def test_a_site_is_moved_lost_and_repaired_from_the_console(lab, page):
 
 
 @pytest.fixture
-def lean_lab(make_lab):
-    return make_lab(web=1, content=False)
+def lab_with_one_web(make_lab):
+    return make_lab(web=1)
 
 
-def test_the_console_says_which_writes_are_taken(lean_lab, page):
-    lab = lean_lab
+def test_the_console_says_which_writes_are_taken(lab_with_one_web, page):
+    lab = lab_with_one_web
     [controller] = lab.config().places["west"].controllers.values()
     page.goto(f"https://{controller.http}/#token={lab.info()['tokens']['operator']}")
 
