@@ -31,9 +31,10 @@ async def recover(world: World, operator: Operator, clients: Clients, faults: Fa
         left = [f for f in world.storage.sites[operator.writer].findings(each=True) if f.state == "open"]
         if not (left and (state := world.state())):
             return False
-        return all(
-            f.finding == "maybe_lost" and not faults.replaced_keepers.isdisjoint(makers_of(f.version, state))
-            for f in left
+        # A key's older findings wait for its newest.
+        newest = {f.key: f.version for f in sorted(left, key=lambda f: f.version)}
+        return all(f.finding == "maybe_lost" for f in left) and not any(
+            faults.replaced_keepers.isdisjoint(makers_of(version, state)) for version in newest.values()
         )
 
     def must_give_up() -> bool:
