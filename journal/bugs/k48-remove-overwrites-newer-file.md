@@ -6,7 +6,7 @@
 
 **Cause.** It wrote back every file whose bytes differed from the object's, without asking which side had changed.
 
-**Fix.** It carries back only what the guard has changed, and only over the very object that was copied, or bytes that are one of the file's own revisions. A file that both sides changed is named and left, and the
+**Fix.** It carries back only what the guard has changed, and only over the very object that was copied. A file that both sides changed is named and left, and the
 bucket stays adopted. An unchanged file is put back only once the first copy had ended, since only then may the bucket have been emptied. See [the decision](../originals.md#the-etag-outlives-the-revision).
 
 **Cost.** One listing request for each file, in place of a download. An object whose ETag an earlier release forgot must be removed from the bucket by hand.

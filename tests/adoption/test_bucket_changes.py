@@ -1,12 +1,14 @@
 """Old code changes a bucket while the guard changes its files. Neither `adopt` nor `--remove` may undo either."""
 
 import runpy
+from functools import partial
 from pathlib import Path
 
 import boto3
 import pytest
 
 from siteswitch import guard
+from siteswitch_lab import http
 from siteswitch_lab.lab import Lab
 
 
@@ -180,11 +182,39 @@ async def test_a_file_that_was_copied_without_its_headers_gets_them(app, old):
         assert (await opened.get("media", "packed")).headers == {"Content-Type": "text/css", "Content-Encoding": "gzip"}
 
 
+async def test_an_object_that_old_code_rolls_back_to_an_earlier_revision_is_named_and_left(app, old):
+    old.put("prices", b"1")
+    await through_the_guard(app, "prices", b"2", b"3")
+    old.put("prices", b"2")
+    for arguments in ((), ("--remove",)):
+        assert "'prices'" in app.must("adopt", *arguments, outcome="needs_attention")["problems"][0]
+    assert old.get("prices") == b"2"
+    old.delete("prices")
+
+
+async def test_a_corrected_prefix_has_a_first_copy_of_its_own(app, old):
+    old.put("public/banner", b"banner")
+    source = '\n[adopt]\nbuckets.media = {{ site = "east", bucket = "uploads", prefix = "{}" }}\n'
+    app.configure(source.format("pubilc"))
+    app.must("adopt")
+    app.configure(source.format("public"))
+    app.must("adopt", "--observe")
+    assert await served(app, "banner") == b"banner"
+    assert "first copy of media" in app.must_refuse("switch", "--to", app.standby, "--dry-run")
+    app.must("adopt")
+    assert await served(app, "banner", app.standby) == b"banner"
+
+
 async def test_adopt_needs_no_bucket_once_its_first_copy_is_finished(app, old):
     app.must("adopt")
     adopted = app.path.read_text()
-    app.path.write_text(adopted.replace('bucket = "uploads"', 'bucket = "removed"'))
-    result = app.adopt()
+    app.path.write_text(adopted.replace('bucket = "uploads"', 'bucket = "mistyped"'))
+    app.must("adopt", outcome="refused")
     app.path.write_text(adopted)
-    assert result["outcome"] == "done", result
+    for item in old.s3.list_objects_v2(Bucket="uploads")["Contents"]:
+        old.delete(item["Key"])
+    admin = f"http://{app.lab.nodes('east', 'blobs')[0].at('admin')}/v2"
+    call = partial(http.call, token=app.lab.folder.secret("blobs-admin"))
+    call(f"{admin}/DeleteBucket?id={call(f'{admin}/GetBucketInfo?globalAlias=uploads')['id']}", {})
+    app.must("adopt")
     assert await served(app, "untouched") == b"stays"

@@ -21,7 +21,7 @@ async def _is_gone(files: Files) -> bool:
     try:
         await anext(files.bucket.pages(), None)
     except Rejected as error:
-        if error.code == "NoSuchBucket" and await files.was_finished():
+        if error.code == "NoSuchBucket" and await files.was_finished() and not await files.was_another():
             return True
         raise
     return False
@@ -50,9 +50,12 @@ async def observe(job: Job) -> None:
 
 async def announce(job: Job) -> None:
     """From here on, the standby's first copy is unfinished. The writer's is not, so that it can be switched back to."""
-    for kind in job.site.config.adopt.buckets:
+    for files in _files(job):
+        kind, afresh = files.kind, await files.was_another()
         for site, tables in job.sites.items():
             await patiently(tables.install)
+            if afresh:
+                await patiently(partial(tables.copy_afresh, kind, as_writer=site == job.site.name))
             if site != job.site.name:
                 await patiently(partial(tables.expect_copy, kind))
 
@@ -61,7 +64,11 @@ async def adopt(job: Job) -> None:
     for files in _files(job):
         finished = await files.was_finished()
         copy = FirstCopy(job, files, finished=finished)
-        if await patiently(partial(_is_gone, files)) or await copy.run() or finished:
+        if (
+            await patiently(partial(_is_gone, files))
+            or await copy.run()
+            or (finished and not await files.was_another())
+        ):
             await job.await_standby()  # Its watermark moves only past objects whose digests it has checked.
             await files.record_finished(finished=True)
             for tables in job.sites.values():

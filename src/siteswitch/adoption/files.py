@@ -53,11 +53,9 @@ class Files:
     async def agree(self, key: Key, version: Version, original: Original) -> None:
         await patiently(lambda: together(self._record(site, [(key, version, original)]) for site in self._job.sites))
 
-    async def past_digests(self, key: Key) -> tuple[set[bytes], set[bytes]]:
-        """Those of the key's revisions, and those of its writes that were ever lost."""
-        history = await self._job.site.stores.shard(key).history(key)
-        lost = await self._tables(self._job.site.name, key).lost_digests(key)
-        return {revision.body.digest for revision in history if revision.body}, set(lost)
+    async def lost_digests(self, file: File) -> list[bytes]:
+        """For a file with no agreement on record: a failover may have lost its copy, and replayed the replacement."""
+        return [] if file.agreed else await self._tables(self._job.site.name, file.head.key).lost_digests(file.head.key)
 
     async def was_finished(self) -> bool:
         """Any one record of it is enough. From then on the operator may empty the bucket."""
@@ -68,11 +66,17 @@ class Files:
                 return True
         return False
 
+    async def was_another(self) -> bool:
+        """Whether the copy that was finished last was of another bucket or prefix."""
+        names = [partial(self._blobs(site).beacon, f"{self._beacon}-source") for site in self._job.sites]
+        return any(source not in (0, self.bucket.source) for source in await together(map(patiently, names)))
+
     async def record_finished(self, *, finished: bool) -> None:
         """In each site's blob store too, since a database that is lost or restored forgets it."""
         version = self._job.site.journal.tip.last if finished else 0
         for site in self._job.sites:
             await patiently(partial(self._blobs(site).set_beacon, version, self._beacon))
+            await patiently(partial(self._blobs(site).set_beacon, self.bucket.source, f"{self._beacon}-source"))
 
     def may_have_been_finished(self, file: File) -> bool:
         """Both sites' databases have gone backwards since it was copied, so every record of that may be lost."""

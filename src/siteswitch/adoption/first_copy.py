@@ -101,10 +101,10 @@ class FirstCopy:
         bucket must not take those.
         """
         head = file.head
-        kept, lost = await self._files.past_digests(head.key)
-        if payload.digest not in kept | lost:  # A failover may have lost the copy, and replayed only its replacement.
+        lost, same = await self._files.lost_digests(file), bool(head.body and payload.matches(head.body))
+        if not same and payload.digest not in lost:
             self._troubles.note(CLASH, head.key[1])
-        if not self._finished or file.agreed or lost or head.links or not (head.body and payload.matches(head.body)):
+        if not self._finished or file.agreed or lost or head.links or not same:
             return False
         return [revision.data for revision in await self._job.site.stores.revisions([(head.key, head.version)])] == [
             b""

@@ -54,7 +54,7 @@ class GiveBack:
         found = await self._bucket.read(head.key[1])
         if found and head.body and found[1].matches(head.body):
             await self._files.agree(head.key, head.version, found[0])  # An upload would drop its access rights.
-        elif not found or found[1].digest in set().union(*await self._files.past_digests(head.key)):
+        elif not found or found[1].digest in await self._files.lost_digests(file):
             await self._write(file, is_listed=bool(found))
         else:
             self._troubles.note(CLASH, head.key[1])

@@ -315,6 +315,11 @@ class Tables:
                   ON CONFLICT (kind) DO UPDATE SET relation = NULL, whole = false WHERE $3 AND NOT a.enforced"""
         await self.database.fetch(sql, kind, not kind.startswith(TABLE), observed_too)
 
+    async def copy_afresh(self, kind: str, *, as_writer: bool) -> None:
+        """For a kind whose bucket has changed. The writer has no record of a first copy until it is finished."""
+        change = f"DELETE FROM {_SCHEMA}.adopted" if as_writer else f"UPDATE {_SCHEMA}.adopted SET whole = false"
+        await self.database.fetch(f"{change} WHERE kind = $1", kind)
+
     async def mark_whole(self, kind: str) -> None:
         await self.database.fetch(f"UPDATE {_SCHEMA}.adopted SET whole = true, copied = true WHERE kind = $1", kind)
 
