@@ -104,8 +104,10 @@ def replacement(
 
 
 def _one_site(earlier: Version, later: Version, state: State, voids: Sequence[tuple[Version, Version]]) -> bool:
-    """Only a scribe was replaced between the two. A voided epoch may be either site's."""
-    moved = any(earlier <= site.wrote_until < later for site in state.sites.values())
+    """Only a scribe was replaced between the two. A voided epoch may be either site's. The state keeps only each
+    site's last move, so once both have moved since the earlier write, it cannot show that."""
+    moves = [site.wrote_until for site in state.sites.values()]
+    moved = min(moves) >= earlier or any(earlier <= move < later for move in moves)
     return not moved and not any(above < later and earlier < below for above, below in voids)
 
 
