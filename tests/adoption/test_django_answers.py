@@ -53,6 +53,31 @@ async def test_an_eviction_reaches_the_standby_s_cache(app, django_site, shell):
     assert django_site.shell("west", read) == "new"
 
 
+DYING = """if True:
+    import os
+    from django.core.files.base import ContentFile
+    from django.core.files.storage import default_storage as files
+    from django.db import transaction
+    from siteswitch.django import storage
+
+    files.save("dying.txt", ContentFile(b"old"))
+    storage._Change.settle = lambda *_: os._exit(0)  # Just after the commit.
+    with transaction.atomic():
+        files.delete("dying.txt")
+        Page.objects.create(title="Dying", text=files.save("dying.txt", ContentFile(b"new")))"""
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="A file is replaced only after the commit.")
+def test_a_row_never_names_the_file_that_its_transaction_replaced(django_site, shell):
+    django_site.shell("east", DYING, check=False)
+    read = """if True:
+        from django.core.files.storage import default_storage
+        print(default_storage.open(Page.objects.get(title="Dying").text).read())"""
+    if (said := django_site.shell("east", read, check=False)) not in ("b'old'", "b'new'"):
+        raise RuntimeError(said)
+    assert said == "b'new'"
+
+
 TWICE = """
 from django.db import migrations, models
 
