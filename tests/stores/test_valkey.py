@@ -2,7 +2,7 @@
 
 import asyncio
 import subprocess
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 
 import other_servers
 import pytest
@@ -49,6 +49,45 @@ async def test_a_database_in_use_is_never_claimed_or_emptied_and_another_is_offe
         assert command(config, "KEYS", "*") == name
 
 
+async def test_a_reset_removes_none_of_the_keys_that_another_program_added_later(tmp_path):
+    keys, theirs = [("page", f"Page-{number}") for number in range(20_000)], {"session:42", "v1:users", "v1:e:42"}
+    with other_servers.redis(tmp_path) as config:
+        async with opened(config) as cache:
+            await persist(lambda: cache.reset(5), 30)
+            tickets = await persist(lambda: cache.tickets(keys), 30)
+            entries = [(key, ticket, 3, b"entry") for key, ticket in zip(keys, tickets, strict=True)]
+            await persist(lambda: cache.fill(entries), 30)
+            command(config, "MSET", *(word for name in theirs for word in (name, "theirs")))
+            with suppress(StoreError):  # Its sample may hold one of them.
+                await cache.reset(6)
+            assert command(config, "EXISTS", *theirs) == "3"
+            command(config, "DEL", *theirs)
+            await persist(lambda: cache.reset(7), 30)
+            await persist(lambda: cache.fill(entries), 30)
+            assert command(config, "KEYS", "v1:[et]:*") == ""
+
+
+async def test_a_node_is_not_believed_during_a_reset_and_keeps_nothing_that_a_slow_reader_fills(tmp_path):
+    keys = [("page", f"Page-{number}") for number in range(3_000)]
+    with other_servers.redis(tmp_path) as config:
+        cache, reader = (ValkeyCache(config, config.nodes[0], far=True) for _ in range(2))
+        await cache.reset(5)
+        entries = [(key, ticket, 3, b"old") for key, ticket in zip(keys, await reader.tickets(keys), strict=True)]
+        run, seen = cache._run, []
+
+        async def then_fill(*call):
+            answer = await run(*call)
+            await reader.fill(entries)
+            seen.append(await reader.get(keys))
+            return answer
+
+        cache._run = then_fill
+        await cache.reset(9)
+        assert len(seen) > 4
+        assert seen == [(0, [None] * len(keys))] * (len(seen) - 1) + [(9, [None] * len(keys))]
+        await asyncio.gather(cache.close(), reader.close())
+
+
 async def test_a_process_with_another_list_of_nodes_trusts_nothing_until_the_node_is_emptied(tmp_path):
     key = ("page", "Moved")
     with other_servers.redis(tmp_path) as config:
@@ -63,7 +102,7 @@ async def test_a_process_with_another_list_of_nodes_trusts_nothing_until_the_nod
 
 @pytest.mark.parametrize(
     "options",
-    [["--save", "3600 1"], ["--save", "3600 1", "--user", "default", "on", "nopass", "~*", "+@all", "-config"]],
+    [[], ["--save", "3600 1"], ["--save", "3600 1", "--user", "default", "on", "nopass", "~*", "+@all", "-config"]],
 )
 async def test_a_node_that_restarts_from_its_file_serves_nothing_that_was_evicted(tmp_path, options):
     key = ("page", "Edited")
@@ -77,6 +116,7 @@ async def test_a_node_that_restarts_from_its_file_serves_nothing_that_was_evicte
             command(config, "SHUTDOWN", "NOSAVE")
             with other_servers.redis(tmp_path, *options, in_place_of=config):
                 assert await persist(lambda: cache.get([key]), 30) == (0, [None])
+                assert await persist(lambda: cache.versions([key], b""), 30) == (0, [None], [])
                 assert command(config, "KEYS", "v1:e:*")
 
 
@@ -87,8 +127,6 @@ async def test_a_node_that_restarts_from_its_file_serves_nothing_that_was_evicte
         (["--cluster-enabled", "yes"], "8.8", "cluster mode"),
         (["--user", "default", "on", "nopass", "~*", "+@all", "-@scripting"], "8.8", "run scripts"),
         (["--user", "default", "on", "nopass", "~*", "+@all", "-@write"], "8.8", "write every key"),
-        (["--user", "default", "on", "nopass", "~*", "+@all", "-flushdb"], "8.8", "denies FLUSHDB"),
-        (["--rename-command", "FLUSHDB", "FORGET"], "8.8", "denies FLUSHDB"),
         (["--replicaof", "127.0.0.1", "0"], "8.8", "only primaries"),
         ([], "6.2", "Redis 7"),
     ],

@@ -5,13 +5,16 @@ as fixed-width decimal strings, because Lua's numbers cannot hold them.
 
 The mark speaks only for the keys that this node was home to. So it is stored with the node's place in `cache.nodes`,
 and a process whose list puts the node elsewhere sees no mark.
+
+A node may start from an older copy, which lacks evictions. So its data is stored with the id of the server's run, and
+counts only on a connection to that run.
 """
 
 import asyncio
 import os
 import random
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Any
+from typing import Any, cast
 
 from siteswitch.config import CacheConfig
 from siteswitch.protocol.cases import Problem
@@ -41,6 +44,8 @@ _OWNER = b"v1:owner"
 _NOTICES = b"v1:notices"
 _LAST_NOTICE = b"v1:notice"
 
+_THIS_RUN = "string.match(redis.call('INFO', 'server'), 'run_id:(%x+)')"
+
 _TICKETS = f"""
 local tickets = {{}}
 for i, ticket in ipairs(KEYS) do
@@ -49,10 +54,11 @@ end
 return tickets
 """
 
-# KEYS are pairs of entry and ticket. ARGV are pairs of the reader's ticket and the stamped value, and then the
-# seconds for which the entries last.
+# KEYS are pairs of entry and ticket, and then the run. ARGV are pairs of the reader's ticket and the stamped value,
+# and then the seconds for which the entries last.
 _FILL = f"""
-for i = 1, #KEYS, 2 do
+if redis.call('EXISTS', KEYS[#KEYS]) == 0 then redis.call('SET', KEYS[#KEYS], {_THIS_RUN}) end
+for i = 1, #KEYS - 1, 2 do
     if redis.call('GET', KEYS[i + 1]) == ARGV[i]
         and redis.call('GETRANGE', KEYS[i], 0, {_WIDTH - 1}) <= string.sub(ARGV[i + 1], 1, {_WIDTH}) then
         redis.call('SET', KEYS[i], ARGV[i + 1], 'EX', ARGV[#ARGV])
@@ -83,20 +89,11 @@ for _, name in ipairs(redis.call('SCAN', 0, 'COUNT', {_BATCH})[2]) do
 end
 """
 
-_THIS_RUN = "string.match(redis.call('INFO', 'server'), 'run_id:(%x+)')"
-
-# MGET of all KEYS but the first, which is the run. It gives nothing that an earlier run of the server stored.
-_GET_IN_RUN = f"""
-local same, values = redis.call('GET', KEYS[1]) == {_THIS_RUN}, {{}}
-for i = 2, #KEYS do values[i - 1] = same and redis.call('GET', KEYS[i]) end
-return values
-"""
-
-# KEYS are the run, the mark, the place, the last notice's id, the notices and the entries. ARGV are whether to check
-# the run, and the last id that the caller has heard. The reply has the mark, the place, the news and each version.
+# KEYS are the run, the mark, the place, the last notice's id, the notices and the entries. ARGV are the connection's
+# run, and the last id that the caller has heard. The reply has the mark, the place, the news and each version.
 _VERSIONS = f"""
-if ARGV[1] == 'check' and redis.call('GET', KEYS[1]) ~= {_THIS_RUN} then return {{false, false, {{}}}} end
 local found, news = redis.call('MGET', KEYS[2], KEYS[3], KEYS[4]), {{}}
+if (redis.call('GET', KEYS[1]) or ARGV[1]) ~= ARGV[1] then return {{false, false, {{}}}} end
 while found[3] and found[3] ~= ARGV[2] do
     local notice = redis.call('LINDEX', KEYS[5], #news)
     if not notice or string.sub(notice, 1, {NOTICE_ID_BYTES}) == ARGV[2] then break end
@@ -130,15 +127,28 @@ if mark < ARGV[2] then redis.call('SET', KEYS[1], ARGV[2]) end
 return 1
 """
 
-# With an option that it does not know, the command is refused as bad syntax only if it exists and is allowed.
-_MAY_FLUSH = "return string.find(redis.pcall('FLUSHDB', 'NEVER').err, 'syntax') and 1 or 0"
-
-_RESET = f"""
+# A reset removes the harness's own keys by name, so it takes many steps. Meanwhile the node's place is one that no list
+# gives it, so nobody believes it. KEYS are the mark, the place, the run and the notices' two. ARGV is that place.
+_BEGIN_RESET = f"""
 {_UNSHARED}
-local owner = redis.call('GET', KEYS[4])
-redis.call('FLUSHDB', 'ASYNC')
-if owner then redis.call('SET', KEYS[4], owner) end
-redis.call('MSET', KEYS[1], ARGV[1], KEYS[2], ARGV[2], KEYS[3], {_THIS_RUN})
+redis.call('DEL', KEYS[1], KEYS[4], KEYS[5])
+redis.call('MSET', KEYS[2], ARGV[1], KEYS[3], {_THIS_RUN})
+"""
+
+_REMOVE_PAGE = f"""
+local page = redis.call('SCAN', ARGV[1], 'MATCH', 'v1:[et]:*', 'COUNT', {4 * _BATCH})
+for _, name in ipairs(page[2]) do
+    if string.find(name, '%z') then redis.call('UNLINK', name) end
+end
+return page[1]
+"""
+
+# ARGV are the place during the reset, the true one and the mark.
+_END_RESET = f"""
+if redis.call('GET', KEYS[2]) ~= ARGV[1] or redis.call('GET', KEYS[3]) ~= {_THIS_RUN} then
+    return redis.error_reply('it restarted, or another process emptied it, during a reset')
+end
+redis.call('MSET', KEYS[1], ARGV[3], KEYS[2], ARGV[2])
 """
 
 
@@ -154,20 +164,12 @@ def _stamp(version: Version) -> bytes:
     return b"%0*d" % (_WIDTH, version)
 
 
-def _read(node: Pipeline, keys: Sequence[Key], may_be_old: bool) -> asyncio.Future[Any]:
-    names = _MARK, _PLACE, *map(_entry, keys)
-    return node.call(b"EVAL", _GET_IN_RUN, 1 + len(names), _RUN, *names) if may_be_old else node.call(b"MGET", *names)
+def _read(node: Pipeline, keys: Sequence[Key]) -> asyncio.Future[Any]:
+    return node.call(b"MGET", _RUN, _MARK, _PLACE, *map(_entry, keys))
 
 
-async def _keeps_nothing(node: Pipeline) -> bool:
-    """Whether it can only come back empty, having no files, no replica and no primary."""
-    try:
-        words = await node.call("CONFIG", "GET", "save", "appendonly")
-    except Refusal:
-        return False
-    settings = dict(zip(words[::2], words[1::2], strict=True))
-    alone = {b"role:master", b"connected_slaves:0"} <= set((await node.call("INFO", "replication")).split())
-    return alone and settings == {b"save": b"", b"appendonly": b"no"}
+def _fields(info: bytes) -> dict[str, str]:
+    return dict(line.partition(":")[::2] for line in info.decode(errors="replace").splitlines())
 
 
 class ValkeyCache:
@@ -180,16 +182,15 @@ class ValkeyCache:
         self._place += b" by shard" if config.by_shard else b""
         self._connection = Connection(lambda: Pipeline.open(config, address), Pipeline.close)
         self._failing_since: float | None = None
-        self._asked: tuple[Pipeline | None, bool] = None, False
-        """A connection, and whether its node keeps nothing."""
+        self._asked: tuple[Pipeline | None, bytes] = None, b""
+        """A connection, and the run of the server that it leads to."""
 
     async def problems(self) -> list[Problem]:
         try:
-            text = (await self._call(lambda node: node.call("INFO"))).decode(errors="replace")
+            info = _fields(await self._call(lambda node: node.call("INFO")))
         except StoreError as error:
             fix = "Start the node, and check its address and password."
             return [Problem(self._name, str(error), fix)]
-        info = dict(line.partition(":")[::2] for line in text.splitlines())
         found = []
         if int(info["redis_version"].partition(".")[0]) < 7:
             found.append((f"It is at version {info['redis_version']}.", "Upgrade to Valkey, or Redis 7 or later."))
@@ -204,9 +205,6 @@ class ValkeyCache:
             await self._run(_UNSHARED, [], [])
             if not found:
                 await self.evict([(("", "check"), 0)])
-            if not found and not await self._run(_MAY_FLUSH, [], []):
-                problem = "It denies FLUSHDB, so after a restart or a gap it can never be trusted again."
-                found.append((problem, "Let the default user run FLUSHDB, under that name."))
         except StoreError as error:
             if _SHARED in str(error):
                 problem = f"Its database {self._config.database} holds keys of another program, so it is not used."
@@ -216,32 +214,32 @@ class ValkeyCache:
         return [Problem(self._name, problem, fix) for problem, fix in found]
 
     async def get(self, keys: Sequence[Key]) -> tuple[Version, list[bytes | None]]:
-        async def ask(node: Pipeline) -> Any:
-            return await _read(node, keys, await self._may_be_old(node))
+        async def ask(node: Pipeline) -> tuple[Version, list[bytes | None]]:
+            return self._entries(await self._run_id(node), await _read(node, keys))
 
-        return self._entries(await self._call(ask))
+        return cast(tuple[Version, list[bytes | None]], await self._call(ask))
 
     async def get_and_tickets(self, keys: Sequence[Key]) -> tuple[tuple[Version, list[bytes | None]], list[bytes]]:
         async def ask(node: Pipeline) -> list[Any]:
-            read = _read(node, keys, await self._may_be_old(node))
+            run, read = await self._run_id(node), _read(node, keys)
             tickets = node.call(b"EVAL", _TICKETS, len(keys), *map(_ticket, keys), os.urandom(16))
             read.add_done_callback(lambda _: read.cancelled() or read.exception())  # In case the other fails first.
-            return [await tickets, await read]
+            return [await tickets, self._entries(run, await read)]
 
         tickets, found = await self._call(ask)
-        return self._entries(found), tickets
+        return found, tickets
 
-    def _entries(self, found: list[Any]) -> tuple[Version, list[bytes | None]]:
-        mark, place, *entries = found
-        if place and place != self._place:
+    def _entries(self, this_run: bytes, found: list[Any]) -> tuple[Version, list[bytes | None]]:
+        run, mark, place, *entries = found
+        if (run and run != this_run) or (place and place != self._place):
             return 0, [None] * len(entries)
         return int(mark or 0), [entry and entry[_WIDTH:] for entry in entries]
 
     async def versions(self, keys: Sequence[Key], heard: bytes) -> tuple[Version, list[Version | None], list[bytes]]:
         async def ask(node: Pipeline) -> Any:
-            check = b"check" if await self._may_be_old(node) else b""
+            run = await self._run_id(node)
             names = _RUN, _MARK, _PLACE, _LAST_NOTICE, _NOTICES, *map(_entry, keys)
-            return await node.call(b"EVAL", _VERSIONS, len(names), *names, check, heard)
+            return await node.call(b"EVAL", _VERSIONS, len(names), *names, run, heard)
 
         mark, place, notices, *stamps = await self._call(ask)
         if (place and place != self._place) or len(stamps) < len(keys):
@@ -266,7 +264,7 @@ class ValkeyCache:
         for batch in batches(entries, _BATCH):
             names = [name for key, *_ in batch for name in (_entry(key), _ticket(key))]
             values = [item for _, ticket, version, value in batch for item in (ticket, _stamp(version) + value)]
-            await self._run(_FILL, names, [*values, b"%d" % random.randint(*_ENTRY_SECONDS)])
+            await self._run(_FILL, [*names, _RUN], [*values, b"%d" % random.randint(*_ENTRY_SECONDS)])
 
     async def evict(self, objects: Sequence[ObjectId]) -> list[Key]:
         dropped: list[Key] = []
@@ -280,7 +278,13 @@ class ValkeyCache:
         return bool(await self._run(_ADVANCE, [_MARK, _RUN, _PLACE], [_stamp(since), _stamp(to), self._place]))
 
     async def reset(self, mark: Version) -> None:
-        await self._run(_RESET, [_MARK, _PLACE, _RUN, _OWNER], [_stamp(mark), self._place])
+        names, nowhere = [_MARK, _PLACE, _RUN, _NOTICES, _LAST_NOTICE], os.urandom(16).hex().encode()
+        await self._run(_BEGIN_RESET, names, [nowhere])
+        for _ in range(2):  # A slow reader can fill an entry behind the first pass, until that has removed its ticket.
+            cursor = b"0"
+            while (cursor := await self._run(_REMOVE_PAGE, [], [cursor])) != b"0":
+                pass
+        await self._run(_END_RESET, names, [nowhere, self._place, _stamp(mark)])
 
     async def owner(self) -> str:
         record: bytes | None = await self._send(lambda node: node.call("GET", _OWNER))
@@ -292,12 +296,10 @@ class ValkeyCache:
     async def close(self) -> None:
         await self._connection.close()
 
-    async def _may_be_old(self, node: Pipeline) -> bool:
-        """The node may have started from an older copy that lacks evictions. Looking costs the server twice the time
-        or more, so a node that has no such copy is spared it."""
+    async def _run_id(self, node: Pipeline) -> bytes:
         if self._asked[0] is not node:
-            self._asked = node, await _keeps_nothing(node)
-        return not self._asked[1]
+            self._asked = node, _fields(await node.call("INFO", "server"))["run_id"].encode()
+        return self._asked[1]
 
     async def _run(self, script: str, keys: Sequence[bytes], arguments: Sequence[bytes]) -> Any:
         return await self._call(lambda node: node.call(b"EVAL", script, len(keys), *keys, *arguments))
