@@ -82,6 +82,10 @@ async def test_a_user_who_cannot_read_the_settings_is_not_told_that_they_are_saf
     await admin._execute("CREATE ROLE app WITH LOGIN = true AND PASSWORD = 'app'")
     await admin._execute("GRANT ALL ON KEYSPACE {keyspace} TO app")
     [found] = await store.problems()
+    for writer, why in ((store, "GRANT SELECT"), (admin, "commitlog_sync")):
+        for write in (writer.put((("page", "a"), 1), Payload(b"a")), writer.try_write("test")):
+            with pytest.raises(StoreError, match=why):
+                await write
     await admin._execute(found.fix.split("`")[1])
     [found] = await store.problems()
     assert "before they are on disk" in found.problem

@@ -57,6 +57,10 @@ async def test_a_pooler_that_drops_synchronous_commit_is_named(stores_lab, kind)
         assert "synchronous_commit" not in str(await problems_of(PostgresRows(direct)))
         async with pooler(direct, b"synchronous_commit") as pooled:
             assert "synchronous_commit is off" in str(await problems_of(PostgresRows(pooled)))
+            await (rows := PostgresRows(pooled)).install(1)
+            at_commit = "SELECT current_setting('synchronous_commit') FROM make_durable()"
+            assert await rows._primary.value(at_commit) == "on"
+            await rows.close()
     finally:
         await admin.execute(f"DROP DATABASE {kind} WITH (FORCE)")
         await admin.close()

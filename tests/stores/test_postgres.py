@@ -603,6 +603,42 @@ async def test_problems_name_unsafe_settings(east, west):
     assert await until(lambda: names(["fsync", "Rows"]))
 
 
+async def test_no_write_commits_while_fsync_is_off(east):
+    await commit(east.rows, revision("before"))
+    await east.sql("ALTER SYSTEM SET fsync = off", "SELECT pg_reload_conf()")
+    await until(lambda: east.rows._primary.value("SELECT current_setting('fsync') = 'off'"))
+    for write in (commit(east.rows, revision()), east.rows.try_write()):
+        with pytest.raises(NotSent, match="fsync is off"):
+            await write
+    assert list((await east.rows.heads([("page", "before"), ("page", "a")]))[1]) == [("page", "before")]
+    await east.sql("ALTER SYSTEM RESET fsync", "SELECT pg_reload_conf()")
+    assert (await until(lambda: commit(east.rows, revision())))[0].committed
+
+
+async def test_a_replica_that_patroni_runs_must_be_synchronous_behind_one_address_too(east):
+    await east.sql("SELECT true FROM pg_create_physical_replication_slot('replica')")
+    assert "synchronous" not in str(await east.rows.problems())
+    (east.disk / "postgresql.conf").rename(east.disk / "postgresql.base.conf")
+    (east.disk / "postgresql.conf").write_text("include 'postgresql.base.conf'")
+    await east.sql("SELECT pg_reload_conf()")
+
+    async def named():
+        return "No replica is synchronous" in str(await east.rows.problems())
+
+    assert await until(named)
+
+
+async def test_the_trial_fails_on_what_would_fail_only_at_the_commit(east):
+    await east.sql(
+        "CREATE FUNCTION public.fail() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'not today'; END $$",
+        "CREATE CONSTRAINT TRIGGER late AFTER INSERT ON revisions INITIALLY DEFERRED FOR EACH ROW"
+        " EXECUTE FUNCTION public.fail()",
+    )
+    for write in (commit(east.rows, revision()), east.rows.try_write()):
+        with pytest.raises(NotSent, match="not today"):
+            await write
+
+
 async def test_a_publication_of_all_tables_is_a_problem(east):
     await east.sql("CREATE PUBLICATION everything FOR ALL TABLES")
     with pytest.raises(NotSent, match="replica identity"):

@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 import ctypes
 import hashlib
+import math
 import os
 import socket
 import uuid
@@ -43,7 +44,7 @@ from siteswitch.stores.cassandra_ring import Ring
 from siteswitch.stores.cassandra_timestamps import PLAIN, removal_above
 from siteswitch.stores.endpoints import DEADLINE_SECONDS, Connection, Endpoints
 from siteswitch.stores.object_names import name_of, object_of
-from siteswitch.stores.ownership import Ownership
+from siteswitch.stores.ownership import VETTED_S, Ownership
 
 _PART_BYTES = 256 << 10
 _PARTS_AT_ONCE = 8
@@ -131,6 +132,8 @@ class _Host:
         self._dropped: dict[Connection[Any], asyncio.Task[None]] = {}
         self._prepared: dict[str, Any] = {}
         self._down_since: float | None = None
+        self._unsafe, self._looked_at = "", -math.inf
+        self._looking: asyncio.Task[None] | None = None
 
     def _new_session(self) -> Connection[Any]:
         return Connection(self._open, _close)
@@ -195,6 +198,23 @@ class _Host:
         self._down_since = None
         return [row.as_tuple() for row in result]
 
+    def look(self) -> asyncio.Task[None]:
+        """At whether its writes last. That changes only at a restart, which takes longer than a look counts."""
+
+        async def ask() -> None:
+            self._unsafe = await cassandra_checks.why_writes_may_not_last(self._config, self.execute)
+            self._looked_at = clock.now()
+
+        if not self._looking or (self._looking.done() and clock.now() - self._looked_at > VETTED_S / 2):
+            self._looking = asyncio.create_task(ask())
+            self._looking.add_done_callback(lambda looking: looking.cancelled() or looking.exception())
+        return self._looking
+
+    @property
+    def unsafe(self) -> str | None:
+        """Why its writes may not last, if so. None unless it has said lately."""
+        return self._unsafe if clock.now() - self._looked_at < VETTED_S else None
+
     async def tokens(self) -> list[int]:
         try:
             return [int(token) for (own,) in await self.execute("SELECT tokens FROM system.local", []) for token in own]
@@ -219,7 +239,7 @@ class _Host:
 
     async def close(self) -> None:
         dropped, self._dropped, self._prepared = self._dropped, {}, {}  # A statement keeps its session.
-        for closing in dropped.values():
+        for closing in filter(None, (*dropped.values(), self._looking)):
             closing.cancel()
         for session in (self._session, *dropped):
             await session.close()
@@ -271,11 +291,13 @@ class CassandraBodies:
 
     async def try_write(self, name: str) -> None:
         """A removal takes the same path as a write, to the same quorum, and leaves nothing for a scan to find."""
+        await self._expect_lasting_writes()
         stored = f"trial-v1/{self._config.datacenter}/{name}"
         await self._execute("DELETE FROM {keyspace}.bodies_v1 USING TIMESTAMP ? WHERE name = ?", PLAIN, stored)
         await self._part(stored, 0)
 
     async def put(self, object_: ObjectId, payload: Payload, *, replace: bool = False) -> None:
+        await self._expect_lasting_writes()
         name, data = name_of(object_), payload.read()
         if not replace:
             # It joins no batch, since a node syncs a batch's bodies one after another, and a writer is waiting.
@@ -409,6 +431,14 @@ class CassandraBodies:
             if isinstance(error.__cause__, _BUSY):
                 raise Busy(str(error)) from error
             raise
+
+    async def _expect_lasting_writes(self) -> None:
+        """Any node may be a replica, so each is asked. Those that are silent are not waited for."""
+        looks = {host: host.look() for host in self._hosts}
+        if all(host.unsafe is None for host in self._hosts):
+            await self._nodes.call(lambda host: asyncio.shield(looks[host]))
+        if why := next(filter(None, (host.unsafe for host in self._hosts)), ""):
+            raise StoreError(f"{self._name}: {why}")
 
     async def _replication(self) -> dict[str, str]:
         query = "SELECT replication FROM system_schema.keyspaces WHERE keyspace_name = ?"

@@ -47,7 +47,7 @@ async def problems(config: ContentConfig, hosts: Sequence[Execute]) -> list[Prob
     found = [Problem(where, look, _START_THEM) for look in looks if isinstance(look, str)]
     if nodes:
         found += _clocks(where, nodes, others_are_down=bool(found))
-        found += _commit_logs(where, nodes, config.user)
+        found += _commit_logs(where, [node.settings for node in nodes], config.user)
         try:
             found += await _schema(where, config, hosts[looks.index(nodes[0])])
         except _FAILURES as error:
@@ -55,15 +55,25 @@ async def problems(config: ContentConfig, hosts: Sequence[Execute]) -> list[Prob
     return found
 
 
-async def _look_at(address: str, execute: Execute) -> _Node | str:
+async def _settings(execute: Execute) -> dict[str, str] | None:
     query = "SELECT name, value FROM system_views.settings WHERE name IN ('commitlog_sync', 'internode_timeout')"
-    settings: dict[str, str] | None
+    try:
+        return {row[0]: row[1] for row in await execute(query, ())}
+    except CassErrorServerUnauthorized:
+        return None
+
+
+async def why_writes_may_not_last(config: ContentConfig, execute: Execute) -> str:
+    """At one node. Nothing, if it has a write on disk before it acknowledges it."""
+    return next(
+        (f"{found.problem} {found.fix}" for found in _commit_logs("", [await _settings(execute)], config.user)), ""
+    )
+
+
+async def _look_at(address: str, execute: Execute) -> _Node | str:
     try:
         async with asyncio.timeout(_ANSWER_S):
-            try:
-                settings = {row[0]: row[1] for row in await execute(query, ())}
-            except CassErrorServerUnauthorized:
-                settings = None
+            settings = await _settings(execute)
             asked_at = clock.now()
             [(now_ms,)] = await execute("SELECT toUnixTimestamp(now()) FROM system.local", ())
     except _FAILURES as error:
@@ -87,12 +97,12 @@ def _clocks(where: str, nodes: list[_Node], *, others_are_down: bool) -> Iterato
             yield Problem(where, problem, fix, "blocker" if others_are_down else "warning")
 
 
-def _commit_logs(where: str, nodes: list[_Node], user: str) -> Iterator[Problem]:
-    if any(node.settings and node.settings["commitlog_sync"] == "periodic" for node in nodes):
-        problem = "Writes are acknowledged before they are on disk."
+def _commit_logs(where: str, settings: list[dict[str, str] | None], user: str) -> Iterator[Problem]:
+    if any(own and own["commitlog_sync"] == "periodic" for own in settings):
+        problem = "Writes are refused, since a node would acknowledge them before they are on disk."
         yield Problem(where, problem, "Set `commitlog_sync` to `group` or `batch` on every node.")
-    if any(node.settings is None for node in nodes):
-        problem = "The user may not read the nodes' settings, and by default they acknowledge writes too early."
+    if None in settings:
+        problem = "Writes are refused, since the user may not read whether the nodes have them on disk in time."
         yield Problem(where, problem, f"Run `GRANT SELECT ON system_views.settings TO {user}`.")
 
 

@@ -20,7 +20,21 @@ BEGIN
     PERFORM lock_stripe(s) FROM (SELECT DISTINCT stripe(k) AS s FROM unnest(keys) k) stripes ORDER BY s;
 END $$;
 
-CREATE FUNCTION pass_gate() RETURNS void LANGUAGE sql RETURN pg_advisory_xact_lock_shared(21335, -1);
+-- A session is `replaceable` if its URL lists other nodes, which may take over from this one.
+CREATE FUNCTION expect_lasting_commits() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF current_setting('fsync') = 'off' THEN
+        RAISE 'fsync is off, so a power cut could lose a write. Set fsync = on' USING ERRCODE = 'SW001';
+    ELSIF current_setting('siteswitch.replaceable', true) = 'on' AND current_setting('synchronous_standby_names') = '' THEN
+        RAISE 'no replica is synchronous, so a takeover could lose a write. Set synchronous_standby_names'
+            USING ERRCODE = 'SW001';
+    END IF;
+END $$;
+
+CREATE FUNCTION pass_gate() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM expect_lasting_commits(), pg_advisory_xact_lock_shared(21335, -1);
+END $$;
 
 -- Waits for the commits under way, and ends those that take too long.
 CREATE FUNCTION close_gate() RETURNS void LANGUAGE plpgsql SET lock_timeout = '2s' AS $$
@@ -43,8 +57,14 @@ BEGIN
 END $$;
 
 -- Only a transaction that wrote to the log waits for the disk and the synchronous replica. The log is a sequence, so
--- that wait also covers everything that the transaction saw.
-CREATE FUNCTION make_durable() RETURNS pg_lsn LANGUAGE sql RETURN pg_logical_emit_message(true, 'siteswitch', '');
+-- that wait also covers everything that the transaction saw. A pooler may have dropped the session's own setting.
+CREATE FUNCTION make_durable() RETURNS pg_lsn LANGUAGE plpgsql AS $$
+BEGIN
+    IF current_setting('synchronous_commit') NOT IN ('on', 'remote_apply') THEN
+        SET LOCAL synchronous_commit = on;
+    END IF;
+    RETURN pg_logical_emit_message(true, 'siteswitch', '');
+END $$;
 
 CREATE FUNCTION refuse_stray_change() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN

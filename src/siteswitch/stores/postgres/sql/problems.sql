@@ -1,5 +1,10 @@
--- What is wrong with a shard's primary, and the fix. $1 says whether another node can take over from it.
-WITH s AS (SELECT jsonb_object_agg(name, setting) AS setting FROM pg_settings)
+-- What is wrong with a shard's primary, and the fix. $1 says whether its URL lists other nodes.
+-- Behind one address, a replica can still take over if Patroni, which keeps postgresql.base.conf, runs the server.
+WITH s AS (
+    SELECT jsonb_object_agg(name, setting) AS setting,
+           $1 OR (bool_or(sourcefile LIKE '%/postgresql.base.conf') IS TRUE
+                  AND EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical')) AS replaceable
+    FROM pg_settings)
 SELECT problem, fix FROM s, LATERAL (VALUES
     ((setting->>'server_version_num')::integer < 180000,
      'PostgreSQL is at version ' || (setting->>'server_version') || '.',
@@ -8,7 +13,7 @@ SELECT problem, fix FROM s, LATERAL (VALUES
      'The user ' || current_user || ' is not a superuser, so it cannot set up replication.',
      'Run ALTER ROLE ' || quote_ident(current_user) || ' SUPERUSER.'),
     (setting->>'fsync' = 'off',
-     'fsync is off, so a power cut can lose acknowledged writes.',
+     'fsync is off, so writes are refused: a power cut could lose them.',
      'Set fsync = on.'),
     (setting->>'synchronous_commit' NOT IN ('on', 'remote_apply'),
      'synchronous_commit is ' || (setting->>'synchronous_commit') || ' although the harness asks for on, as when a '
@@ -35,10 +40,10 @@ SELECT problem, fix FROM s, LATERAL (VALUES
     (setting->>'max_slot_wal_keep_size' = '-1',
      'max_slot_wal_keep_size has no limit, so a long outage of the other site can fill this disk.',
      'Set max_slot_wal_keep_size well below the free space.'),
-    ($1 AND setting->>'synchronous_standby_names' = '',
+    (replaceable AND setting->>'synchronous_standby_names' = '',
      'No replica is synchronous, so a failover inside the site can lose acknowledged writes.',
      'Turn on synchronous_mode and synchronous_mode_strict in Patroni, or set synchronous_standby_names.'),
-    (($1 OR setting->>'synchronous_standby_names' <> '') AND setting->>'synchronized_standby_slots' = '',
+    ((replaceable OR setting->>'synchronous_standby_names' <> '') AND setting->>'synchronized_standby_slots' = '',
      'synchronized_standby_slots is empty, so the other site can receive a write that a failover here takes back.',
      'Set synchronized_standby_slots to the slot of the synchronous replica.')
 ) AS checks (failed, problem, fix)

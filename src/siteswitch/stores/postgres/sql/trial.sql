@@ -5,9 +5,10 @@ DECLARE
     r revisions := (-1, key, false, false, NULL, NULL, NULL, '', '', 'copy', 0);
 BEGIN
     BEGIN
-        PERFORM allow_changes();
+        PERFORM expect_lasting_commits(), allow_changes();
         PERFORM raise_head(r, NULL);
         INSERT INTO revisions SELECT (r).*;
+        SET CONSTRAINTS ALL IMMEDIATE;  -- Or a deferred trigger would fail only a real commit.
         RAISE SQLSTATE 'SSTRY';
     EXCEPTION WHEN SQLSTATE 'SSTRY' THEN
         PERFORM make_durable();
