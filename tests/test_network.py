@@ -15,7 +15,7 @@ import trustme
 import uvloop
 
 from siteswitch.config import Config, ConfigError, Node, Place, RowsConfig, Secret, Tls
-from siteswitch.network import caller, frames, wills
+from siteswitch.network import answerer, caller, frames, wills
 from siteswitch.network.answerer import serve
 from siteswitch.network.caller import TlsNetwork
 from siteswitch.network.calls import Failed, NotDelivered, Restarting, Unreachable
@@ -396,3 +396,35 @@ async def test_a_will_is_carried_out_only_when_its_process_has_ended(tls, monkey
             with suppress(ProcessLookupError):
                 process.kill()
             await process.wait()
+
+
+@pytest.mark.parametrize("stolen", ["caller", "server"])
+@on_uvloop
+async def test_taking_an_authority_out_ends_the_connections_under_it(tmp_path, authority, stolen, monkeypatch):
+    for module in (caller, answerer):
+        monkeypatch.setattr(module, "RETIRE_S", 0.1, raising=False)
+    thief, member = (issue(tmp_path, name, authority, authority) for name in ("thief", "member"))
+    ends = (member, thief) if stolen == "caller" else (thief, member)
+    monkeypatch.setattr(caller._Caller, "frame_received", deaf_to_leaving(caller._Caller.frame_received))
+    async with pair(ends[0], Recorder(), ends[1]) as call:
+        await call(text_call("before"))
+        issue(tmp_path, "member", new := trustme.CA(), new)
+        with pytest.raises(Unreachable, match=r"connection|authority"):
+            await call(AwaitCleared(0, 20))
+        with pytest.raises(NotDelivered):
+            await call(text_call("after"))
+
+
+def deaf_to_leaving(frame_received):
+    return lambda self, kind, *rest: kind == frames.LEAVING or frame_received(self, kind, *rest)
+
+
+@on_uvloop
+async def test_taking_an_authority_out_fails_no_call_of_those_who_have_new_certificates(tmp_path, authority, tls):
+    link, new = Link(), trustme.CA()
+    async with pair(tls, Recorder(), link=link) as call:
+        await call(text_call("before"))
+        issue(tmp_path, "member", new, new)
+        async with asyncio.timeout(PATIENCE_S):
+            while link.connections < 2:
+                assert all(await asyncio.gather(*(call(AwaitCleared(0, wait_s)) for wait_s in (0, 0.2))))

@@ -27,12 +27,14 @@ from siteswitch.network.frames import (
     encode,
     tls_context,
 )
-from siteswitch.network.rotation import Renewed
+from siteswitch.network.rotation import RETIRE_S, Renewed
 from siteswitch.network.wills import Executor
 from siteswitch.protocol.messages.catalog import CALLS
 from siteswitch.runtime.faults import Fault
+from siteswitch.runtime.retry import repeat
 
 LEAVE_S = 2.5
+_ANY_CALL = (1 << 64) - 1
 
 _decode_call = msgpack.Decoder(Union[CALLS]).decode  # noqa: UP007 - built from a tuple
 
@@ -49,8 +51,10 @@ class _Answerer(Framed):
         tasks: set[asyncio.Task[None]],
         serving: Callable[[], bool],
         wills: Executor,
+        withdrawals: int,
     ) -> None:
         super().__init__()
+        self._withdrawals, self._retiring = withdrawals, False
         self._serving, self._wills = serving, wills
         self._handler, self._peers, self._tasks = handler, peers, tasks
         self._next_pong_at = 0.0
@@ -66,6 +70,13 @@ class _Answerer(Framed):
     def announce_leaving(self) -> None:
         self.queue(LEAVING, 0, b"%d" % self._last_begun)
         self._flush()
+
+    def retire_unless(self, withdrawals: int) -> None:
+        """Its caller makes a new connection for later calls, and so shows its certificate again."""
+        if withdrawals != self._withdrawals and not self._retiring:
+            self._retiring = True
+            self.queue(LEAVING, _ANY_CALL, b"%d" % _ANY_CALL)
+            self.loop.call_later(RETIRE_S, self.close, "an authority has been taken out")
 
     def hang_up(self) -> None:
         """Unlike `close`, it lets what has been written arrive."""
@@ -90,7 +101,7 @@ class _Answerer(Framed):
         elif not self._serving():
             self.queue(FAILURE, number, b"it is stopping")
         elif kind == WILL:
-            if self.transport and self._wills.accept(self.transport, body):
+            if self.transport and not self._retiring and self._wills.accept(self.transport, body):
                 self.close("it carries a will")
         elif len(self._tasks) >= MAX_OPEN_CALLS:
             self.queue(FAILURE, number, b"it is overloaded")
@@ -122,10 +133,21 @@ async def serve(config: Config, node: Node, handler: Handler) -> AsyncIterator[C
     peers: set[_Answerer] = set()
     tasks: set[asyncio.Task[None]] = set()
     serving, wills = True, Executor(lambda call: handler(_decode_call(call)))
+    renewed = Renewed(config.tls, lambda: tls_context(config.tls, ssl.Purpose.CLIENT_AUTH))
+    withdrawals = 0
+
+    async def follow_authorities() -> None:
+        nonlocal withdrawals
+        before, withdrawals = withdrawals, renewed.withdrawals()
+        if withdrawals != before:
+            wills.tasks.cancel()  # Their owners leave them again.
+        for peer in list(peers):
+            peer.retire_unless(withdrawals)
+
     server = await asyncio.get_running_loop().create_server(
-        lambda: _Answerer(handler, peers, tasks, lambda: serving, wills),
+        lambda: _Answerer(handler, peers, tasks, lambda: serving, wills, renewed.withdrawals()),
         *split_address(node.address),
-        ssl=Renewed(config.tls, lambda: tls_context(config.tls, ssl.Purpose.CLIENT_AUTH)).for_server(),
+        ssl=renewed.for_server(),
         ssl_handshake_timeout=10,
         backlog=2048,
     )
@@ -144,9 +166,11 @@ async def serve(config: Config, node: Node, handler: Handler) -> AsyncIterator[C
         while peers and asyncio.get_running_loop().time() < deadline:
             await asyncio.sleep(0.01)
 
+    following = asyncio.create_task(repeat("following the authorities", follow_authorities, TICK_S))
     try:
         yield leave
     finally:
+        following.cancel()
         serving = False
         server.close()
         for peer in list(peers):

@@ -28,7 +28,7 @@ from siteswitch.network.frames import (
     encode,
     tls_context,
 )
-from siteswitch.network.rotation import Renewed
+from siteswitch.network.rotation import RETIRE_S, Renewed
 from siteswitch.protocol.messages import Call, reply_type
 from siteswitch.runtime.faults import in_plain_words
 
@@ -49,8 +49,9 @@ def _reply_decoder(call_class: type[Call[Any]]) -> msgpack.Decoder[Any]:
 
 
 class _Caller(Framed):
-    def __init__(self, node: str, address: str, context: ssl.SSLContext, expected_until: float) -> None:
+    def __init__(self, node: str, address: str, tls: Renewed, expected_until: float) -> None:
         super().__init__()
+        self._tls, self._withdrawals = tls, tls.withdrawals()
         self.node = node
         self.reason = ""
         self.undelivered = NotDelivered
@@ -64,7 +65,7 @@ class _Caller(Framed):
         self._owed = False  # Something was asked, and nothing has been heard since.
         self._silent_ticks = self._idle_ticks = 0
         self._watchdog = self.loop.call_later(TICK_S, self._tick)
-        self.connecting = self.loop.create_task(self._connect(address, context))
+        self.connecting = self.loop.create_task(self._connect(address, tls.get()))
 
     async def _connect(self, address: str, context: ssl.SSLContext) -> None:
         try:
@@ -120,6 +121,9 @@ class _Caller(Framed):
     def _tick(self) -> None:
         self._watchdog = self.loop.call_later(TICK_S, self._tick)
         self._idle_ticks += 1
+        if self._withdrawals != (withdrawals := self._tls.withdrawals()):
+            self._withdrawals, self.leaving = withdrawals, True
+            self.loop.call_later(RETIRE_S, self.close, "an authority has been taken out")
         awaited = self._open or any(channel._open for channel in self.channels.values())
         if self._owed or awaited or self._idle_ticks >= IDLE_TICKS:
             self._owed = True
@@ -159,20 +163,20 @@ class TlsNetwork:
             address, expected_until = self._config.find(node)[2].address, peer.expected_until if peer else 0
             peer = self._peers[node] = _Caller(node, address, self._context(""), expected_until)
         if name := message.channel:
-            if name not in peer.channels or peer.channels[name].closed:
+            if name not in peer.channels or peer.channels[name].closed or peer.channels[name].leaving:
                 peer.channels[name] = _Caller(node, self._config.find(node)[2].address, self._context(name), 0)
                 peer.channels[name].dead_ticks = CHANNEL_DEAD_TICKS
             peer = peer.channels[name]
         return await peer.call(message, timeout_s)
 
     async def leave_will(self, node: str, message: Call[None]) -> None:
-        await wills.leave(self._config.find(node)[2].address, self._context(""), message)
+        await wills.leave(self._config.find(node)[2].address, self._context("").get(), message)
 
-    def _context(self, channel: str) -> ssl.SSLContext:
+    def _context(self, channel: str) -> Renewed:
         if channel not in self._contexts:
             tls = self._config.tls
             self._contexts[channel] = Renewed(tls, lambda: tls_context(tls, ssl.Purpose.SERVER_AUTH, channel))
-        return self._contexts[channel].get()
+        return self._contexts[channel]
 
     async def close(self) -> None:
         self._closed = True

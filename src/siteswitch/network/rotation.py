@@ -1,12 +1,14 @@
 """Certificates and tokens that change while a process runs.
 
 Each new connection uses the files of `tls` as they are then, so an application's guard needs no signal. Open
-connections go on. Tokens are read again at SIGHUP, since a half-edited configuration must not lock anybody out.
+connections go on until an authority is taken out, since a stolen key is shut out only by that. Tokens are read again at
+SIGHUP, since a half-edited configuration must not lock anybody out.
 """
 
 import asyncio
 import contextlib
 import logging
+import re
 import signal
 import ssl
 from collections.abc import Callable
@@ -15,6 +17,9 @@ from weakref import WeakSet
 from siteswitch.config import Config, ConfigError, Tls, load
 
 log = logging.getLogger(__name__)
+
+RETIRE_S = 10.0
+"""A connection that must end gets this long to finish its calls."""
 
 ON_HANGUP: list[Callable[[Config], None]] = []
 """Each is given the file as it is now, and raises `ConfigError` to keep what it had."""
@@ -33,6 +38,10 @@ def reload_on_hangup(config: Config) -> None:
     asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload)
 
 
+def _authorities(loaded: list[bytes]) -> set[bytes]:
+    return set(re.findall(rb"-----BEGIN [^-]*CERTIFICATE-----([^-]*)-----END", b"".join(loaded[-1:])))
+
+
 class Renewed:
     """A TLS context that follows its files. While they do not fit, as in mid-copy, the last good one serves."""
 
@@ -43,14 +52,21 @@ class Renewed:
         self.tls, self.misfit = tls, ""
         self.loaded = self._read_certificates()
         """The certificate and the authorities that are in use, and why those in the files are not."""
+        self._withdrawals = 0
         _RENEWED.add(self)
+
+    def withdrawals(self) -> int:
+        """How often an authority has been taken out. A connection from before the last time must end."""
+        self.get()
+        return self._withdrawals
 
     def get(self) -> ssl.SSLContext:
         if (stamps := self._read_stamps()) != self._stamps:
             self._stamps = stamps
             try:
-                self._context = self._make()
+                trusted, self._context = _authorities(self.loaded), self._make()
                 self.loaded, self.misfit = self._read_certificates(), ""
+                self._withdrawals += not trusted or not trusted <= _authorities(self.loaded)
             except ConfigError as error:
                 self.misfit = str(error)
                 log.warning("the earlier certificate stays in use: %s", error)
