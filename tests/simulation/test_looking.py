@@ -219,3 +219,24 @@ async def list_the_keys_of_three_shards(world, clients, faults, operator):
 
 def test_a_listing_covers_every_shard_and_a_site_that_is_cut_off_gives_none():
     assert run_script(list_the_keys_of_three_shards, Layout(shards=3)).offences == []
+
+
+async def status_while_a_keeper_copies(world, clients, faults, operator):
+    async def places():
+        return (await world.ask(name, world.services[name].status(), 30)).places_answering
+
+    name, keepers = "east-controller-0", list(world.config.places["witness"].keepers)
+    await asyncio.sleep(10)
+    with faults.isolated("west"):  # An empty keeper needs both other places.
+        for keeper in keepers:
+            world.kill(keeper)
+            world.disks[keeper] = world.new_disk()
+            world.start(keeper)
+        await asyncio.sleep(10)
+        assert await places() == ["east"]
+    await asyncio.sleep(20)
+    assert await places() == ["east", "west", "witness"]
+
+
+def test_a_place_whose_keepers_are_still_copying_does_not_count_as_answering():
+    assert run_script(status_while_a_keeper_copies, Layout()).offences == []

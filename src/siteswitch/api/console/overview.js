@@ -26,7 +26,7 @@ function tiles(session, status) {
     tile("Open findings", count(open), conflicts == null ? "conflicts unknown" : plural(conflicts, "conflict"),
       open === 0 && !conflicts ? "" : "warn"),
     tile("Places answering", places ? `${places.length} of ${session.places.length}` : "unknown",
-      !places ? "" : silent.length ? `No answer from ${silent.join(", ")}` : places.join(", "), silent.length ? "bad" : ""),
+      !places ? "" : silent.length ? `No answer from ${silent.join(", ")}, or still copying the journal` : places.join(", "), silent.length ? "bad" : ""),
   ];
 }
 
