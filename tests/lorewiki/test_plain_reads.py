@@ -9,6 +9,7 @@ from urllib.parse import quote
 
 import pytest
 import uvloop
+from aiohttp import web
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -225,3 +226,32 @@ def test_a_slow_reader_is_dropped_only_once_it_stops_and_others_are_refused_for_
             assert transport.is_closing()
 
     run(download())
+
+
+def test_a_front_that_asks_for_a_login_serves_no_held_page_without_it(site):
+    class Private(Lorewiki):
+        async def answer(self, request):
+            return await super().answer(request) if "Cookie" in request.headers else web.Response(status=401)
+
+    async def status(login):
+        async with AsyncExitStack() as stack:
+            client, _, connection = await accept(stack, front, Connections(front))
+            connection.data_received(READ + login + b"\r\n")
+            return await asyncio.get_running_loop().sock_recv(client, 12)
+
+    front, run = Private(site[0].guard, "east"), site[1]
+    assert run(status(b"Cookie: session=1\r\n")) == b"HTTP/1.1 200"
+    assert run(status(b"")) == b"HTTP/1.1 401"
+
+
+def test_a_download_that_ends_its_connection_says_so(site):
+    front, run = site
+
+    async def head():
+        async with AsyncExitStack() as stack:
+            client, _, connection = await accept(stack, front, Connections(front))
+            await front.guard.put("media", "Clip", body=Payload.collect([bytes(2 << 20)]))
+            connection.data_received(b"GET /media/Clip HTTP/1.1\r\nHost: x\r\nUpgrade: h2c\r\n\r\n")
+            return (await asyncio.get_running_loop().sock_recv(client, 4096)).partition(b"\r\n\r\n")[0].split(b"\r\n")
+
+    assert {b"HTTP/1.1 200 OK", b"Connection: close"} <= set(run(head()))

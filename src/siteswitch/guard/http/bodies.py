@@ -87,6 +87,8 @@ async def send(
         ordinary.admit(_STREAM_BYTES + 2 * len(before) + (0 if body.in_file else body.size))
     stream = web.StreamResponse(headers=headers)
     stream.content_length = len(before) + body.size
+    if ordinary:
+        ordinary.announce_end(request, stream)
     try:
         await stream.prepare(request)
         pieces = (body.piece(offset, _PIECE_BYTES) for offset in range(0, body.size, _PIECE_BYTES))

@@ -62,7 +62,7 @@ class Connections:
         self.front, self.parser, self.room, self.loads = front, plain.Parser(), Room(), Loads()
         self.server = web.Server(front.answer)
         self.open: set[Connection] = set()
-        self.quick = True
+        self.quick = front.answers_as_usual
         """Whether plain reads are answered without aiohttp."""
         self.closing = False
         self.openings: dict[int, bytes] = {}

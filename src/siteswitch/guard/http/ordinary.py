@@ -65,6 +65,13 @@ class Ordinary(web.RequestHandler):
             raise Problem(503, OVERLOADED, {"Retry-After": "1"})
         self._connection.reserve(sending_bytes)
 
+    def announce_end(self, request: web.BaseRequest, response: web.StreamResponse) -> None:
+        """If the response is the connection's last. Call it before the headers are sent."""
+        # aiohttp drops what follows an offer to upgrade, and the next answer would be taken for that request's.
+        last = "Upgrade" in request.headers or self.head_bytes > _KEPT_HEAD_BYTES or self._connection.is_ending
+        if last or not request.content.is_eof():
+            response.force_close()
+
     def data_received(self, data: bytes) -> None:
         """aiohttp queues an answer to bytes that it cannot parse, and would leave a body that they cut off waiting."""
         super().data_received(data)
@@ -92,9 +99,7 @@ class Ordinary(web.RequestHandler):
 
     async def finish_response(self, request: web.BaseRequest, resp: web.StreamResponse, *rest: Any) -> Any:
         self.read = None  # The request may have been refused before it took it.
-        # aiohttp drops what follows an offer to upgrade, and the next answer would be taken for that request's.
-        if "Upgrade" in request.headers or self.head_bytes > _KEPT_HEAD_BYTES or self._connection.is_ending:
-            resp.force_close()
+        self.announce_end(request, resp)
         result = await super().finish_response(request, resp, *rest)
         if isinstance(resp, web.Response):
             resp.body = None  # It too is kept until the next request.

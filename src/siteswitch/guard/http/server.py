@@ -87,6 +87,11 @@ class Front(ABC):
         form from `finished`. Such a read never reaches `route`. `path` is as it was sent, less the query."""
         return None
 
+    @property
+    def answers_as_usual(self) -> bool:
+        """Otherwise `answer` has been overridden, as to ask for a login, and must see every request."""
+        return getattr(self.answer, "__func__", None) is Front.answer
+
     def finished(self, show: Show, *, share: float = 1.0, uses_data: bool = True) -> Form[Finished]:
         """The form that holds the response which `show` describes. It gets an `ETag`, and answers `If-None-Match`."""
         return finishing(show, {self.site_header: self.site}, share, uses_data)
