@@ -9,6 +9,7 @@ from siteswitch import guard
 from siteswitch.adoption.job import patiently
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.messages.scribes import Announce
+from siteswitch.replication import adoptions
 from siteswitch.site.wiring import open_site
 from siteswitch.stores.postgres import PostgresRows
 
@@ -82,6 +83,34 @@ async def test_tables_can_be_let_go_at_a_site_whose_database_was_lost(app):
     async with app.guard(app.standby) as standby:
         await standby.expect_read()
     assert await app.rows(app.standby, "SELECT FROM siteswitch.heads WHERE key > 'table:'") == []
+
+
+async def test_an_auditor_that_is_catching_up_undoes_nothing_that_adopt_did_meanwhile(app):
+    """The auditor is held between its look at the writer and its last step, for as long as `adopt` can get on."""
+    async with open_site(app.lab.config(), app.standby) as site:
+        own, uninstalling, go_on = site.stores.tables(), asyncio.Event(), asyncio.Event()
+        uninstall = own.uninstall
+
+        async def uninstall_late():
+            uninstalling.set()
+            await go_on.wait()
+            await patiently(uninstall)
+
+        async def waits_or_has_ended():
+            waiting = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted AND objid = (-23)::oid"
+            return observing.done() or await app.rows(app.standby, waiting)
+
+        await own.install()
+        await site.journal.survey()
+        own.uninstall = uninstall_late
+        own.generation = partial(asyncio.sleep, 0, 0)  # Only this auditor finds the database behind.
+        catching_up = asyncio.create_task(adoptions.catch_up(site, own))
+        await asyncio.wait_for(uninstalling.wait(), 60)
+        observing = asyncio.create_task(asyncio.to_thread(app.must, "adopt", "--observe"))
+        await app.until(waits_or_has_ended)
+        go_on.set()
+        await asyncio.gather(catching_up, observing)
+        assert list(await own.adopted()) == ["table:notes"]
 
 
 async def test_a_writer_with_no_first_copy_refuses_until_its_tables_are_let_go(app):

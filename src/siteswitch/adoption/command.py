@@ -43,8 +43,9 @@ async def _check(job: Job) -> None:
 
 async def observe(job: Job) -> None:
     await _check(job)
-    await tables.observe(job)
-    await buckets.announce(job)
+    async with job.turn():
+        await tables.observe(job)
+        await buckets.announce(job)
     await buckets.observe(job)
 
 
@@ -52,10 +53,11 @@ async def adopt(job: Job, *, overwrite_standby: bool) -> None:
     _need_standby(job, "member")
     await _check(job)
     await job.await_whole()
-    await job.follow_releases()
-    plan = await tables.plan(job, overwrite_standby=overwrite_standby)
-    await buckets.announce(job)
-    await tables.adopt(job, plan)
+    async with job.turn():
+        await job.follow_releases()
+        plan = await tables.plan(job, overwrite_standby=overwrite_standby)
+        await buckets.announce(job)
+        await tables.adopt(job, plan)
     await buckets.adopt(job)
 
 
@@ -63,6 +65,11 @@ async def remove(job: Job, names: Sequence[str]) -> None:
     """With no names, everything."""
     _need_standby(job, "member", "abandoned")
     await job.await_whole()
+    async with job.turn():
+        await _remove(job, names)
+
+
+async def _remove(job: Job, names: Sequence[str]) -> None:
     sites = job.sites
     known = {kind for at in sites.values() for kind in [*await at.adopted(), *(await at.standing()).unfilled]}
     kinds = sorted(kind for kind in known if not names or table_of(kind) in names)

@@ -1,6 +1,7 @@
 """What the steps of `siteswitch adopt` share. It runs in the command's own process, as the writing site."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import permutations
@@ -60,6 +61,18 @@ class Job:
         """The standby first. One that has been given up on is left out."""
         gone = self.site.journal.state.sites[self.site.peer_name].standing == "abandoned"
         return {name: self.at(name) for name in (self.site.peer_name, self.site.name)[gone:]}
+
+    @asynccontextmanager
+    async def turn(self) -> AsyncIterator[None]:
+        """Keeps out an auditor that is bringing a restored database's adoptions up to date."""
+        async with AsyncExitStack() as turns:
+
+            async def take(tables: Tables) -> None:
+                await turns.enter_async_context(tables.turn(alone=False))
+
+            for tables in self.sites.values():
+                await patiently(partial(take, tables))
+            yield
 
     def progress(self, text: str) -> None:
         if clock.now() > self._told_at + 2:

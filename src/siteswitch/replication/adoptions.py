@@ -58,8 +58,14 @@ async def catch_up(site: Site, own: Tables) -> None:
     if not due or await own.generation() >= due:
         return
     await own.expect_generation(due)
-    if not theirs or (generation := await theirs.generation()) < due:
-        return
+    if theirs and await theirs.generation() >= due:
+        async with own.turn(alone=True):
+            if await own.generation() < due:
+                await _follow(site, own, theirs)
+
+
+async def _follow(site: Site, own: Tables, theirs: Tables) -> None:
+    generation = await theirs.generation()
     wanted = await theirs.layout()
     if wanted.protected and not any(one.whole for one in (await own.adopted()).values()):
         return  # It was lost, or is from before any adoption. The operator is to create its tables, or has filled them.

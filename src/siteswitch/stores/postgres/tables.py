@@ -2,7 +2,8 @@
 
 import asyncio
 import json
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from contextlib import asynccontextmanager
 from functools import partial
 from typing import Any
 
@@ -58,6 +59,9 @@ _KNOWN = f"ARRAY(SELECT kind FROM {_SCHEMA}.adopted WHERE enforced OR relation I
 _LIFE = f"life() || ' ' || to_regnamespace('{_SCHEMA}')::oid AS life, {_OUTDATED} AS outdated"
 _STANDING = f"SELECT *, {_LIFE}, {_STRAY.format(known=_KNOWN)} FROM floors, {_SCHEMA}.standing($1, $2)"
 _QUICK_STANDING = f"SELECT *, {_LIFE}, ARRAY[]::text[] AS stray FROM floors, {_SCHEMA}.standing($1, $2)"
+_KEEPALIVES = "set_config('tcp_keepalives_idle', '5', false), set_config('tcp_keepalives_interval', '2', false)"
+"""So that a machine which loses its power does not keep a session's lock."""
+_TURN_S = 60.0
 _RETRIED_AT_ONCE = 500
 _PAGE, _MENDED_AT_ONCE = 5_000, 200
 _RESTORED = "its database was restored to before a table was adopted or let go"
@@ -131,11 +135,27 @@ class Tables:
         return bool(await self.database.value(f"SELECT to_regclass('{_SCHEMA}.changes') IS NOT NULL"))
 
     async def install(self) -> None:
+        async with self._apart() as database:
+            await database.install(_script(*_SCRIPTS), _FORMAT)
+
+    @asynccontextmanager
+    async def _apart(self) -> AsyncIterator[Database]:
+        """Connections that nothing else uses."""
         database = Database(self._config.primary, self._config.password, _SCHEMA)
         try:
-            await database.install(_script(*_SCRIPTS), _FORMAT)
+            yield database
         finally:
             await database.close()
+
+    @asynccontextmanager
+    async def turn(self, *, alone: bool) -> AsyncIterator[None]:
+        """For work that looks at both sites' adoptions and then changes this one's. Commands share a turn, and wait
+        for it. An auditor takes it alone, or fails at once."""
+        lock = "pg_try_advisory_lock" if alone else "pg_advisory_lock_shared"
+        async with self._apart() as database:
+            if await database.value(f"SELECT {lock}(21335, -23), {_KEEPALIVES}", timeout_s=_TURN_S) is False:
+                raise StoreError(f"{database.name}: `adopt` or another auditor is changing what is adopted")
+            yield
 
     async def uninstall(self) -> None:
         await self.database.fetch(
