@@ -107,6 +107,23 @@ def test_clients_that_stop_sending(web, count, sent):
     assert web.growth_mib() < 288
 
 
+def test_uploads_that_all_arrive_while_the_process_is_busy(web, relayed_lab):
+    """It then finds them all at once, and no handler has yet taken or refused any."""
+    sent = b"PUT /media/Half HTTP/1.1\r\nHost: x\r\nContent-Length: 2000000\r\n\r\n" + bytes(MIB - 1000)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    clients = [web.stall(b"") for _ in range(1500)]
+    assert web.send("GET", "/pages/Page-0")[0] == 200
+    web.forget_peak()
+    relayed_lab.pause(web._node.name)
+    try:
+        for client in clients:
+            client.send(sent[: 400 << 10], socket.MSG_DONTWAIT)
+    finally:
+        relayed_lab.resume(web._node.name)
+    web.wait_until_it_has_read_everything()
+    assert web.growth_mib() < 288
+
+
 def test_more_large_writes_at_once_than_a_frame_holds_all_succeed_at_a_site_with_relays(web):
     edit = json.dumps({"text": "word " * 400_000})
     with ThreadPoolExecutor(50) as pool:

@@ -21,6 +21,7 @@ from siteswitch.guard.held import Copy, Form
 from siteswitch.guard.http import plain
 from siteswitch.guard.http.bodies import STALL_TIMEOUT_S
 from siteswitch.guard.http.finished import Finished
+from siteswitch.guard.http.intake import Intake, Metered
 from siteswitch.guard.http.loads import Loads
 from siteswitch.guard.http.ordinary import ALWAYS_SENT_BYTES, OVERLOADED, Ordinary
 from siteswitch.guard.http.problems import problem_of
@@ -60,7 +61,7 @@ class Connections:
 
     def __init__(self, front: "Front") -> None:
         self.front, self.parser, self.room, self.loads = front, plain.Parser(), Room(), Loads()
-        self.server = web.Server(front.answer)
+        self.server, self.intake = web.Server(front.answer), Intake()
         self.open: set[Connection] = set()
         self.quick = front.answers_as_usual
         """Whether plain reads are answered without aiohttp."""
@@ -101,11 +102,12 @@ class Connections:
         await self.server.shutdown(timeout_s / 2)
 
 
-class Connection(asyncio.Protocol):
+class Connection(Metered):
     """It parses the requests that it passes on too, to know when aiohttp has answered them all."""
 
     def __init__(self, shared: Connections) -> None:
         self._shared, self._front, self._parse = shared, shared.front, shared.parser.parse
+        self._intake = shared.intake
         self._reader = reader = shared.front.guard.reader
         self._use: Callable[[Key, Form[Any]], Copy[Any] | None] = reader.held.use
         self._confirm = reader.freshness.confirm
