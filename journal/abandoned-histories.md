@@ -25,4 +25,15 @@ Its deletes stand and its puts are replayed, if the rejoin finds them. A backup 
 | Empty the whole database | It would empty adopted tables too, and copy everything. |
 | **Erase the range, and copy in full** | Chosen. It is erased only once the other site is known to be whole, and after that site's losses have claimed their stranded writes. |
 
-Two runs of `--accept-backup` from the same backups draw the same epoch. A backup that was taken between them cannot be told from one of the second history, so destroy such backups.
+## Histories that share their versions
+
+A void range works only if the new epoch is above all that were given up. With empty keepers nothing ensures that: two runs of `--accept-backup` from the same backups
+[draw the same epoch](bugs/same-backups-draw-the-same-epoch.md), and so can forced failovers that followed the backup. Only the chosen option was built.
+
+| Option | Verdict |
+| --- | --- |
+| Draw the epoch at random, or from the wall clock | There are only about 1,000 strides, clocks may be anything, and a lower draw leaves the earlier history above the void range. |
+| Name each history, and erase what a database has from another | Refusals, losses, requests, findings and the fence are all keyed by version, and the casebook is copied between the sites before a database is admitted. One table left out would act on this history's writes. |
+| **Name each history in the deployment's id, and refuse a database from another** | Chosen. Every call already checks the id, the casebook's and the other site's included. The operator empties the database, and it refills. |
+
+Body stores are not refused, since the writer's may hold the only copy and is often not restored. Each records the history that its watermark was earned in.

@@ -1,6 +1,7 @@
 """A store that belongs to another deployment, site or shard is refused, and comes to no harm."""
 
 import asyncio
+import re
 import tomllib
 
 import pytest
@@ -86,4 +87,47 @@ def test_keepers_that_start_empty_learn_the_deployments_id_from_its_databases(mo
     module_lab.restart("east-web-0")
     operator.until(lambda: operator.http("east", "/media/After") == (200, "bytes"))
     assert "another deployment" not in operator.check()
-    assert asyncio.run(records(module_lab, "east")) == before
+    database, *others = asyncio.run(records(module_lab, "east"))
+    assert (re.sub(r"\+\d+\.\w+", "", database), others) == (before[0], before[1:])
+
+
+def test_a_backup_from_between_two_returns_to_the_same_backups_is_refused(make_lab, operator_of):
+    lab = make_lab(content=False)
+    operator, everything = operator_of(lab), ("east", "west", "witness")
+    stores, snapshot = ("east-rows-0", "west-rows-0"), lab.folder.copies / "west-rows-0.snapshot"
+
+    def go_on_from_the_backups():
+        lab.kill(*everything)
+        lab.wipe(*(node.name for role in ("keeper", "cache") for node in lab.nodes(role=role)))
+        lab.restore(*stores)
+        lab.start(*everything)
+        operator.until(lambda: lab.run("failover", "--to", "east", "--accept-backup")[0] == 5, 90)
+        operator.until(lambda: lab.run("rejoin", "--site", "west")[0] == 0, 90)
+        return lab.run("status")[1]["epoch"]
+
+    def put(name):
+        operator.until(lambda: operator.http("east", f"/media/{name}", "PUT", b"bytes")[0] in (200, 201))
+        operator.until(lambda: operator.http("west", f"/media/{name}") == (200, "bytes"))
+
+    put("First")
+    lab.snapshot(*stores)
+    epoch = go_on_from_the_backups()
+    put("Abandoned")
+    first = snapshot.rename(snapshot.with_suffix(".first"))
+    lab.snapshot("west-rows-0")
+    between = snapshot.rename(snapshot.with_suffix(".between"))
+    first.rename(snapshot)
+    assert go_on_from_the_backups() // 100 == epoch // 100
+    put("Kept")
+
+    snapshot.rename(first)
+    between.rename(snapshot)
+    lab.restore("west-rows-0")
+    operator.until(lambda: "a history that was given up" in operator.check())
+    assert operator.http("west", "/media/Abandoned")[0] == 503
+    assert lab.run("switch", "--to", "west")[0] == 3
+
+    lab.wipe("west-rows-0")
+    lab.start("west-rows-0")
+    operator.until(lambda: operator.http("west", "/media/Kept") == (200, "bytes"), 90)
+    operator.until(lambda: operator.http("west", "/media/Abandoned")[0] == 404)

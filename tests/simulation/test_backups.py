@@ -6,7 +6,7 @@ from dataclasses import replace
 from functools import partial
 
 import pytest
-from steps import FILE, PAGE, holds, write
+from steps import FILE, PAGE, write
 
 from siteswitch.protocol.cases import Failover, Rejoin, Switch
 from siteswitch_lab.simulation.clients import FILES, KEYS, PAGES
@@ -178,27 +178,26 @@ def test_two_databases_that_are_older_than_the_journal_go_on_with_what_either_ha
     assert run_script(restore_both_to_before_the_journal, Layout(journal_records=400)).offences == []
 
 
-async def go_on_twice_from_the_same_backups(world, clients, faults, operator):
+async def restore_a_bucket_from_between_two_returns(world, clients, faults, operator):
     faults.loses_data, west = True, world.storage.sites["west"]
-    first = {key: await write(clients, key, links=()) for key in (FILE, PAGE)}
+    await write(clients, PAGE, links=())
     await asyncio.sleep(3)
     backups, forget = [back_up(one) for one in world.storage.sites.values()], remember(world, clients)
     await go_on_from(backups, world, clients, faults, operator)
     assert (await operator.order(Rejoin("west"))).outcome == "done"
-    await write(clients, FILE, deleted=True)
-    await write(clients, PAGE, links=())
-    await asyncio.sleep(5)
-    abandoned = copy.deepcopy(west.rows[0].tables)
+    await asyncio.sleep(30)
+    bucket = vars(west.bodies["blobs"])
+    abandoned = {name: copy.copy(part) for name, part in bucket.items()}
     await go_on_from(backups, world, clients, faults, operator)
     forget()
     assert (await operator.order(Rejoin("west"))).outcome == "done"
-    await asyncio.sleep(3)
-    await faults.restore(west.servers["rows"][0], abandoned)
+    await write(clients, FILE)
+    await asyncio.sleep(5)
+    assert west.is_whole(head := west.shard(FILE).head(FILE))
+    bucket.update(abandoned)
     await asyncio.sleep(10)
-    assert (await operator.order(Switch("west"))).outcome == "done"
-    return {key: west.shard(key).head(key).version for key in first} == first
+    assert west.is_whole(head)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="The same backups give the same epoch each time.")
-def test_a_backup_from_between_two_returns_to_the_same_backups_is_copied_afresh():
-    assert holds(go_on_twice_from_the_same_backups, Layout())
+def test_a_bucket_from_between_two_returns_to_the_same_backups_is_checked_in_full():
+    assert run_script(restore_a_bucket_from_between_two_returns, Layout()).offences == []

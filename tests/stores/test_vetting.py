@@ -3,6 +3,7 @@
 import asyncio
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -10,6 +11,8 @@ from test_postgres import HOST, PASSWORD, commit, east, make, replicates, revisi
 
 from siteswitch.config import RowsConfig, Secret
 from siteswitch.protocol.owners import Owner
+from siteswitch.protocol.versions import pack
+from siteswitch.site.ownership import take_into_history
 from siteswitch.stores import ownership
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.ownership import Foreign, Ownership
@@ -73,6 +76,29 @@ async def test_another_owners_dump_is_not_admitted_over_a_connection_that_outlas
     assert restore(east, dump(other), "--clean", "--if-exists") == 0
     with pytest.raises(Foreign, match="belongs to another deployment"):
         await east.rows.record()
+
+
+async def test_a_backup_is_taken_into_a_later_history_unless_it_has_reached_that_ones_epoch(east):
+    """Forced failovers after a backup can reach the epoch that a return to that backup draws."""
+    expected = msgspec.structs.replace(OURS, deployment="ours+7002.beef")
+    site = SimpleNamespace(journal=SimpleNamespace(state=expected))
+
+    async def take_in(epoch):
+        await east.rows.set_owner(msgspec.json.encode(OURS).decode())
+        await east.rows.advance("rows", None, 0, pack(epoch, 9))
+        await east.rows.install(2)
+        await take_into_history(site, SimpleNamespace(index=0, rows=east.rows), await east.rows.record())
+
+    async def expect():
+        return expected
+
+    east.rows.ownership.expect(expect)
+    await take_in(5502)
+    assert east.rows.ownership.decode(await east.rows.owner()) == expected
+    with pytest.raises(StoreError, match="a history that was given up"):
+        await take_in(7002)
+    with pytest.raises(Foreign, match="a history that was given up"):
+        await east.rows.install(2)
 
 
 async def test_no_commit_fails_on_a_connection_from_before_a_restore(east):

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from siteswitch.config import BodyStore
 from siteswitch.protocol.journal import Lane, State, Store
 from siteswitch.protocol.messages.scribes import Announce
+from siteswitch.protocol.owners import histories
 from siteswitch.protocol.trust import (
     Record,
     RolledBack,
@@ -33,6 +34,7 @@ from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.site.notices import doubt_cell
+from siteswitch.site.ownership import take_into_history
 from siteswitch.stores.base import Busy, StoreError
 from siteswitch.stores.cell import Cell
 
@@ -85,6 +87,7 @@ async def admitted(site: Site, cell: Cell) -> Record:
     state = site.journal.state
     if not is_admitted(record := await cell.rows.record(), state, _site_of(site, cell), cell.index):
         raise StoreError(f"the database of shard {cell.index + 1} has restarted, and has not been checked yet")
+    await take_into_history(site, cell, record)
     return record
 
 
@@ -95,8 +98,9 @@ async def admit(site: Site, cell: Cell) -> Record:
     """
     journal = site.journal
     while True:
-        state = journal.state
-        if is_admitted(record := await cell.rows.record(), state, site.name, cell.index):
+        state, record = journal.state, await cell.rows.record()
+        await take_into_history(site, cell, record)
+        if is_admitted(record, state, site.name, cell.index):
             return record
         search = CommitSearch(site, cell, record)
         # The scribe settles none of the shard's intents until it has heard this first verdict.
@@ -256,6 +260,7 @@ class BodyWatch:
 
     async def _check(self) -> None:
         cell, store = self._cell, self._store
+        await self._check_history()
         record, start = await cell.rows.record(), self._site.journal.tip.start
         found, mark = await stored_mark(cell, store), record.mark(store)
         if took_back := await self._took_back(record, found, start):
@@ -268,6 +273,16 @@ class BodyWatch:
         if mark != found:
             await cell.bodies[store].set_beacon(mark, _name(cell))
         self._expected = mark
+
+    async def _check_history(self) -> None:
+        """A watermark that the store earned in a history that was given up says nothing of this one's bodies."""
+        if not (numbers := [history.number for history in histories(self._site.journal.state.deployment)]):
+            return
+        bodies, name = self._cell.bodies[self._store], f"{_name(self._cell)}-history"
+        if (own := await bodies.beacon(name)) != numbers[-1]:
+            if own not in (0, *numbers):
+                await report_loss(self._site, self._cell, self._store)
+            await bodies.set_beacon(numbers[-1], name)
 
     async def _named_anew(self, record: Record, found: Version, start: Version) -> bool:
         """Makes the watermark speak for this store, and stops work that may be under way in another.

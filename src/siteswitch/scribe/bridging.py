@@ -28,12 +28,10 @@ async def _newest_in(shards: Sequence[Rows]) -> Version:
     return max(*marks, *(extent.newest for extent in await _extents(shards)))
 
 
-async def answering(site: Site) -> list[Rows]:
-    """The shards that a forced failover builds on. What another knows beyond them is set aside when it is promoted."""
-    asked = [site.tasks.spawn(rows.extent()) for rows in site.stores.rows]
+async def answering(site: Site, shards: Sequence[Rows]) -> list[Rows]:
+    asked = [site.tasks.spawn(rows.extent()) for rows in shards]
     await asyncio.wait(asked, timeout=_SHARD_S)
-    found = [rows for rows, task in zip(site.stores.rows, asked, strict=True) if task.done() and not task.exception()]
-    return found or site.stores.rows
+    return [rows for rows, task in zip(shards, asked, strict=True) if task.done() and not task.exception()]
 
 
 async def highest_epoch(shards: Sequence[Rows]) -> int:

@@ -2,6 +2,8 @@
 
 from itertools import chain
 
+from msgspec.structs import replace
+
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import quorum
 from siteswitch.protocol.election import Ballot, Mandate, Refusal, Undecided, with_rival_voids
@@ -14,6 +16,8 @@ from siteswitch.runtime.tasks import together
 from siteswitch.scribe.bridging import answering, bridge, highest_epoch, newest_safe, without_journal
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
+from siteswitch.site.ownership import new_history
+from siteswitch.stores.base import Rows
 from siteswitch.stores.sharded import cache_name
 
 _TIMEOUT_S = 1.5
@@ -24,15 +28,19 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
         ballot = await look(site, mandate)
         await _check_first(site, ballot)
         await _check_kept(site, ballot)
-        shards = await answering(site) if ballot.doubt and ballot.seen.opened else site.stores.rows
-        epoch = ballot.epoch(await highest_epoch(shards) if ballot.doubt else 0)
+        shards = await _own_shards(site) if ballot.doubt and ballot.seen.opened else site.stores.rows
+        from_backups = mandate.backup and not ballot.seen.opened
+        theirs = await answering(site, site.peer.rows) if from_backups else []  # Those may be the later ones.
+        epoch = ballot.epoch(await highest_epoch([*shards, *theirs]) if ballot.doubt else 0)
         tip, before = ballot.count(await site.journal.ask(Promise(epoch, ballot.forced), _TIMEOUT_S, ballot.is_won))
     except Undecided as error:
         raise Unreachable(str(error)) from error
     base = await bridge(site, shards, before, tip.last) if ballot.doubt else tip.last
     state = ballot.opening_state(before, scribe, epoch, tip.last, base)
+    if from_backups:
+        state = replace(state, deployment=await new_history(site, epoch))
     if mandate.failover and before.voids and before.sites[site.name].standing != "member":
-        stored = await together(rows.voids() for rows in await answering(site))
+        stored = await together(rows.voids() for rows in await _own_shards(site))
         caches = map(cache_name, range(len(site.peer.caches)))
         state = with_rival_voids(state, chain.from_iterable(stored), site.peer_name, caches)
     silent_ms = int(1000 * min(tip.silent_s for tip in ballot.tips.values()))
@@ -43,6 +51,11 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
         await _tell_old_voters(site, before.voters, Append(epoch, [opening], 0))
     term.start()
     return term
+
+
+async def _own_shards(site: Site) -> list[Rows]:
+    """Those that a forced failover builds on. What another knows beyond them is set aside when it is promoted."""
+    return await answering(site, site.stores.rows) or site.stores.rows
 
 
 async def look(site: Site, mandate: Mandate) -> Ballot:

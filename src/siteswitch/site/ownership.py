@@ -10,12 +10,16 @@ import msgspec
 from msgspec.structs import replace
 
 from siteswitch.protocol.messages.keepers import Peek, Tip
-from siteswitch.protocol.owners import Owner
+from siteswitch.protocol.owners import History, Owner, histories, led_to, root, with_history
+from siteswitch.protocol.trust import Record
+from siteswitch.protocol.versions import epoch_of
 from siteswitch.runtime import clock
 from siteswitch.runtime.latest import Latest
 from siteswitch.runtime.tasks import regardless
 from siteswitch.site import Site
 from siteswitch.site.trials import parts_of
+from siteswitch.stores.base import StoreError
+from siteswitch.stores.cell import Cell
 from siteswitch.stores.ownership import Owned, Ownership
 from siteswitch.stores.sharded import Stores
 
@@ -57,23 +61,60 @@ async def deployment_id(site: Site) -> str:
     """
     databases = [rows for rows in map(_as_owned, site.stores.rows) if rows]
     records = await asyncio.gather(*(rows.owner() for rows in databases), return_exceptions=True)
-    for rows, record in zip(databases, records, strict=True):
-        if isinstance(record, str) and (owner := rows.ownership.decode(record)):
-            return owner.deployment
+    owners = [rows.ownership.decode(r) for rows, r in zip(databases, records, strict=True) if isinstance(r, str)]
+    if known := [owner.deployment for owner in owners if owner]:
+        return max((one for one in known if root(one) == root(known[0])), key=lambda one: len(histories(one)))
     for failure in records:
         if isinstance(failure, BaseException):
             raise failure
     return secrets.token_hex(6) if databases else ""
 
 
+async def new_history(site: Site, epoch: int) -> str:
+    """The id for a journal that goes on from backups."""
+    return _branched(await deployment_id(site), epoch)
+
+
+def _branched(deployment: str, epoch: int) -> str:
+    return with_history(deployment, History(epoch, 1 + secrets.randbits(47)))
+
+
 async def claim_stores(site: Site) -> None:
     async def claim(store: Owned, owner: Owner) -> None:
-        owner, recorded = replace(owner, deployment=deployment), store.ownership.decode(await store.owner())
+        # Bodies outlast any history. Their watch has a store of another one checked in full.
+        holds_bodies = any(store is bodies for cell in site.stores.cells for bodies in cell.bodies.values())
+        owner = replace(owner, deployment=root(deployment) if holds_bodies else deployment)
+        recorded = store.ownership.decode(await store.owner())
         if not recorded or store.ownership.is_overwritten(recorded, owner):
-            await store.set_owner(msgspec.json.encode(owner).decode())
+            await _record(store, owner)
 
     if deployment := site.journal.state.deployment:
         await regardless(claim(*each) for each in _owned(site, site.name, site.stores))
+
+
+async def take_into_history(site: Site, cell: Cell, record: Record) -> None:
+    """A database that is older than a return to backups must record the new history before its marks move in it.
+
+    So one whose marks are there already got them in the history that was given up, and is marked as such.
+    """
+    deployment, store = site.journal.state.deployment, _as_owned(cell.rows)
+    if not (store and (seen := store.ownership.recorded) and led_to(seen.deployment, deployment)):
+        return
+    # The marks were read first, so another process cannot have moved them after it had taken the database in.
+    recorded = store.ownership.decode(await store.owner())
+    if (await cell.rows.record()).life != record.life:
+        raise StoreError(f"the database of shard {cell.index + 1} has restarted again")
+    if recorded and led_to(recorded.deployment, deployment):
+        parted = histories(deployment)[len(histories(recorded.deployment))].epoch
+        reached = epoch_of(max(max(slices) for slices in record.marks.values()))
+        if reached >= parted:
+            await _record(store, replace(recorded, deployment=_branched(recorded.deployment, reached)))
+            raise StoreError(f"the database of shard {cell.index + 1} holds a history that was given up")
+        await _record(store, replace(recorded, deployment=deployment))
+
+
+async def _record(store: Owned, owner: Owner) -> None:
+    await store.set_owner(msgspec.json.encode(owner).decode())
 
 
 def _owned(site: Site, of: str, stores: Stores) -> Iterator[tuple[Owned, Owner]]:

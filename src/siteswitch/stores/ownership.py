@@ -7,7 +7,7 @@ from typing import Protocol
 import msgspec
 from msgspec.structs import replace
 
-from siteswitch.protocol.owners import Owner, mismatch
+from siteswitch.protocol.owners import Owner, is_given_up, mismatch
 from siteswitch.runtime import clock
 from siteswitch.stores.base import NotSent
 
@@ -29,6 +29,8 @@ class Ownership:
         """Those of other ways to the same store, such as its replica, which can be wrong by themselves."""
         self._expected: Callable[[], Awaitable[Owner]] | None = None
         self._due_at = -math.inf
+        self.recorded: Owner | None = None
+        """What the store said when it was last vetted."""
 
     def expect(self, expected: Callable[[], Awaitable[Owner]]) -> None:
         """Whoever connects a whole site calls this. A tool that opens one store by itself expects nothing."""
@@ -51,11 +53,14 @@ class Ownership:
 
     async def _compare(self, recorded: Owner | None, ask: Callable[[], Awaitable[Owner]]) -> bool:
         """False while the journal cannot say which deployment this is."""
+        self.recorded = recorded
         if not recorded:
             return True
         expected = await ask()
         if not self.is_overwritten(recorded, expected) and (why := mismatch(recorded, expected)):
             fix = f"Correct the configuration. Only if the store is really meant for this use now, {self._removal}"
+            if is_given_up(recorded.deployment, expected.deployment):
+                fix = "Empty it, or restore a backup that was taken since the last `failover --accept-backup`"
             raise Foreign(f"{self._name} is refused: {why}. {fix}")
         self._has_passed |= bool(expected.deployment)
         return bool(expected.deployment)
