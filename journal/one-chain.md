@@ -63,4 +63,4 @@ We took that for too unlikely to matter, and the simulator drew it once in 10,00
 below two acknowledged writes. The site's database is a second disk that knows only of safe versions, so an election that counts
 such a keeper now asks it, and waits for the silent site if the database is ahead. A standby's database trails a little, and
 the two disks can be restored together, so the hole is narrower and not closed. Closing it means never restarting while a place
-is away.
+is away. A keeper whose file is a copy now [knows that by itself](bugs/keeper-and-database-go-back.md), which leaves only snapshots of the whole disk.

@@ -35,4 +35,4 @@ Each put waits for one local call and a sync of the keeper's disk. We measured 2
 | A whole put, 99th percentile | 173, 195, 169 ms | 197, 201, 182 ms |
 
 A guard of 0.3.0 or 0.4.0 leaves no receipt, so the older test, that the database shows no restore, still applies as well.
-A copy of a keeper's disk that was taken after the other places last heard from it goes unnoticed. If the database is restored to that moment too, nothing at any place knows of the put.
+A [snapshot](bugs/keeper-and-database-go-back.md) of a keeper's disk that was taken after the other places last heard from it goes unnoticed. If the database is restored to that moment too, nothing at any place knows of the put.

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import shutil
 import sqlite3
 import subprocess
 import sys
@@ -122,3 +123,24 @@ async def test_two_damaged_keepers_mend_each_other_with_the_third_place_gone(tmp
     async with asyncio.timeout(20):
         await asyncio.gather(*(mender.run() for mender in menders.values()))
     assert {name: held(tmp_path / name) for name in wanted} == {name: (FACTS, wanted[name]) for name in wanted}
+
+
+async def test_a_journal_that_was_put_back_is_a_copy_but_one_that_was_moved_or_mended_is_not(tmp_path):
+    def is_copy():
+        with contextlib.closing(Log(path)) as log:
+            return log.is_copy()
+
+    with contextlib.closing(Log(first := tmp_path / "first")) as log:
+        log.append(ENTRIES)
+        log.sync(replace(FACTS, file=log.identity))
+    path = first.rename(tmp_path / "journal")
+    assert not is_copy()
+    config = SimpleNamespace(keepers=lambda: {"east": ("east",)}, find=lambda name: (name,))
+    await Mender(config, "east", None, path).run()
+    assert not is_copy()
+    await asyncio.sleep(0.05)  # A file's times go by the kernel's ticks.
+    shutil.copy2(path, tmp_path / "backup")
+    (tmp_path / "backup").replace(path)
+    assert is_copy()
+    await Mender(config, "east", None, path).run()
+    assert is_copy()

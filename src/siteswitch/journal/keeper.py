@@ -57,7 +57,7 @@ class Keeper:
         self._peers = [peer for peer in self._journal.keepers if peer != name]
         self._gossiped_at: dict[str, float] = {}
         self._disk, self._chain, self._full = disk, Chain(disk), False
-        self._facts = self._chain.facts
+        self._facts, self._is_copy = self._chain.facts, disk.is_copy()
         self._grantor = Grantor(clock.now())
         self._cleared = 0.0
         self._checked = self._forced = self._attentive = self._unvouched = False
@@ -79,6 +79,8 @@ class Keeper:
             self._tasks.cancel()
 
     async def _live(self) -> None:
+        if self._is_copy:
+            log.warning("this journal is a copy, and may be old, so it votes only once its peers can make up for that")
         while not self._checked:
             try:
                 await self._check_against_peers()
@@ -345,7 +347,8 @@ class Keeper:
             ready = brand_new or (vouched and waited_s > LEASE_S)
         else:
             voters = self._chain.state.voters if self._chain.state else tuple(places)
-            ready = vouched or self._forced or quorum.is_quorum(places, voters, {self._name, *witnesses})
+            ready = vouched or self._forced
+            ready = ready or (not self._is_copy and quorum.is_quorum(places, voters, {self._name, *witnesses}))
             self._unvouched = ready and not vouched
         if not ready:
             raise Unreachable("too few peers answer")
@@ -353,7 +356,8 @@ class Keeper:
         newest = max((tip.last for tip in witnesses.values()), default=0)
         if newest > self._chain.last.version:
             await self._pull(newest, epoch_of(newest))
-        facts.receipts.begin(self._chain.last.version, forgotten=facts.amnesiac)
+        facts.receipts.begin(self._chain.last.version, forgotten=facts.amnesiac or self._is_copy)
+        facts.file = self._disk.identity
         facts.amnesiac, facts.tick = False, max(facts.tick, known) + (_UNHEARD_TICKS if facts.amnesiac else 1)
         self._sync_soon()
         await self._synced()

@@ -18,6 +18,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from siteswitch.config import ConfigError
+from siteswitch.journal.identity import identity
 from siteswitch.protocol.journal import Entry, Piece
 from siteswitch.protocol.receipts import Receipts
 from siteswitch.protocol.versions import NEWER_THAN_ANY, ORIGIN, Version, show
@@ -57,6 +58,8 @@ class Facts(Struct):
     """Counts up for as long as the keeper runs. Peers remember it, which is how an old copy of the disk shows."""
     peer_ticks: dict[str, int] = field(default_factory=dict)
     receipts: Receipts = field(default_factory=Receipts)
+    file: str | None = None
+    """The identity of the file in which the keeper last voted. That is how a copy shows when no peer can tell."""
 
 
 def checksum(number: int, data: bytes) -> int:
@@ -89,6 +92,7 @@ class Log:
             with self._watching():
                 self._open()
             self.rollback()
+            self.identity = identity(self._path)
         except BaseException:
             self.close()
             raise
@@ -148,6 +152,9 @@ class Log:
 
     def facts(self) -> Facts:
         return self._stored()[0]
+
+    def is_copy(self) -> bool:
+        return self.facts().file not in (None, self.identity)
 
     def sync(self, facts: Facts) -> None:
         """Fails for good after any failed change, which SQLite may have rolled back together with earlier ones."""

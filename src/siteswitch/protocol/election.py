@@ -95,7 +95,7 @@ class Candidate:
         if forced:
             tips = remembering(tips)
             if not (self.mandate.down and self.site in self.left and quorum.is_quorum(self.places, self.left, tips)):
-                raise Undecided(f"only {', '.join(quorum.holding(self.places, tips)) or 'no place'} answered")
+                raise Undecided(self._too_few(tips))
         seen = self.rightful_state(tips)
         if self.mandate.backup and not seen.opened:
             return Ballot(self, tips, seen, forced, "the journal was lost, so nothing lists what came after the backup")
@@ -106,6 +106,14 @@ class Candidate:
             unsure = f"{self.peer} may have gone on further than the places that answer know"
             raise Refusal(f"{unsure}. Make sure that it is stopped, then add --confirm-down {self.peer}")
         return Ballot(self, tips, seen, forced, doubt)
+
+    def _too_few(self, tips: Tips) -> str:
+        answered = quorum.holding(self.places, tips)
+        why, silent = f"only {', '.join(answered) or 'no place'} answered", sorted(self.places.keys() - answered)
+        if len(answered) > 1 and silent and (unchecked := sorted(tips.keys() - voting(tips).keys())):
+            why += f", and {' and '.join(unchecked)} may have an old disk, which only {silent[0]} could show"
+            why += f". Start its keepers, or make sure that it is stopped, then add --confirm-down {silent[0]}"
+        return why
 
     def rightful_state(self, tips: Tips) -> State:
         state = self._state(tips)

@@ -82,12 +82,12 @@ def _branched(deployment: str, epoch: int) -> str:
 async def claim_stores(site: Site) -> None:
     async def claim(store: Owned, owner: Owner) -> None:
         # Bodies outlast any history. Their watch has a store of another one checked in full.
-        holds_bodies = any(store is bodies for cell in site.stores.cells for bodies in cell.bodies.values())
-        owner = replace(owner, deployment=root(deployment) if holds_bodies else deployment)
+        owner = replace(owner, deployment=root(deployment) if store in bodies else deployment)
         recorded = store.ownership.decode(await store.owner())
         if not recorded or store.ownership.is_overwritten(recorded, owner):
             await _record(store, owner)
 
+    bodies: list[object] = [store for cell in site.stores.cells for store in cell.bodies.values()]
     if deployment := site.journal.state.deployment:
         await regardless(claim(*each) for each in _owned(site, site.name, site.stores))
 

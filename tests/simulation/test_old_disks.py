@@ -1,0 +1,78 @@
+"""A keeper and its site's database both go back, to a moment after the other places last heard from them."""
+
+import asyncio
+import contextlib
+from functools import partial
+
+import pytest
+from steps import holds, until
+
+from siteswitch.protocol.cases import Failover, Rejoin
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.sequences import FILE, Stage
+
+SNAPSHOT = pytest.mark.xfail(raises=AssertionError, strict=True, reason="It looks the same as a power cut.")
+WAYS_BACK = ["from a copy of its files", pytest.param("from a snapshot of its disk", marks=SNAPSHOT)]
+
+
+def put_back(world, keeper, backup, way):
+    world.disks[keeper] = world.new_disk()
+    world.disks[keeper].restore(backup)
+    if "copy" in way:
+        world.disks[keeper].identity = "another file"
+
+
+async def take_a_keeper_and_its_database_back(way, world, clients, faults, operator):
+    stage, keeper = Stage(world, clients, faults, operator), "east-keeper-0"
+    await asyncio.sleep(2)
+    with contextlib.ExitStack() as disaster:
+        with faults.hung(world.storage.sites["east"].servers["blobs"]):
+            put = asyncio.create_task(stage.put(FILE, "east"))
+            await asyncio.sleep(0.8)
+            disaster.enter_context(faults.isolated("east"))
+            await until(world.disks[keeper].backup)
+            restore, disk = stage.back_up("east"), world.disks[keeper].backup()
+        assert (await put).outcome == "acknowledged"
+        disaster.enter_context(faults.stopped("east"))
+        await restore()
+        put_back(world, keeper, disk, way)
+        await stage.fail_over("west")
+    assert await stage.order(Rejoin("east"))
+    [line] = [line for line in world.storage.sites["west"].findings() if line.key == FILE]
+    return line.state == "open"
+
+
+@pytest.mark.parametrize("way", WAYS_BACK)
+def test_an_acknowledged_put_stays_open_when_its_keeper_and_its_database_both_go_back(way):
+    assert holds(partial(take_a_keeper_and_its_database_back, way), Layout())
+
+
+async def fail_over_to_a_site_that_went_back(way, world, clients, faults, operator):
+    stage, keeper = Stage(world, clients, faults, operator), "west-keeper-0"
+    await asyncio.sleep(2)
+    with contextlib.ExitStack() as disaster:
+        with faults.isolated("witness"):
+            await asyncio.sleep(1)
+            await until(world.disks[keeper].backup)
+            restore, disk = stage.back_up("west"), world.disks[keeper].backup()
+            assert (await stage.put(FILE, "east")).outcome == "acknowledged"
+            disaster.enter_context(faults.stopped("east"))
+            with faults.stopped("west"):
+                await asyncio.sleep(1)
+                world.links._held.clear()  # Or the healed link might bring the write to the witness after all.
+                await restore()
+                put_back(world, keeper, disk, way)
+        await asyncio.sleep(5)
+        first = await operator.order(Failover("west"))
+        if first.outcome != "refused":
+            return not first.complete
+        assert "--confirm-down east" in first.reason
+        second = await operator.order(Failover("west", confirm_down=("east",)))
+        assert (second.writer, second.complete) == ("west", False)
+    assert (await operator.order(Rejoin("east"))).outcome == "done"
+    return (await clients.read(FILE, "west")).outcome == "found"
+
+
+@pytest.mark.parametrize("way", WAYS_BACK)
+def test_no_report_is_complete_on_the_word_of_a_keeper_that_went_back_with_its_database(way):
+    assert holds(partial(fail_over_to_a_site_that_went_back, way), Layout())
