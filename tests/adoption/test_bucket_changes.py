@@ -8,6 +8,8 @@ import boto3
 import pytest
 
 from siteswitch import guard
+from siteswitch.adoption import command, give_back
+from siteswitch.site.wiring import open_site
 from siteswitch_lab import http
 from siteswitch_lab.lab import Lab
 
@@ -170,6 +172,54 @@ async def test_a_second_adoption_follows_what_was_done_in_the_bucket_since_the_f
     app.must("adopt")
     for site in ("east", "west"):
         assert [await served(app, name, site) for name in ("upload", "logo")] == [None, b"second logo"]
+
+
+async def test_a_blob_store_from_before_the_removal_brings_no_deleted_file_back(app, old):
+    old.put("passport", b"private")
+    app.must("adopt")
+    async with open_site(app.lab.config(), app.standby) as site:
+        blobs = site.stores.cells[0].bodies["blobs"]
+        names = [f"-adopted-{b'media'.hex()}{suffix}" for suffix in ("", "-source", "-given-back")]
+        backup = {name: await blobs.beacon(name) for name in names}
+        app.must("adopt", "--remove")
+        for name, version in backup.items():
+            await blobs.set_beacon(version, name)
+    old.delete("passport")
+    app.must("adopt")
+    assert await served(app, "passport") is None
+
+
+async def test_a_file_that_goes_back_to_another_prefix_keeps_its_headers(app, old):
+    old.put("styles", b"gzipped bytes", ContentType="text/css", ContentEncoding="gzip")
+    source = '\n[adopt]\nbuckets.media = {{ site = "east", bucket = "uploads", prefix = "{}" }}\n'
+    app.must("adopt")
+    app.configure(source.format("moved"))
+    app.must("adopt", "--remove")
+    moved = old.s3.head_object(Bucket="uploads", Key="moved/styles")
+    assert (moved["ContentType"], moved.get("ContentEncoding")) == ("text/css", "gzip")
+    app.configure(source.format(""))
+    for item in old.s3.list_objects_v2(Bucket="uploads", Prefix="moved/")["Contents"]:
+        old.delete(item["Key"])
+    app.must("adopt")
+
+
+async def test_a_file_that_is_deleted_as_it_is_being_written_back_is_not_missing(app, old, monkeypatch):
+    await through_the_guard(app, "fleeting", b"soon gone")
+    load = give_back.load_body
+
+    async def load_late(stores, revision, body):
+        async def gone():
+            return not await load(stores, revision, body)
+
+        if revision[0] == ("media", "fleeting"):
+            await through_the_guard(app, "fleeting", None)
+            await app.until(gone)
+        return await load(stores, revision, body)
+
+    monkeypatch.setattr(give_back, "load_body", load_late)
+    async with command.open_job(guard.load_config(app.path), print) as job:
+        await command.remove(job, [])
+    assert (job.problems, old.get("fleeting")) == ([], None)
 
 
 async def test_a_file_that_was_copied_without_its_headers_gets_them(app, old):

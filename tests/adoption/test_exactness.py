@@ -210,3 +210,13 @@ async def test_an_audit_says_that_a_rebuilt_site_has_no_tables(app):
     app.lab.start(*nodes)
     app.rejoin()
     assert f"{app.standby} has no table app_notes" in app.must("audit", outcome="needs_attention")["reason"]
+
+
+async def test_composite_types_that_differ_keep_a_table_from_being_adopted(app):
+    await app.sql(app.writer, "CREATE TYPE corner AS (x int, y int)")
+    await app.sql(app.standby, "CREATE TYPE corner AS (y int, x int)")
+    await app.everywhere(
+        "CREATE TYPE shape AS (corners corner[]); CREATE TABLE app_plots (id int PRIMARY KEY, at shape)"
+    )
+    assert "corner (y integer, x integer)" in str(app.must("adopt", outcome="refused")["problems"])
+    await app.everywhere("DROP TABLE app_plots")

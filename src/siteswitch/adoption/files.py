@@ -20,6 +20,8 @@ from siteswitch.stores.postgres.tables import Tables
 
 _PAGE = 1000
 _NAMED = 20
+_FINISHED, _GIVEN_BACK, _SOURCE = "", "-given-back", "-source"
+"""How the names of a kind's beacons end."""
 
 
 @dataclass(frozen=True)
@@ -58,25 +60,27 @@ class Files:
         return [] if file.agreed else await self._tables(self._job.site.name, file.head.key).lost_digests(file.head.key)
 
     async def was_finished(self) -> bool:
-        """Any one record of it is enough. From then on the operator may empty the bucket."""
-        for site, tables in self._job.sites.items():
-            adopted = (await patiently(tables.adopted)).get(self.kind)
-            beacon = await patiently(partial(self._blobs(site).beacon, self._beacon))
-            if beacon or (adopted and adopted.whole):
+        """Any one record of it is enough, unless the files were given back later. The operator may then empty the
+        bucket."""
+        for tables in self._job.sites.values():
+            if (adopted := (await patiently(tables.adopted)).get(self.kind)) and adopted.whole:
                 return True
-        return False
+        return max(await self._beacons(_FINISHED)) > max(await self._beacons(_GIVEN_BACK))
 
     async def was_another(self) -> bool:
         """Whether the copy that was finished last was of another bucket or prefix."""
-        names = [partial(self._blobs(site).beacon, f"{self._beacon}-source") for site in self._job.sites]
-        return any(source not in (0, self.bucket.source) for source in await together(map(patiently, names)))
+        return any(source not in (0, self.bucket.source) for source in await self._beacons(_SOURCE))
 
     async def record_finished(self, *, finished: bool) -> None:
         """In each site's blob store too, since a database that is lost or restored forgets it."""
-        version = self._job.site.journal.tip.last if finished else 0
+        this, opposite = (_FINISHED, _GIVEN_BACK) if finished else (_GIVEN_BACK, _FINISHED)
+        version = max(self._job.site.journal.tip.last, max(await self._beacons(opposite)) + 1)
         for site in self._job.sites:
-            await patiently(partial(self._blobs(site).set_beacon, version, self._beacon))
-            await patiently(partial(self._blobs(site).set_beacon, self.bucket.source, f"{self._beacon}-source"))
+            for suffix, value in ((this, version), (_SOURCE, self.bucket.source)):
+                await patiently(partial(self._blobs(site).set_beacon, value, self._beacon + suffix))
+
+    async def _beacons(self, suffix: str) -> list[int]:
+        return await together(patiently(partial(self._blobs(s).beacon, self._beacon + suffix)) for s in self._job.sites)
 
     def may_have_been_finished(self, file: File) -> bool:
         """Both sites' databases have gone backwards since it was copied, so every record of that may be lost."""

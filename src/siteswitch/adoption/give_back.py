@@ -6,7 +6,8 @@ from functools import partial
 from siteswitch.adoption.files import File, Files, Troubles
 from siteswitch.adoption.first_copy import ARCHIVED, CLASH
 from siteswitch.adoption.job import Job, patiently
-from siteswitch.protocol.originals import Original
+from siteswitch.protocol.keys import Head
+from siteswitch.protocol.originals import Original, original_of
 from siteswitch.runtime.tasks import each
 from siteswitch.stores.adopted_bucket import Archived, is_regular
 from siteswitch.stores.wholeness import load_body
@@ -68,9 +69,17 @@ class GiveBack:
         elif not (is_listed or is_regular(name)):
             self._troubles.note(_MISNAMED, name)
         elif payload := await load_body(self._job.site.stores, (head.key, head.version), head.body):
-            guessed = {"Content-Type": mimetypes.guess_type(name)[0] or "application/octet-stream"}
-            headers = guessed if file.changed else file.agreed[0].headers
+            headers = await self._headers(file.head)
             etag = await self._bucket.write(name, payload, headers)
             await self._files.agree(head.key, head.version, Original(source, etag, headers))
+        elif (newer := (await self._files.named([name])).get(name)) and newer.head.version > head.version:
+            await self._give_back(newer)
         else:
             self._troubles.note(_MISSING, name)
+
+    async def _headers(self, head: Head) -> dict[str, str]:
+        """A file that is still as it was copied keeps its object's, whichever bucket it goes to."""
+        for revision in await self._job.site.stores.revisions([(head.key, head.version)]):
+            if original := original_of(revision.data):
+                return original.headers
+        return {"Content-Type": mimetypes.guess_type(head.key[1])[0] or "application/octet-stream"}

@@ -5,8 +5,26 @@ ARRAY(
                           'nextval\(''[^'']*''::regclass\)', 'nextval', 'g')
     FROM (
         SELECT concat_ws(' ', attname, format_type(atttypid, atttypmod), CASE WHEN attnotnull THEN 'not null' END,
-                         (SELECT 'of ' || string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder)
-                          FROM pg_enum WHERE enumtypid = coalesce(nullif(y.typelem, 0), nullif(y.typbasetype, 0), y.oid)),
+                         CASE WHEN atttypid >= 16384 THEN (  -- The user's own types, and those that they are made of.
+                             WITH RECURSIVE used (type) AS (
+                                 SELECT atttypid UNION
+                                 SELECT part FROM used, LATERAL (SELECT * FROM pg_type WHERE oid = type OFFSET 0) u,
+                                     unnest(ARRAY[u.typelem, u.typbasetype] || ARRAY(
+                                         SELECT f.atttypid FROM pg_attribute f WHERE f.attrelid = u.typrelid)) part
+                                 WHERE part >= 16384)
+                             SELECT string_agg(made, ' ' ORDER BY made COLLATE "C") FROM used,
+                                 LATERAL (SELECT * FROM pg_type WHERE oid = type OFFSET 0) u, LATERAL (
+                                     SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder)
+                                     FROM pg_enum WHERE enumtypid = u.oid
+                                     UNION ALL
+                                     SELECT string_agg(f.attname || ' ' || format_type(f.atttypid, f.atttypmod), ', '
+                                                       ORDER BY f.attnum)
+                                     FROM pg_attribute f WHERE f.attrelid = u.typrelid AND f.attnum > 0
+                                     AND NOT f.attisdropped
+                                     UNION ALL
+                                     SELECT format_type(u.typbasetype, u.typtypmod) WHERE u.typbasetype <> 0
+                                 ) members (listed), concat('of ', u.typname, ' (', listed, ')') made
+                             WHERE listed IS NOT NULL) END,
                          (SELECT 'collate ' || collname FROM pg_collation
                           WHERE oid = attcollation AND oid <> y.typcollation),
                          (SELECT string_agg(pg_get_constraintdef(oid, true), ' ' ORDER BY conname)
