@@ -87,6 +87,8 @@ class Loss(Struct, frozen=True, array_like=True, gc=False):
     """It is recorded a second time, because a report found that a later write had replaced it. Nobody need keep it."""
     at_restart: bool = False
     """It was in flight when its database restarted. No report is due, so whoever sets it aside lists it."""
+    damage: bool = False
+    """A database went backwards, and no site could give the row back. It is listed in the same way."""
 
     @property
     def presumed(self) -> bool:

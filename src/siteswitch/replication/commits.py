@@ -64,9 +64,18 @@ class CommitSearch:
         commits = [*batch.committed, *(row for one in batch.transactions for row in rows_of(one.intent))]
         # The other site's failover applies deletes that may never have committed here.
         owed = [i for i in commits if self._is_here(i) and i.version <= through and (writer or not i.deleted)]
-        missing = {intent.version for intent in owed} - await rows.holds(objects_of(owed)) if owed else set()
+        held = await rows.holds(objects_of(owed)) if owed else set()
+        missing = await self._unexcused([intent for intent in owed if intent.version not in held])
         # A row that a follower has passed meanwhile may have been collected.
         return bool(missing) and max(missing) > min((await rows.marks())["rows"])
+
+    async def _unexcused(self, missing: list[Intent]) -> list[Version]:
+        """A switch moves no mark, and goes on without a row that the old site lacks too, if a later one is here."""
+        handed_over = self._site.journal.state.sites[self._site.peer_name].wrote_until
+        keys = list({intent.key: None for intent in missing if intent.version <= handed_over})
+        _, heads = await self._cell.rows.heads(keys) if keys else (None, {})
+        replaced = (i for i in missing if i.key in heads and i.version < min(heads[i.key].version, handed_over + 1))
+        return sorted({intent.version for intent in missing} - {intent.version for intent in replaced})
 
     async def _awaits(self, below: Version) -> bool:
         """The scribe settles a small write within seconds. Only an upload can stay open for long."""

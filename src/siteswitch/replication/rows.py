@@ -2,11 +2,10 @@
 
 from collections.abc import Sequence
 
-from siteswitch.protocol.cases import DAMAGE, Finding
+from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.transactions import is_row
-from siteswitch.protocol.versions import Version
 from siteswitch.replication.adoptions import unreleased
 from siteswitch.replication.source import peer_source
 from siteswitch.replication.tombstones import discard_bodies, lose, objects_of, undeleted
@@ -55,18 +54,22 @@ async def settle_absent_rows(site: Site, cell: Cell, intents: Sequence[Intent], 
 
 
 async def _record_lost(site: Site, peer: Stores | None, gone: list[Intent]) -> None:
-    """One that a site has set aside meanwhile has its finding. A second would be repaired apart from the first."""
+    """A row is lost only once the journal says so, since until then it may yet arrive. So its finding comes second.
+
+    One that a site has set aside meanwhile has its finding. A second would be repaired apart from the first.
+    """
     earlier = await together(stores.lost(objects_of(gone)) for stores in (site.stores, peer) if stores)
     known = {loss.intent.version for part in earlier for loss in part}
-    losses = [Loss(intent, certain=True) for intent in gone]
     pending = site.journal.state.failover
-
-    def operation(version: Version) -> str:
-        """A report that is still being written may come upon the loss too."""
-        return pending.operation if pending and version < pending.opened else DAMAGE
-
-    findings = [
-        Finding(operation(i.version), i.key, i.version, Loss(i, True).finding, ("rows",), written_at=i.at) for i in gone
-    ]
-    await site.stores.casebook.record([finding for finding in findings if finding.version not in known])
+    # A report that is still being written may come upon the loss too.
+    reported_below = pending.opened if pending else 0
+    losses = [Loss(i, certain=True, damage=i.version not in known and i.version >= reported_below) for i in gone]
     await lose(site, losses)
+    if pending:
+        await site.stores.casebook.record(
+            [
+                Finding(pending.operation, i.key, i.version, Loss(i, True).finding, ("rows",), written_at=i.at)
+                for i in gone
+                if i.version < reported_below and i.version not in known
+            ]
+        )

@@ -41,7 +41,7 @@ async def apply_tombstones(stores: Stores, batch: Batch, cells: Sequence[Cell] =
                 await cell.rows.void(above, below)
     remembered = [intent for intent in batch.committed if intent.deleted or intent.request]
     await stores.by_shard(remembered, lambda intent: intent.key, lambda rows, part: rows.apply(part))
-    await list_in_flight(stores, batch.losses)
+    await list_damage(stores, batch.losses)
     await stores.by_shard(batch.losses, lambda loss: loss.intent.key, lambda rows, part: rows.strand(part))
     moot = [loss.intent for loss in batch.losses if loss.moot]
     await stores.by_shard(moot, lambda intent: intent.key, _release_moot)
@@ -52,15 +52,15 @@ async def _release_moot(rows: Rows, intents: list[Intent]) -> None:
     await rows.release([End(intent.version, "removed", REPLACED) for intent in intents])
 
 
-async def list_in_flight(stores: Stores, losses: Sequence[Loss]) -> None:
+async def list_damage(stores: Stores, losses: Sequence[Loss]) -> None:
     """Before they are set aside, so that each is listed with its cause."""
 
     def line(loss: Loss) -> Finding:
-        intent, note = loss.intent, "it was in flight when its database restarted"
-        finding = Finding(DAMAGE, intent.key, intent.version, "maybe_lost", ("rows",), note=note, written_at=intent.at)
+        intent, note = loss.intent, "it was in flight when its database restarted" if loss.at_restart else ""
+        finding = Finding(DAMAGE, intent.key, intent.version, loss.finding, ("rows",), note=note, written_at=intent.at)
         return end(finding, Ending("removed", LEFT_OUT)) if is_left_out(loss) else finding
 
-    if lines := [line(loss) for loss in losses if loss.at_restart and not loss.moot]:
+    if lines := [line(loss) for loss in losses if (loss.at_restart or loss.damage) and not loss.moot]:
         await stores.casebook.record(lines)
 
 

@@ -14,7 +14,7 @@ from siteswitch.protocol.journal import TABLES_CACHE, Fate, Intent, Loss
 from siteswitch.protocol.messages.scribes import Announce
 from siteswitch.protocol.trust import has_fallen, is_admitted
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
-from siteswitch.replication.tombstones import list_in_flight
+from siteswitch.replication.tombstones import list_damage
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
 from siteswitch.scribe.shards import announce, pass_over_caches
@@ -52,7 +52,7 @@ async def _settle_in(site: Site, term: Term, cell: Cell, intents: list[Intent]) 
     term.decide((intent.version, fates[intent.version]) for intent in intents)
     if losses:  # The followers list them too, but may be down. Until they are safe, a failover may decide otherwise.
         await term.make_all_safe()
-        await list_in_flight(site.stores, losses)
+        await list_damage(site.stores, losses)
 
 
 async def _lose(term: Term, cell: Cell, puts: list[Intent]) -> list[Loss]:
