@@ -17,13 +17,6 @@ def test_the_promises_hold_and_the_sites_recover(first):
     assert {outcome.seed: outcome.offences[0] for outcome in outcomes if outcome.offences} == {}
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="Not traced. Any change to the code may send a seed another way.")
-@pytest.mark.parametrize(("seed", "lose_data"), [(710700029, False), (710710000, True)])
-def test_a_restore_raises_no_false_alarm(seed, lose_data):
-    [outcome] = run_seeds([seed], lose_data=lose_data)
-    assert not outcome.offences
-
-
 def test_a_seed_replays_exactly_whatever_the_hash_seed():
     command = [sys.executable, "-m", "siteswitch_lab.simulation", "--seeds", "0:4", "--trace"]
     runs = [

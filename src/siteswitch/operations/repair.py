@@ -8,15 +8,17 @@ from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol.cases import REPAIR
 from siteswitch.protocol.messages.recovery import Repair, Share, Tally
 from siteswitch.protocol.versions import Version
-from siteswitch.recovery.accounts import list_losses
+from siteswitch.recovery.accounts import expect_whole, list_losses
 from siteswitch.recovery.worker import Workers
 from siteswitch.runtime.faults import FAULTS, in_plain_words
+from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.cell import Cell
 
 _ATTEMPTS = 4
 """For each share of a pass: one for each auditor that may fail, and one for the controller itself."""
+_ADMISSION_S, _REFILL_S = 2.0, 15.0
 
 
 async def count_in_state(site: Site, wanted: str) -> int:
@@ -73,9 +75,17 @@ class Repairs:
     async def _list(self, cell: Cell) -> None:
         self.unlisted.pop(cell.index, None)
         try:
+            await self._await_whole(cell)
             await list_losses(self._site, cell, cell.rows, with_peer=cell.index in self.peer_cells)
         except FAULTS as error:
             self.unlisted[cell.index] = in_plain_words(error)
+
+    async def _await_whole(self, cell: Cell) -> None:
+        """Until then it cannot say what is lost. A full copy begins only once the other site is a member."""
+        site = self._site
+        await cell.rows.marks()  # One that does not answer is not waited for.
+        refilled = site.journal.state.sites[site.peer_name].standing == "member"
+        await persist(partial(expect_whole, site, cell), _REFILL_S if refilled else _ADMISSION_S)
 
     async def _pass(self, *, give_up: bool, only_with_peer: bool = False, unlink: bool = False) -> tuple[int, int]:
         """Returns how many findings were open before it, and how many are now."""

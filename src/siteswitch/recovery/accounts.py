@@ -14,7 +14,7 @@ from siteswitch.protocol.findings import UNSETTLED, End, by_key, end
 from siteswitch.protocol.journal import Loss
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.lost_writes import REPLACED, dossiers, is_moot, newest_by_epoch, replacement
-from siteswitch.protocol.trust import Record, Verified
+from siteswitch.protocol.trust import Record, Verified, recorded_through
 from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.recovery.report.examine import finding_of
 from siteswitch.replication import watch
@@ -63,6 +63,8 @@ async def list_losses(site: Site, cell: Cell, rows: Rows, *, with_peer: bool, vo
     """
     shards = [cell.rows, *([site.peer.rows[cell.index]] if with_peer else [])]
     state = site.journal.state
+    if voided and not recorded_through((await watch.admitted(site, cell)).state("rows", site.journal.tip.start)):
+        return  # Its full copy waits for the other site to be a member, and they are listed after that.
     voids = state.voids if voided or state.sites[site.peer_name].standing != "member" else ()
     async for page in pages_of_losses(rows, _PAGE, unreleased=True):
         losses = [loss for loss in page if _is_within(loss.intent.version, voids) == voided]

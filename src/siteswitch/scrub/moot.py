@@ -5,15 +5,20 @@ from collections.abc import Sequence
 from siteswitch.protocol.findings import End
 from siteswitch.protocol.journal import Loss
 from siteswitch.protocol.lost_writes import dossiers
+from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.stores.base import Rows
 
 
 async def moot_among(site: Site, source: Rows, page: Sequence[Loss]) -> list[End]:
-    """Less those that an unsettled finding needs. This site may hold the only copy of such a write."""
+    """Less those whose write is stranded here and needed by an unsettled finding, since this may be its only copy."""
     keys = {loss.intent.version: loss.intent.key for loss in page}
     ends = await source.ends(list(keys))
+    needed: set[Version] = set()
     for stores in (site.stores, site.peer) if ends else ():
         known = dossiers(await stores.findings_of(list({keys[end.version]: None for end in ends}), "open", "conflict"))
-        ends = [end for end in ends if not known[keys[end.version]].needs(end.version)]
-    return ends
+        needed |= {end.version for end in ends if known[keys[end.version]].needs(end.version)}
+    asked = sorted({keys[version] for version in needed})
+    here = await site.stores.shard(asked[0]).stranded(asked) if asked else []
+    kept = needed.intersection(revision.version for revision in here)
+    return [end for end in ends if end.version not in kept]
