@@ -53,6 +53,12 @@ BEGIN
         END IF;
     END LOOP;
 
+    IF to_regclass('siteswitch_tables.adopted') IS NOT NULL AND NOT EXISTS (
+        SELECT FROM pg_trigger WHERE tgrelid = to_regclass('siteswitch.heads') AND tgname = 'siteswitch_tables')
+    THEN
+        RAISE 'a backup from before `adopt` was restored over the record of adopted tables. When the restore has ended, run `DROP SCHEMA siteswitch_tables CASCADE` in it, and then `adopt`';
+    END IF;
+
     IF to_regclass('siteswitch.placement') IS NOT NULL THEN
         SELECT * INTO placed FROM siteswitch.placement WHERE (shard, shards) <> ({shard}, {shards});
         IF FOUND THEN

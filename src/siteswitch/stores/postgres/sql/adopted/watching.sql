@@ -99,6 +99,14 @@ BEGIN
     IF FOUND THEN
         RETURN;
     END IF;
+    SELECT format('%1$s has been made anew, and is not copied. Run `siteswitch adopt --remove %1$s`, and adopt it again.', name)
+    INTO refusal FROM unnest(written) w (oid),
+        LATERAL (SELECT CASE WHEN nspname = 'public' THEN '' ELSE nspname || '.' END || relname AS name
+                 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = w.oid OFFSET 0) t
+    WHERE relation_of('table:' || name) <> w.oid;
+    IF FOUND THEN
+        RETURN;
+    END IF;
     PERFORM mend_sequences(a, altered), note_positions(relation) FROM adopted a WHERE enforced AND relation IN (
         SELECT refobjid FROM pg_depend JOIN pg_sequence ON seqrelid = objid
         WHERE classid = 'pg_class'::regclass AND objid = ANY ((written || altered)::oid[])

@@ -1,0 +1,57 @@
+"""A restore from a dump makes each table anew, and leaves whatever the dump lacks."""
+
+import subprocess
+
+import pytest
+
+from siteswitch import guard
+from siteswitch_lab.binaries import program
+
+
+def run(app, site, name, *words, feed=None):
+    url, password = app.login(site)
+    command = [program(name), f"--dbname={url}", "--no-subscriptions", *words]
+    return subprocess.run(command, env={"PGPASSWORD": password}, input=feed, stdout=subprocess.PIPE, check=True).stdout
+
+
+async def test_a_dump_from_before_the_first_adoption_is_not_served(app):
+    await app.everywhere("CREATE TABLE items (name text PRIMARY KEY); INSERT INTO items VALUES ('kept'), ('deleted')")
+    dumps = {site: run(app, site, "pg_dump", "-Fc") for site in (app.standby, app.writer)}
+    app.configure('\n[adopt]\ntables = ["items"]\n')
+    app.must("adopt", "--overwrite-standby")
+    await app.write("INSERT INTO items VALUES ('new')", "DELETE FROM items WHERE name = 'deleted'")
+    for site, dump in dumps.items():
+        await app.agree("items")
+        async with app.guard(site) as opened, app.connect(site) as connection:
+            run(app, site, "pg_restore", "--clean", "--if-exists", feed=dump)
+
+            async def is_named():
+                return "DROP SCHEMA siteswitch_tables" in str(app.lab.run("check")[1]["problems"])
+
+            await app.until(is_named)
+            with pytest.raises(guard.Unavailable):
+                await opened.expect_read()
+            with pytest.raises(guard.Unavailable):
+                async with opened.transaction(connection):
+                    await connection.execute("INSERT INTO items VALUES ('never copied')")
+
+        async def adopted():
+            return app.adopt("--overwrite-standby")["outcome"] == "done"
+
+        await app.sql(site, "DROP SCHEMA siteswitch_tables CASCADE")
+        await app.until(adopted, 180)
+        assert await app.agree("items") == ["(kept)", "(new)"]
+
+
+async def test_a_table_that_is_made_anew_takes_no_commit(app):
+    await app.everywhere("CREATE TABLE remade (id int PRIMARY KEY)")
+    app.configure('\n[adopt]\ntables = ["items", "remade"]\n')
+    app.must("adopt")
+    for site in (app.standby, app.writer):
+        await app.sql(site, "DROP TABLE remade; CREATE TABLE remade (id int PRIMARY KEY)")
+        async with app.guard(site) as opened, app.connect(site) as connection:
+            with pytest.raises(guard.Unavailable, match="remade has been made anew"):
+                async with opened.transaction(connection):
+                    await connection.execute("INSERT INTO remade VALUES (1)")
+    app.must("adopt", "--remove", "remade")
+    await app.write("INSERT INTO remade VALUES (1)")
