@@ -274,6 +274,22 @@ async def test_a_voided_write_keeps_its_request(rows):
     assert await rows.remembered([b"sent"]) == set()
 
 
+async def test_a_voided_write_that_came_without_its_request_is_given_it_later(writer):
+    await writer.copy_in([revision(A, 2), revision(A, 5)])
+    await writer.void(v(1), v(4))
+    await writer.strand([loss(A, 2, b"sent")])
+    await writer.strand([loss(A, 2)])
+    assert await writer.lost([v(2)]) == [loss(A, 2, b"sent")]
+    assert (await commit(writer, revision(A, 6), request=b"sent")).result == Result.CONDITION_FAILED
+
+
+async def test_a_keys_newest_lost_put_is_known_until_it_is_released(rows):
+    await rows.strand([loss(A, 1), loss(A, 2), Loss(Intent(A, v(3), deleted=True), certain=True)])
+    assert await rows.newest_losses([A, B]) == {A: v(2)}
+    await rows.release([End(v(2), "removed")])
+    assert (await rows.newest_losses([A]), await rows.newest_losses([B])) == ({A: v(1)}, {})
+
+
 async def test_a_void_range_spares_deletes(rows):
     await rows.copy_in([revision(A, 1), revision(B, 2), tombstone(A, 3)])
     await rows.void(v(2), v(5))

@@ -1,13 +1,15 @@
-# Open: `rejoin` overrules the last choice on a conflict
+# `rejoin` overruled the last choice on a conflict
 
 **Found by** an independent check of the fixes for lost writes, on a lab.
 
-**How it shows.** `--keep stranded` is done at a writer that cannot reach the standby, and that writer is then lost. After the failover the conflict is still listed, and `--keep current` ends `done`. The rejoin then replays the first choice. Both sites serve the stranded text, while the line says that the current write was kept.
+**How it showed.** `--keep stranded` was done at a writer that could not reach the standby, and that writer was then lost. After the failover the conflict was still listed, and `--keep current` ended `done`. The rejoin then replayed the first choice. Both sites served the stranded text, while the line said that the current write was kept.
 
-If the first order was refused instead, the rejoin brings the settled conflict back into the list.
+If the first order was refused instead, the rejoin brought the settled conflict back into the list. And two different choices had the same rank, so each site's casebook kept its own for good.
 
-**Cause.** The first choice's write is a lost write like any other, and its replay does not look at how the conflict that it repeats has ended since. A refused order claims the conflict and lets go, which ranks its finding above the other site's end. That second fault came with the claims.
+**Cause.** The first choice's write is a lost write like any other, and its replay did not look at how the conflict had ended since. A finding's rank counted claims, and a refused order claims and lets go, so its finding ranked above the other site's end.
 
-**Why it is open.** It was found too late for a change to the repair to be checked.
+**Fix.** A choice now outranks every claim, and every choice of an earlier epoch (`choose` in protocol/findings.py). The rank stays in the field that release 0.4.0 keeps and compares. A lost write that carries the request of a choice ends as `removed` once that conflict is `discarded`.
 
-**Tests.** `test_a_rejoin_does_not_overrule_the_last_choice` and `test_a_refused_choice_brings_no_settled_conflict_back` in tests/simulation/test_misjudged_writes.py, expected to fail.
+**Cost.** None.
+
+**Tests.** tests/simulation/test_choices.py.

@@ -26,6 +26,7 @@ from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import Floors, NodeSilent, NotSent, ObjectId, Rows, StoreError
 from siteswitch.stores.sharded import cache_name
+from siteswitch.stores.wholeness import links_to_losses
 
 _MAX_IN_FLIGHT = 5_000
 FENCED_S = 2.0
@@ -213,7 +214,11 @@ class Writer:
         recent = [(head.key, head.version) for floors, head in found if head and head.version > floors.rows]
         if not all(await together(self._holds[self._stores.shard_index(one[0])].submit(one) for one in recent)):
             raise StoreError("a write to a key that it lists has been undone")
-        return tuple(map(Link, keys, (head.version if head and not head.deleted else 0 for _, head in found)))
+        heads = {key: head for key, (_, head) in zip(keys, found, strict=True)}
+        versions = {key: head.version for key, head in heads.items() if head and not head.deleted}
+        absent = [Link(key, head.version if head else 0) for key, head in heads.items() if key not in versions]
+        versions |= {link.key: link.version for link in await links_to_losses(self._stores, absent)}
+        return tuple(Link(key, versions.get(key, 0)) for key in keys)
 
     def _is_current(self, key: Key, reached: Floors) -> bool:
         floors = self.floors(self._stores.shard_index(key))

@@ -13,7 +13,7 @@ from siteswitch.operations.run import Ended, Run
 from siteswitch.payload import Payload
 from siteswitch.protocol import cases
 from siteswitch.protocol.cases import Finding
-from siteswitch.protocol.findings import Ending, end, was_kept
+from siteswitch.protocol.findings import choose, was_kept
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
@@ -60,6 +60,8 @@ async def _stranded(site: Site, key: Key, version: Version | None) -> tuple[Vers
 
 
 async def _row(site: Site, conflict: Finding) -> Revision | None:
+    if conflict.finding == "resurrected":
+        return Revision(conflict.key, conflict.stranded, deleted=True)
     for stores in (site.stores, site.peer):
         for revision in await stores.stranded([conflict.key]):
             if revision.version == (conflict.stranded or conflict.version):
@@ -155,10 +157,7 @@ async def _kept_already(site: Site, conflicts: Sequence[Finding]) -> Version:
 
 
 async def _record(site: Site, conflicts: Sequence[Finding], *, kept: bool) -> None:
-    ending = Ending(
-        "restored" if kept else "discarded", f"the operator kept the {'stranded' if kept else 'current'} write"
-    )
-    await site.stores.casebook.record([end(conflict, ending) for conflict in conflicts])
+    await site.stores.casebook.record([choose(conflict, site.journal.state.epoch, kept=kept) for conflict in conflicts])
 
 
 def _require_expected(order: cases.Resolve, head: Head | None) -> None:

@@ -6,7 +6,7 @@ from functools import partial
 from siteswitch.operations.peer import UNREACHABLE_S, await_peer, usable_cells
 from siteswitch.operations.reconcile import as_writer, losses_are_final, reconcile
 from siteswitch.operations.repair import Repairs
-from siteswitch.operations.rivals import hand_over_voided, repeat_own_losses, rewind_to_fork
+from siteswitch.operations.rivals import hand_over_voided, repeat_own_losses, rewind_to_fork, share_voided_requests
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import cases
 from siteswitch.protocol.journal import Intent, Loss, State
@@ -71,6 +71,7 @@ async def _admit(run: Run, state: State, version: Version) -> None:
     await hand_over_voided(site, state)
     await _accept_disputed(run, state)
     await repeat_own_losses(site, state)
+    await share_voided_requests(site)
     if state.sites[site.peer_name].overcollected:
         await _return_collected(run)
     await expect_generation(site.peer, site.journal.state)

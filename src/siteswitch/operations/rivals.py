@@ -96,6 +96,18 @@ async def hand_over_voided(site: Site, state: State) -> None:
                 await copy(CellSource(site.stores.cells[index]), site.peer.cells[index], list(map(Wanted.row, some)))
 
 
+async def share_voided_requests(site: Site) -> None:
+    """Only the site that made a voided write knows its request. The other would take a resend of it for a new write."""
+    for shards in zip(site.stores.rows, site.peer.rows, strict=True):
+        for above, below in sorted(set(await shards[0].voids()) & set(await shards[1].voids())):
+            for source, target in (shards, shards[::-1]):
+                async for losses in pages_of_losses(source, _PAGE, after=above, below=below):
+                    sent = {loss.intent.version: loss for loss in losses if loss.intent.request}
+                    heard = {loss.intent.version for loss in await target.lost(list(sent)) if loss.intent.request}
+                    if unheard := [loss for version, loss in sent.items() if version not in heard]:
+                        await lose(site, unheard)
+
+
 async def repeat_own_losses(site: Site, state: State) -> None:
     """This site may be the one whose history was voided, and have taken over again. The losses that it recorded in that
     history never reached the other site, which must set those writes aside before they can be replayed."""

@@ -39,7 +39,7 @@ class Finding(Struct, frozen=True, array_like=True, gc=False):
     stranded: Version = 0
     """For a conflict, the write that waits. It is older than `version` if that one never committed."""
     reopened: int = 0
-    """How often this version was found damaged again after a repair, or its conflict claimed or let go."""
+    """It rises when this version is found damaged again after a repair, or its conflict is claimed or settled."""
     written_at: int = 0
     action: Action | None = None
     """When the write was made, in Unix time, and what it did to the key. Only the journal knows, so audits do not."""

@@ -25,6 +25,7 @@ TRANSITIONS: dict[tuple[FindingState, FindingState], str] = {
     ("restored", "open"): "the same version was found damaged again",
 }
 UNSETTLED: tuple[FindingState, ...] = ("open", "conflict")
+_CHOSEN = 1 << 24
 
 
 class Ending(NamedTuple):
@@ -60,6 +61,11 @@ def foremost(findings: Iterable[Finding]) -> Finding:
     return max(findings, key=prominence)
 
 
+def is_gone(losses: Iterable[Finding]) -> bool:
+    """No repair has brought back, or will bring back, what these lost writes of one key left."""
+    return foremost(losses).state not in ("open", "restored")
+
+
 def by_key(findings: Iterable[Finding]) -> dict[Key, list[Finding]]:
     grouped: dict[Key, list[Finding]] = {}
     for finding in findings:
@@ -75,6 +81,13 @@ def end(finding: Finding, ending: Ending) -> Finding:
     assert ending.state != "open" and (finding.state, ending.state) in TRANSITIONS, (finding, ending)
     note, stranded = ending.note or finding.note, ending.stranded or finding.stranded
     return replace(finding, state=ending.state, note=note, stranded=stranded)
+
+
+def choose(conflict: Finding, epoch: int, *, kept: bool) -> Finding:
+    """End it as an operator chose. The other site may have claimed it any number of times unheard, or have settled it
+    before a failover. So a choice outranks every claim, and every choice of an earlier epoch."""
+    note = f"the operator kept the {'stranded' if kept else 'current'} write"
+    return replace(end(conflict, Ending("restored" if kept else "discarded", note)), reopened=_CHOSEN + epoch)
 
 
 def was_kept(finding: Finding) -> bool:

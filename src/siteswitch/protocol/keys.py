@@ -34,7 +34,7 @@ class Link(Struct, frozen=True, array_like=True, gc=False):
 
     key: Key
     version: Version
-    """The version that key had at the time, or 0 if it had none."""
+    """The version that key had at the time. If it had none, that of its lost creation, or else 0."""
 
 
 class Revision(Struct, frozen=True, array_like=True, gc=False):

@@ -17,6 +17,7 @@ from siteswitch.protocol.versions import Version, epoch_of, show
 UNCOMMITTED = "no site has it, and its own site never acknowledged it"
 REPLACED = "a later write has replaced it"
 DELETED = Ending("removed", "it was deleted afterwards")
+OVERRULED = Ending("removed", "it kept a stranded write, but the operator has since kept the current one")
 GIVEN_UP = Ending("given_up")
 """Its note is written once the key has been made fit to serve."""
 _FOUND: tuple[FindingState, ...] = ("restored", "conflict", "discarded")
@@ -37,12 +38,16 @@ class Dossier:
         self._unsettled: Version = 0
         self.found: list[Finding] = []
         """Those of the lost writes that have turned up."""
+        self.discarded: set[Version] = set()
+        """The conflicts in which an operator kept another write."""
         for finding in findings:
             self.add(finding)
 
     def add(self, finding: Finding) -> None:
         if finding.state in UNSETTLED:
             self._unsettled = max(self._unsettled, finding.version)
+        if finding.state == "discarded":
+            self.discarded.add(finding.version)
         if finding.is_loss:
             # Up to 0.4.0 a conflict could stand at the version of a later write that never committed.
             for version in {finding.version, finding.stranded or finding.version}:

@@ -143,7 +143,8 @@ class Rows(Protocol):
     async def strand(self, losses: Sequence[Loss]) -> None:
         """In one transaction for each key: remember its losses, forget each request that is remembered with its loss's
         `origin or version`, move those of their revisions that are here among the stranded writes, and give it the
-        head of its highest revision left, or none."""
+        head of its highest revision left, or none. A loss that is known with no request takes this one's, and its
+        `origin`."""
 
     async def requests(self, after: bytes, limit: int) -> list[tuple[bytes, Version, Version]]:
         """The remembered requests, in byte order. Each has the version of its write, and what a resend is told."""
@@ -173,6 +174,9 @@ class Rows(Protocol):
 
     async def lost(self, versions: Sequence[Version]) -> list[Loss]:
         """Those of these versions that are losses."""
+
+    async def newest_losses(self, keys: Sequence[Key]) -> dict[Key, Version]:
+        """Of each of these keys that has any, the newest lost put that has not been released."""
 
     async def stranded(self, keys: Sequence[Key]) -> list[Revision]:
         """The stranded writes of these keys."""

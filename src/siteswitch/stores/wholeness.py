@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Literal
 
 from siteswitch.payload import Payload
+from siteswitch.protocol.findings import by_key, is_gone
 from siteswitch.protocol.journal import Intent, Lane, Store
 from siteswitch.protocol.keys import Body, Head, Key, Link, Revision
 from siteswitch.protocol.versions import Version
@@ -102,6 +103,32 @@ async def _matches(stores: Stores, object_: ObjectId, body: Body) -> bool:
 
 
 async def broken_links(stores: Stores, links: Iterable[Link]) -> dict[Link, Store]:
+    """Those that keep a row from being served."""
+    unmet = await unmet_links(stores, links)
+    dead = await dead_links(stores, [link for link, store in unmet.items() if store == "rows"])
+    return {link: store for link, store in unmet.items() if link not in dead}
+
+
+async def dead_links(stores: Stores, links: Sequence[Link]) -> set[Link]:
+    """Those to a lost creation that no repair will bring back. Like a link to a deleted key, each does no harm."""
+    heads = await stores.heads(link.key for link in links)
+    absent = {link.key: None for link in links if link.key not in heads or heads[link.key].deleted}
+    findings = await stores.findings_of(list(absent))
+    lost = by_key(f for f in findings if f.is_loss and (f.key not in heads or f.version > heads[f.key].version))
+    ended = {key: max(f.version for f in of_key) for key, of_key in lost.items() if is_gone(of_key)}
+    return {link for link in links if link.version <= ended.get(link.key, 0)}
+
+
+async def links_to_losses(stores: Stores, absent: Iterable[Link]) -> list[Link]:
+    """For keys that are absent or deleted at these versions, links to their lost creations that may yet come back."""
+    since = {link.key: link.version for link in absent}
+    found = await stores.by_shard(since, lambda key: key, lambda rows, part: rows.newest_losses(part))
+    links = [Link(key, version) for part in found for key, version in part.items() if version > since[key]]
+    dead = await dead_links(stores, links)
+    return [link for link in links if link not in dead]
+
+
+async def unmet_links(stores: Stores, links: Iterable[Link]) -> dict[Link, Store]:
     """The links whose key is not deleted and has no whole revision here that is new enough, with the store at fault."""
     listed = dict.fromkeys(link for link in links if link.version)
     heads = await stores.heads(link.key for link in listed)

@@ -9,13 +9,13 @@ from siteswitch.protocol.keys import Condition, Link, Write
 from siteswitch.recovery.repair.means import Means
 from siteswitch.recovery.repair.page import Repaired, repair_keys
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.wholeness import broken_links
+from siteswitch.stores.wholeness import dead_links, unmet_links
 
 
 async def unlink(means: Means, findings: Sequence[Finding]) -> Repaired:
     stores = means.site.stores
     heads = await stores.heads(finding.key for finding in findings)
-    broken = set(await broken_links(stores, (link for head in heads.values() for link in head.links)))
+    broken = set(await unmet_links(stores, (link for head in heads.values() for link in head.links)))
     waiting = set() if means.give_up else await _awaited(stores, broken)
     stuck = [h for h in heads.values() if not broken.isdisjoint(h.links) and waiting.isdisjoint(h.links)]
     for revision in await stores.revisions((head.key, head.version) for head in stuck):
@@ -28,8 +28,9 @@ async def unlink(means: Means, findings: Sequence[Finding]) -> Repaired:
 
 
 async def _awaited(stores: Stores, links: set[Link]) -> set[Link]:
-    """Less those that an earlier run gave up on. It may have ended before it could write their rows again."""
+    """Less those that an earlier run gave up on, or that came to nothing. Their rows have yet to be written again."""
     findings = await stores.findings_of(sorted({link.key for link in links}), "open", "given_up")
     ended = newest_by_key(finding for finding in findings if finding.state == "given_up")
     unsettled = {finding.key for finding in findings if finding.state == "open"}
-    return {link for link in links if link.key in unsettled or link.version > ended.get(link.key, 0)}
+    awaited = [link for link in links if link.key in unsettled or link.version > ended.get(link.key, 0)]
+    return set(awaited) - await dead_links(stores, awaited)

@@ -19,7 +19,7 @@ from siteswitch.runtime.tasks import Signal, each, together
 from siteswitch.stores.base import Rows
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.wholeness import broken_links, verified
+from siteswitch.stores.wholeness import unmet_links, verified
 
 _ROUND_S = 0.25
 _MOST_WAITING = 100_000
@@ -43,7 +43,7 @@ async def with_whole_links(stores: Stores, listings: Sequence[Listing]) -> list[
             unsettled = {finding.key for finding in await stores.findings_of(keys, "open")}
             _, heads = await cell.rows.heads([key for key in keys if key not in unsettled])
             sound = {head.key: head.version for head in verified(heads.values(), marks)}
-            broken.update(await broken_links(stores, (k for k in links if k.version > sound.get(k.key, 0))))
+            broken.update(await unmet_links(stores, (k for k in links if k.version > sound.get(k.key, 0))))
         except FAULTS:
             broken.update(links)
 

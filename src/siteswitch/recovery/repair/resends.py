@@ -1,6 +1,6 @@
-"""A site that has never heard of a write takes its resend for a new one, which may overwrite a later edit.
+"""A site that has never heard of a write takes its resend for a new one, which may overwrite a later write.
 
-That shows only when the first try comes back with the other site. The edit then becomes a conflict.
+That shows only when the first try comes back with the other site. The edit or the delete then becomes a conflict.
 """
 
 from siteswitch.protocol.cases import Finding
@@ -23,10 +23,16 @@ async def list_overwritten(site: Site, first_try: Finding, request: bytes) -> No
     between = range(first_try.version + 1, answer.version)
     listed = [line.version for line in await site.stores.findings_of([key]) if line.stranded in between]
     edit = next((r for r in await rows.history(key, data=False) if r.version in between), None)
-    if edit and not edit.deleted and edit.version >= max(listed, default=0):
+    if not edit or edit.version < max(listed, default=0):
+        return
+    why = f"{show(answer.version)} overwrote it, and was only a resend of {show(first_try.version)}"
+    if not edit.deleted:
         loss = Loss(Intent(key, edit.version, body=edit.body), certain=True)
-        why = f"{show(answer.version)} overwrote it, and was only a resend of {show(first_try.version)}"
         await site.stores.casebook.record(
             [end(finding_of(loss, first_try.operation), conflict_over(edit.version, why))]
         )
         await lose(site, [loss])
+    elif not (await site.stores.heads([key]))[key].deleted:
+        # The tombstone is not set aside, since it still covers what lies beneath it.
+        revived = Finding(first_try.operation, key, answer.version, "resurrected", ("rows",))
+        await site.stores.casebook.record([end(revived, conflict_over(edit.version, f"it is a delete, but {why}"))])

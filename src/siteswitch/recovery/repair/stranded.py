@@ -19,7 +19,7 @@ from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.findings import OPEN, End, Ending, by_key, conflict_over, end
 from siteswitch.protocol.journal import Intent, Loss, State
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
-from siteswitch.protocol.lost_writes import DELETED, GIVEN_UP, Case, Dossier, dossiers
+from siteswitch.protocol.lost_writes import DELETED, GIVEN_UP, OVERRULED, Case, Dossier, dossiers
 from siteswitch.protocol.originals import is_original
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
@@ -122,6 +122,8 @@ async def _settle(means: Means, finding: Finding, evidence: _Evidence, replay: R
         return ending
     if lost_writes.was_deleted_unseen(case, evidence.voids):
         return DELETED
+    if loss and any(loss.intent.request == request_for("resolve", conflict) for conflict in known.discarded):
+        return OVERRULED
     with_peer = means.peer is not None
     untold = version in evidence.unacknowledged
     if not revision and (

@@ -297,6 +297,13 @@ class PostgresRows:
         rows = await self._batch("SELECT * FROM losses WHERE version = ANY ($1) ORDER BY version", versions)
         return [columns.to_loss(row) for row in rows]
 
+    async def newest_losses(self, keys: Sequence[Key]) -> dict[Key, Version]:
+        # "NOT released" would let the planner search the index of all unreleased losses for each key.
+        sql = """SELECT key, max(version + 0) FROM losses
+                 WHERE key = ANY ($1) AND (released OR deleted) IS FALSE GROUP BY key"""
+        rows = await self._batch(sql, [columns.from_key(key) for key in keys])
+        return {columns.to_key(key): version for key, version in rows}
+
     async def stranded(self, keys: Sequence[Key]) -> list[Revision]:
         rows = await _in_pages(self._batch, "stranded WHERE key", [columns.from_key(key) for key in keys])
         return [columns.to_revision(row) for row in rows]

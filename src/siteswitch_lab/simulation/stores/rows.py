@@ -237,6 +237,10 @@ class MemoryRows:
     async def lost(self, versions: Sequence[Version]) -> list[Loss]:
         return [self.tables.losses[version] for version in versions if version in self.tables.losses]
 
+    async def newest_losses(self, keys: Sequence[Key]) -> dict[Key, Version]:
+        intents = (loss.intent for v, loss in sorted(self.tables.losses.items()) if v not in self.tables.released)
+        return {intent.key: intent.version for intent in intents if intent.key in keys and not intent.deleted}
+
     async def stranded(self, keys: Sequence[Key]) -> list[Revision]:
         return [revision for _, revision in sorted(self.tables.stranded.items()) if revision.key in keys]
 
@@ -456,7 +460,10 @@ class MemoryRows:
     def _lose(self, loss: Loss) -> None:
         tables, intent = self.tables, loss.intent
         known = tables.losses.get(intent.version, loss)
-        tables.losses[intent.version] = Loss(known.intent, known.certain or loss.certain)
+        first = known.intent
+        if intent.request and not first.request:
+            first = replace(first, request=intent.request, origin=intent.origin)
+        tables.losses[intent.version] = Loss(first, known.certain or loss.certain)
         if intent.request and tables.requests.get(intent.request, (0,))[0] == (intent.origin or intent.version):
             del tables.requests[intent.request]
         if revision := tables.revisions.get(intent.version):

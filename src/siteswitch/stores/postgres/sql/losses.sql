@@ -37,7 +37,10 @@ BEGIN
     PERFORM close_gate() FROM fence WHERE writable;
     PERFORM lock_keys(ARRAY(SELECT key FROM unnest(lost)));
     INSERT INTO losses SELECT * FROM unnest(lost)
-    ON CONFLICT (version) DO UPDATE SET certain = true WHERE excluded.certain AND NOT losses.certain;
+    ON CONFLICT (version) DO UPDATE
+    SET certain = losses.certain OR excluded.certain, request = coalesce(losses.request, excluded.request),
+        origin = CASE WHEN losses.request IS NULL AND excluded.request IS NOT NULL THEN excluded.origin ELSE losses.origin END
+    WHERE (excluded.certain AND NOT losses.certain) OR (excluded.request IS NOT NULL AND losses.request IS NULL);
     PERFORM set_aside(ARRAY(SELECT version FROM unnest(lost)));
 END $$;
 

@@ -1,0 +1,65 @@
+"""A site acknowledges a put while it writes alone, a forced failover loses it, and the client resends it."""
+
+import asyncio
+import contextlib
+from dataclasses import replace
+from functools import partial
+
+import pytest
+from steps import holds, until
+
+from siteswitch.protocol.cases import Rejoin, Resolve
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.sequences import PAGE, Stage
+
+
+async def lose_a_put_and_write_again(stage, *, deleted):
+    """Returns the put, and the write that west made once east was back, but still fenced."""
+    clients, change = stage.clients, replace(stage.clients.new_put(PAGE), idempotent=True)
+    await stage.put(PAGE, "east")
+    await asyncio.sleep(2)
+    with contextlib.ExitStack() as later:
+        with stage.faults.stopped("west"):
+            await asyncio.sleep(2)
+            await stage.fail_over("east")
+            assert (await clients.write(change, "east")).outcome == "acknowledged"
+            later.enter_context(stage.faults.stopped("east"))
+        await asyncio.sleep(2)
+        await stage.fail_over("west")
+    await until(lambda: not stage.world.state().alone)
+    await asyncio.sleep(5)
+    last = await clients.write(replace(clients.new_put(PAGE), deleted=deleted), "west")
+    assert last.outcome == "acknowledged"
+    return change, last
+
+
+def head(stage):
+    return stage.world.storage.sites["west"].shard(PAGE).head(PAGE)
+
+
+async def resend_after_the_rejoin(deleted, *cast):
+    stage = Stage(*cast)
+    change, last = await lose_a_put_and_write_again(stage, deleted=deleted)
+    assert (await stage.order(Rejoin("east"))).outcome == "done"
+    await stage.clients.write(change, "west", resend=True)
+    return head(stage).version == last.version
+
+
+@pytest.mark.parametrize("deleted", [False, True])
+def test_a_resend_after_the_rejoin_undoes_no_later_write(deleted):
+    assert holds(partial(resend_after_the_rejoin, deleted), Layout(witness=False))
+
+
+async def resend_over_a_delete(keep, *cast):
+    stage = Stage(*cast)
+    change, _ = await lose_a_put_and_write_again(stage, deleted=True)
+    assert (await stage.clients.write(change, "west", resend=True)).outcome == "acknowledged"
+    if (await stage.order(Rejoin("east"))).counts != {"conflict": 1}:
+        return False
+    assert (await stage.order(Resolve(PAGE, keep))).outcome == "done"
+    return head(stage).deleted == (keep == "stranded")
+
+
+@pytest.mark.parametrize("keep", ["stranded", "current"])
+def test_a_delete_that_a_resend_undid_unawares_becomes_a_conflict(keep):
+    assert holds(partial(resend_over_a_delete, keep), Layout(witness=False))
