@@ -51,6 +51,15 @@ async def test_each_write_keeps_its_finding_and_a_line_is_settled_only_when_they
     assert set((await casebook.changes("", 10))[2]) == set(each)
 
 
+async def test_each_conflict_is_counted_though_its_line_shows_another_finding(casebook):
+    await casebook.record([finding(A, version=5, state="conflict"), finding(A, version=6, state="conflict")])
+    await casebook.record([finding(B, version=5, state="conflict"), finding(B, version=6), finding(C)])
+    assert await casebook.conflicts() == len(await casebook.findings(None, ["conflict"], each=True)) == 3
+    await casebook.record([finding(A, version=5, state="discarded")])
+    await casebook.forget([finding(B, version=5, state="conflict")])
+    assert await casebook.conflicts() == 1
+
+
 async def test_a_forgotten_finding_is_left_out_until_it_changes(casebook):
     await casebook.record([finding(A), finding(B, "two", state="conflict")])
     await casebook.forget([finding(A), finding(B, "two")])

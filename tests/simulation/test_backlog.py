@@ -176,6 +176,27 @@ def test_a_standby_that_renders_is_sent_only_what_comes_out_differently():
     assert run_script(render_at_the_standby, Layout(), 0).offences == []
 
 
+async def render_a_row_that_never_comes(world, clients, faults, operator):
+    world.config.kinds["page"] = structs.replace(world.config.kinds["page"], render_at_standby=True)
+    world.kill("west-auditor-0")
+    world.start("west-auditor-0")
+    east, west = (world.storage.sites[site] for site in ("east", "west"))
+    east.content.on_write = west.content.on_write = lambda *_: None
+    with faults.lagging("rows", 2):
+        older, newer = [await clients.write(clients.new_put(PAGES[0]), "east") for _ in range(2)]
+        rows = east.shard(PAGES[0])
+        rows._drop(rows.tables.revisions[older.version])
+        await west.shard(PAGES[0]).follow(rows, from_now=True)
+        await asyncio.sleep(1)
+    await asyncio.sleep(20)
+    assert (PAGES[0], newer.version) in west.content.objects
+    assert world.state().sites["west"].marks["content"] >= newer.version
+
+
+def test_a_standby_that_renders_does_not_wait_for_a_row_that_the_writer_no_longer_has():
+    assert run_script(render_a_row_that_never_comes, Layout(), 0).offences == []
+
+
 async def edit_an_old_version(world, clients, faults, operator):
     old, _ = [await clients.write(clients.new_put(PAGES[0]), "east") for _ in range(2)]
     content, stored = world.storage.sites["east"].content, []

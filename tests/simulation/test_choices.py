@@ -52,3 +52,23 @@ def test_a_rejoin_does_not_overrule_the_last_choice(earlier, keep):
 
 def test_a_refused_choice_brings_no_settled_conflict_back():
     assert holds(partial(choose_again_after_a_failover, ["refused"], "current"), Layout())
+
+
+async def choose_again_over_an_edit(world, clients, faults, operator):
+    stage = Stage(world, clients, faults, operator)
+    stranded = await stage.conflict(PAGE)
+    await asyncio.sleep(3)
+    with contextlib.ExitStack() as disaster:
+        with faults.cut([("east", "west"), ("west", "east")]):
+            await asyncio.sleep(1)
+            assert (await stage.order(ORDERS["stranded"])).outcome == "done"
+            disaster.enter_context(faults.stopped("west"))
+            await asyncio.sleep(5)
+        await stage.fail_over("east")
+        assert (await stage.put(PAGE, "east")).outcome == "acknowledged"
+        again = await stage.order(ORDERS["stranded"])
+        return again.outcome == "done" and (await clients.read(PAGE, "east")).found.data == stranded.change.data
+
+
+def test_a_choice_that_a_failover_lost_can_be_made_again_after_an_edit():
+    assert holds(choose_again_over_an_edit, Layout())

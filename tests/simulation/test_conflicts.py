@@ -4,8 +4,9 @@ import asyncio
 from functools import partial
 
 import pytest
+from steps import holds
 
-from siteswitch.protocol.cases import Failover, Rejoin, Resolve
+from siteswitch.protocol.cases import DAMAGE, Failover, Finding, Reconcile, Rejoin, Resolve
 from siteswitch.protocol.journal import LANES
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -48,6 +49,20 @@ async def settle_one_of_two(world, clients, faults, operator, keep, chosen):
 @pytest.mark.parametrize("keep", ["current", "stranded"])
 def test_settling_one_version_leaves_the_other(keep, chosen):
     assert run_script(partial(settle_one_of_two, keep=keep, chosen=chosen), Layout()).offences == []
+
+
+async def list_two_conflicts_of_one_line(world, clients, faults, operator):
+    name, casebook = "east-controller-0", world.storage.sites["east"].casebook
+    versions = [(await clients.write(clients.new_put(PAGE), "east")).version for _ in range(2)]
+    conflicts = [Finding(DAMAGE, PAGE, version, "lost", ("rows",), "conflict") for version in versions]
+    await casebook.record(conflicts)
+    assert (await world.ask(name, world.services[name].status(), 30)).conflicts == 2
+    assert await world.ask(name, world.services[name].findings(None, ["conflict"], limit=1), 30) == conflicts
+    return (await operator.order(Reconcile())).counts == {"conflict": 2}
+
+
+def test_two_conflicts_of_one_line_are_both_counted_and_are_not_split_by_a_pages_end():
+    assert holds(list_two_conflicts_of_one_line, Layout())
 
 
 async def lose_the_current_body(world, clients, faults, operator):

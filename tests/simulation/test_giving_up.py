@@ -2,7 +2,9 @@
 
 import asyncio
 from dataclasses import replace
+from functools import partial
 
+import pytest
 from msgspec import structs
 from steps import FILE, PAGE, write
 
@@ -173,13 +175,12 @@ def test_a_finding_that_returns_with_a_site_that_was_given_up_on_does_not_stay_o
     assert run_script(give_up_on_a_site_that_holds_an_older_finding, Layout()).offences == []
 
 
-async def give_up_and_die_before_recording_it(world, clients, faults, operator):
+async def give_up_and_die_before_recording_it(hours_pass, world, clients, faults, operator):
     casebook = world.storage.sites["west"].casebook
     record = casebook.record
 
     async def die_first(findings):
         if any(finding.state == "given_up" for finding in findings):
-            casebook.record = record
             raise StoreError("the run that gave up is gone")
         await record(findings)
 
@@ -190,11 +191,15 @@ async def give_up_and_die_before_recording_it(world, clients, faults, operator):
         with faults.stopped("east"):
             await operator.order(Failover("west"))
             casebook.record = die_first
-            for _ in range(2):
-                await operator.order(Reconcile(give_up_on="east"))
+            await operator.order(Reconcile(give_up_on="east"), 60)
+            casebook.record = record
+            if hours_pass:
+                world.storage.sites["west"].shard(FILE).tables.requests.clear()
+            await operator.order(Reconcile(give_up_on="east"))
     found = [(f.state, f.note) for f in world.storage.sites["west"].findings() if f.finding == "dangling"]
     assert found == [("given_up", "removed")]
 
 
-def test_a_file_that_giving_up_removed_is_not_taken_for_one_that_a_user_deleted():
-    assert run_script(give_up_and_die_before_recording_it, Layout()).offences == []
+@pytest.mark.parametrize("hours_pass", [False, True])
+def test_a_file_that_giving_up_removed_is_not_taken_for_one_that_a_user_deleted(hours_pass):
+    assert run_script(partial(give_up_and_die_before_recording_it, hours_pass), Layout()).offences == []

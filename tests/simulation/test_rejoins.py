@@ -1,11 +1,16 @@
 """What `rejoin` answers."""
 
 import asyncio
+import contextlib
+from dataclasses import replace
 
-from siteswitch.protocol.cases import Failover, Rejoin
+from steps import refuse, until
+
+from siteswitch.protocol.cases import Failover, Reconcile, Rejoin
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.sequences import Stage
 
 
 async def strand(clients, faults, operator, keys, *, conflicting):
@@ -117,3 +122,57 @@ async def void_a_failover_that_lost_a_replaced_write(world, clients, faults, ope
 
 def test_a_write_that_was_replaced_is_not_listed_when_its_loss_is_disputed():
     assert run_script(void_a_failover_that_lost_a_replaced_write, Layout()).offences == []
+
+
+async def lose_the_old_site_before_it_has_the_replay(world, clients, faults, operator):
+    await strand(clients, faults, operator, PAGES[:1], conflicting=False)
+    rows = world.storage.sites["east"].shard(PAGES[0])
+    rows.replicate, rows.copy_in = lambda *_: None, refuse
+    rejoin = asyncio.create_task(operator.order(Rejoin("east"), 60))
+    await until(lambda: world.state().sites["east"].standing == "member")
+    with faults.stopped("east"):
+        assert [line.state for line in world.storage.sites["west"].findings()] == ["restored"]
+        assert not rows.head(PAGES[0])
+        assert (await rejoin).outcome == "needs_attention"
+        del rows.replicate, rows.copy_in
+
+
+def test_it_is_not_done_while_the_old_site_lacks_a_replay():
+    assert run_script(lose_the_old_site_before_it_has_the_replay, Layout()).offences == []
+
+
+async def save_the_lost_text_again(world, clients, faults, operator):
+    change = replace(clients.new_put(PAGES[0]), idempotent=True)
+    with faults.lagging("rows", 30):
+        await clients.write(change, "east")
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+            assert (await clients.write(change, "west", resend=True)).outcome == "acknowledged"
+            await asyncio.sleep(2)
+            world.storage.sites["west"].shard(change.key).tables.requests.clear()  # As after two hours.
+    assert (await operator.order(Rejoin("east"))).counts == {"restored": 1}
+
+
+def test_a_stranded_write_is_no_conflict_with_its_own_resend():
+    assert run_script(save_the_lost_text_again, Layout()).offences == []
+
+
+async def strand_a_put_beneath_one_that_nobody_can_vouch_for(world, clients, faults, operator):
+    stage = Stage(world, clients, faults, operator)
+    with faults.lagging("rows", 30), contextlib.ExitStack() as disaster:
+        acknowledged = await stage.put(FILES[0], "east")
+        disaster.enter_context(faults.hung(world.storage.sites["east"].servers["blobs"]))
+        in_flight = asyncio.create_task(stage.put(FILES[0], "east"))
+        await asyncio.sleep(0.4)
+        disaster.enter_context(faults.stopped("east"))
+        world.disks["east-keeper-0"] = world.new_disk()
+        await stage.fail_over("west")
+    await in_flight
+    assert (await operator.order(Rejoin("east"))).outcome == "needs_attention"
+    assert [line.state for line in world.storage.sites["west"].findings(each=True)] == ["restored", "open"]
+    assert (await clients.read(FILES[0], "west")).found.data == acknowledged.change.data
+    assert (await operator.order(Reconcile(give_up_on="east"))).outcome == "done"
+
+
+def test_a_put_that_no_site_has_holds_up_no_replay_beneath_it():
+    assert run_script(strand_a_put_beneath_one_that_nobody_can_vouch_for, Layout()).offences == []

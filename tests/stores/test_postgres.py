@@ -670,6 +670,27 @@ async def test_plans_made_on_empty_tables_read_few_rows_from_full_ones(make, eas
     assert count < await east.sql(read) < 100 * count
 
 
+async def test_unsettled_findings_are_found_without_reading_those_that_have_ended(make, east):
+    async def rows_read():
+        await casebook.close()
+        await until(lambda: east.sql("SELECT count(*) = 0 FROM pg_stat_activity WHERE application_name = 'siteswitch'"))
+        return await east.sql(
+            """SELECT (SELECT sum(seq_tup_read) FROM pg_stat_user_tables WHERE relname IN ('records', 'findings'))
+                      + sum(idx_tup_read) FROM pg_stat_user_indexes WHERE relname IN ('records', 'findings')"""
+        )
+
+    await east.rows.close()
+    casebook, last = make.adapter(east.port, kind=PostgresCasebook), Finding("op", ("page", "z"), 1, "lost", ("rows",))
+    await casebook.install()
+    await casebook.record([Finding("op", ("page", str(n)), 1, "lost", ("rows",), "restored") for n in range(2000)])
+    await casebook.record([last])
+    before, casebook = await rows_read(), make.adapter(east.port, kind=PostgresCasebook)
+    for each in (False, True):
+        assert await casebook.findings(None, ["open"], each=each) == [last]
+        assert await casebook.findings(None, ["conflict"], after=(("page", ""), ""), each=each) == []
+    assert await rows_read() - before < 100
+
+
 async def test_a_cursor_from_before_a_restore_starts_again(make, east):
     casebook, backup = make.adapter(east.port, kind=PostgresCasebook), Server(east.disk.with_name("backup"))
     await casebook.install()

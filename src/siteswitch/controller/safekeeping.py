@@ -31,7 +31,7 @@ class Safekeeper:
             await regardless(map(self._look_in, site.stores.cells, site.peer.cells))
 
     async def _look_in(self, own: Cell, theirs: Cell) -> None:
-        if not any(state == "conflict" for _, state in await own.findings.counts()):
+        if not await own.findings.conflicts():
             return
         records = await together(expect_whole(self._site, cell) for cell in (own, theirs))
         stores = [(record.life, record.incarnations) for record in records]

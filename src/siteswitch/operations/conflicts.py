@@ -181,7 +181,8 @@ async def _keep_stranded(site: Site, order: cases.Resolve) -> Version:
     if head and (head.deleted or head.last_delete > revision.version):
         next_step = "To use its contents, take them from `conflicts show` and write them anew."
         raise Ended("refused", "The key was deleted after that write, and a delete is never undone.", next_step)
-    unchanged = Condition(one_of=(head.version,)) if head else Condition(below=1)  # Not even a tombstone.
+    # With `below`, it is not taken for a client's resend if a failover has lost an earlier try.
+    unchanged = Condition(one_of=(head.version,), below=head.version + 1) if head else Condition(below=1)
     try:
         with repair_writer(site) as writer:
             if is_row(key) and not order.dry_run:

@@ -2,7 +2,7 @@
 
 import contextlib
 
-from siteswitch.operations.peer import await_peer, is_silent, usable_cells
+from siteswitch.operations.peer import await_marks, await_peer, is_silent, usable_cells
 from siteswitch.operations.repair import Repairs
 from siteswitch.operations.report import await_report
 from siteswitch.operations.run import Ended, Run, counted
@@ -12,6 +12,8 @@ from siteswitch.protocol.journal import State
 from siteswitch.recovery.accounts import recall_failover
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
+
+_EVICTED_S = 3.0
 
 
 async def reconcile(
@@ -37,7 +39,7 @@ async def reconcile(
     if order.dry_run:
         return await _rehearse(run, order, repairs, gone=gone)
     await repairs.repair_all(give_up=bool(order.give_up_on))
-    behind = await _hand_over(run, repairs) if repairs.peer_cells and repairs.operations else ""
+    behind = await _hand_over(run, repairs) if repairs.owed or (repairs.peer_cells and repairs.operations) else ""
     return await _sum_up(run, order, repairs, state.operation, behind)
 
 
@@ -71,11 +73,16 @@ async def _hand_over(run: Run, repairs: Repairs) -> str:
         with contextlib.suppress(*FAULTS):
             await run.colleagues.exchange()
 
-    cells = repairs.peer_cells - repairs.passed_over.keys()
+    cells = (set(range(len(site.stores.cells))) if repairs.owed else repairs.peer_cells) - repairs.passed_over.keys()
     try:
+        if repairs.owed:
+            await site.journal.survey()
+            repairs.written_through = site.journal.tip.last
         await together([exchange(), await_peer(run, repairs.written_through, cells)])
     except FAULTS as error:
         return f" {site.peer_name} does not hold the repairs yet, and cannot serve those keys: {error}."
+    with contextlib.suppress(*FAULTS):  # A site serves without its cache.
+        await await_marks(site, repairs.written_through, _EVICTED_S, ("cache",), cells=cells)
     return ""
 
 

@@ -42,10 +42,11 @@ async def rejoin(run: Run, order: cases.Rejoin) -> Ended:
         await persist(partial(rewind_to_fork, site, state), UNREACHABLE_S)
     # Its auditors now follow the journal, whose losses make them set each stranded write aside as they undo it.
     run.step(cases.SAVE)
+    repairs = Repairs(run, unreported)
+    repairs.owed = not unreported and bool(state.voids or (await repairs.count())["open"])
     version = await run.set_peer_standing(
         "member" if state.sites[order.site].standing == "member" else "rejoining", state
     )
-    repairs = Repairs(run, unreported)
     if unreported:  # It cannot catch up with a shard that has not been promoted.
         return await reconcile(run, cases.Reconcile(), repairs, ("member", "rejoining"))
     admitting = asyncio.create_task(_admit(run, state, version))
@@ -60,6 +61,7 @@ async def rejoin(run: Run, order: cases.Rejoin) -> Ended:
         admitting.cancel()
         await asyncio.gather(admitting, return_exceptions=True)
     await as_writer(run, whole_report=True)
+    repairs.owed |= bool(repairs.operations)
     return await reconcile(run, cases.Reconcile(), repairs)
 
 

@@ -6,6 +6,7 @@ from functools import partial
 
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol.cases import REPAIR
+from siteswitch.protocol.findings import UNSETTLED
 from siteswitch.protocol.messages.recovery import Repair, Share, Tally
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.accounts import expect_whole, list_losses
@@ -21,9 +22,9 @@ _ATTEMPTS = 4
 _ADMISSION_S, _REFILL_S = 2.0, 15.0
 
 
-async def count_in_state(site: Site, wanted: str) -> int:
+async def count_open(site: Site) -> int:
     """The findings of all operations."""
-    return sum(lines for (_, state), lines in (await site.stores.casebook.counts()).items() if state == wanted)
+    return sum(lines for (_, state), lines in (await site.stores.casebook.counts()).items() if state == "open")
 
 
 class Repairs:
@@ -35,6 +36,8 @@ class Repairs:
         """Those whose findings it has worked on."""
         self.written_through: Version = 0
         """The other site can serve the repaired keys once it holds every write up to here."""
+        self.owed = False
+        """The other site must hold every repair, even if another order makes it or that site has fallen silent."""
         self.passed_over = dict.fromkeys(unreported, "its part of the failover's report is not finished")
         """This site's cells that cannot be repaired now, and why."""
         self.peer_cells: set[int] = set()
@@ -47,7 +50,7 @@ class Repairs:
         self._total = self._done_before = 0
 
     async def count(self, operations: Iterable[str | None] = (None,)) -> Counter[str]:
-        """Findings by state, in the cells that answer."""
+        """Lines by state, in the cells that answer. With no operations named, conflicts count as they are listed."""
         cells = [cell.index for cell in self._site.stores.cells]
         return sum(await together(self._count(cell, id_) for id_ in operations for cell in cells), Counter[str]())
 
@@ -57,6 +60,8 @@ class Repairs:
             try:
                 for (_, state), lines in (await self._site.stores.cells[cell].findings.counts(operation)).items():
                     states[state] += lines
+                if operation is None and states.keys() & UNSETTLED:
+                    states["conflict"] = await self._site.stores.cells[cell].findings.conflicts()
             except FAULTS as error:
                 self.passed_over[cell] = in_plain_words(error)
         return states

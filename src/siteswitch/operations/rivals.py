@@ -99,7 +99,8 @@ async def hand_over_voided(site: Site, state: State) -> None:
 async def share_voided_requests(site: Site) -> None:
     """Only the site that made a voided write knows its request. The other would take a resend of it for a new write."""
     for shards in zip(site.stores.rows, site.peer.rows, strict=True):
-        for above, below in sorted(set(await shards[0].voids()) & set(await shards[1].voids())):
+        voids = set(await shards[0].voids())
+        for above, below in sorted(voids and voids.intersection(await shards[1].voids())):
             for source, target in (shards, shards[::-1]):
                 async for losses in pages_of_losses(source, _PAGE, after=above, below=below):
                     sent = {loss.intent.version: loss for loss in losses if loss.intent.request}

@@ -213,7 +213,7 @@ class Observer:
             async with asyncio.timeout(max(0.25, self._own_marks[0] + _SILENT_S - clock.now())):
                 counts = await site.stores.casebook.counts()
                 status.open_findings = sum(lines for (_, state), lines in counts.items() if state == "open")
-                status.conflicts = sum(lines for (_, state), lines in counts.items() if state == "conflict")
+                status.conflicts = await site.stores.casebook.conflicts()
                 status.operation = next(filter(self._is_running, await notable(site)), None)
         latest, verdicts = await reading, dict(zip(site.config.sites, await judging, strict=True))
         if not any(tip.state for tip in journal.tips.values()):

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from siteswitch.operations.reconcile import what_remains
-from siteswitch.operations.repair import count_in_state
+from siteswitch.operations.repair import count_open
 from siteswitch.operations.run import Ended, Run, notable
 from siteswitch.protocol import cases
 from siteswitch.protocol.messages.moves import Inquire
@@ -58,9 +58,9 @@ async def join_earlier_rejoin(run: Run, order: cases.Rejoin) -> Ended | None:
                 await asyncio.sleep(0.1)
             state = await run.state()
             whole = state.writer == site.name and state.sites[order.site].standing == "member"
-            if record and record.outcome == "done" and whole and not await count_in_state(site, "open"):
+            if record and record.outcome == "done" and whole and not await count_open(site):
                 mine.counts = record.counts
-                remains = what_remains(await count_in_state(site, "conflict"))
+                remains = what_remains(await site.stores.casebook.conflicts())
                 return Ended("done", f"Rejoin {first.id} was running, and has ended. {remains}")
     return None
 

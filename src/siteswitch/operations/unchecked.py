@@ -5,7 +5,6 @@ down, and nothing has to be taken back when the exact lines replace them.
 """
 
 import heapq
-import itertools
 from bisect import bisect_right
 from collections import Counter
 from collections.abc import Sequence
@@ -20,7 +19,7 @@ from siteswitch.protocol.transactions import rows_of
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.stores.base import Casebook
-from siteswitch.stores.casebooks import only
+from siteswitch.stores.casebooks import first_lines, only
 
 _NOTE = "its shard has not been checked yet"
 
@@ -54,7 +53,7 @@ class Reports:
         lines = await stored.findings(id_, states, after=after, limit=limit, each=id_ is None) if stored else []
         start = bisect_right(unchecked, after, key=_place) if after else 0
         wanted = (line for line in unchecked[start:] if not states or line.state in states)
-        return list(itertools.islice(heapq.merge(lines, wanted, key=_place), limit))
+        return first_lines(heapq.merge(lines, wanted, key=_place), limit)
 
     async def _sources(self, operation: Operation | None) -> tuple[Casebook | None, list[Finding]]:
         stores = self._site.stores

@@ -130,6 +130,15 @@ def missed_a_delete(case: Case, voids: Sequence[tuple[Version, Version]]) -> boo
     return any(above < opened < version < below for opened in openings for above, below in voids)
 
 
+def is_same(lost: Revision, current: Revision) -> bool:
+    """As after a resend that had no idempotency key, or one that is forgotten by now. There is nothing to choose."""
+
+    def contents(revision: Revision) -> object:
+        return revision.deleted, revision.data, revision.body, [link.key for link in revision.links]
+
+    return contents(lost) == contents(current)
+
+
 def makers_of(version: Version, state: State) -> list[str]:
     """The sites that may have made this write. One may be the writer once more."""
     voided = any(above < version < below for above, below in state.voids)

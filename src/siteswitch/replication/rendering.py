@@ -49,7 +49,11 @@ class Rendering:
         waiting, poll_s = [(item.key, item.version) for item in wanted], _POLL_S
         while self._at_standby:
             held = await self._cell.rows.holds(waiting)
-            if not (waiting := [object_ for object_ in waiting if object_[1] not in held]):
+            if waiting := [object_ for object_ in waiting if object_[1] not in held]:
+                # The watermark passes a row that the other site has collected, and that one will never come.
+                passed = min((await self._cell.rows.marks())["rows"])
+                waiting = [object_ for object_ in waiting if object_[1] > passed]
+            if not waiting:
                 break
             await asyncio.sleep(poll_s)
             poll_s = min(1.5 * poll_s, _MOST_POLL_S)

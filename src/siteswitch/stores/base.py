@@ -94,8 +94,8 @@ class Rows(Protocol):
             or `strand` named the version. Or the version is new here, and not above the shard's own `Floors.rows`. Or
             it is a delete whose tombstone came from `apply` or `copy_in`.
         DUPLICATE: its request has committed before.
-        CONDITION_FAILED: it has no `origin`, its request is that of a loss, and the key has a head, or a loss of
-            another request, above the oldest such loss. Or its condition is false.
+        CONDITION_FAILED: it has no `origin` and no `below`, its request is that of a loss, and the key has a head, or a
+            loss of another request, above the oldest such loss. Or its condition is false.
         NOT_FOUND: it is a delete with no `below`, the key does not exist, and has no loss above its head.
         OVERTAKEN: the head is higher, and either this write or a higher revision is conditional. A write whose request
             is that of a loss is stored as conditional.
@@ -404,10 +404,14 @@ class Casebook(Protocol):
     ) -> list[Finding]:
         """The lines, in the order of (key, operation), starting behind `after`.
 
-        With `each`, every write's own finding, in the order of `identity`. It goes past the limit to finish a line."""
+        With `each`, every write's own finding, in the order of `identity`. It goes past the limit to finish a line.
+        Those that are open or conflicts are found quickly among any number that have ended."""
 
     async def counts(self, operation: str | None = None) -> dict[tuple[str, FindingState], int]:
         """Lines by (finding, state). Quick at any size."""
+
+    async def conflicts(self) -> int:
+        """How many findings are conflicts. A line may have several, or show another finding."""
 
     async def unsettled(self) -> set[str]:
         """The operations that have lines which are open or conflicts. Quick at any size."""

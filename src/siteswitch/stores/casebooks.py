@@ -199,6 +199,12 @@ class Casebooks:
 
         return dict(sum(await together(map(read, self.cells)), Counter()))
 
+    async def conflicts(self) -> int:
+        async def read(cell: int) -> int:
+            return await (await self._book(cell)).conflicts()
+
+        return sum(await together(map(read, self.cells)))
+
     async def unsettled(self) -> set[str]:
         async def read(cell: int) -> set[str]:
             return await (await self._book(cell)).unsettled()

@@ -56,7 +56,9 @@ async def make_whole(means: Means, findings: Sequence[Finding], at_peer: bool) -
     async def recall_removals(rows: Rows, keys: list[Key]) -> None:
         """Or it may have removed the key, which is no user's delete."""
         requests = {key: _removal_request(found_at[key]) for key in keys}
+        # The request is remembered for two hours. The tombstone has it for good, unless a failover applied it.
         made = await rows.remembered(list(requests.values()))
+        made |= {tombstone.data for tombstone in await rows.revisions([heads[key].version for key in keys])}
         remedies.update({key: Ending("given_up", "removed") for key in keys if requests[key] in made})
 
     deleted = (key for key, head in heads.items() if head.deleted and head.version > found_at[key])
@@ -147,7 +149,8 @@ async def _last_resort(means: Means, revision: Revision, head: Head) -> Ending:
 
 
 def _removal(key: Key, version: Version) -> Write:
-    return Write(Revision(key, 0, deleted=True), Condition(one_of=(version,)), _removal_request(version))
+    request = _removal_request(version)
+    return Write(Revision(key, 0, deleted=True, data=request), Condition(one_of=(version,)), request)
 
 
 def _removal_request(version: Version) -> bytes:

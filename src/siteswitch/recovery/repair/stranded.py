@@ -70,7 +70,11 @@ async def settle_lost(means: Means, findings: Sequence[Finding], replay: Replay)
         waits_below = max((line.version for line in others), default=0)
         with contextlib.suppress(*FAULTS):
             for finding in sorted(of_key, key=lambda finding: -finding.version):
-                if finding.version < waits_below or (ending := await _settle(means, finding, evidence, replay)) == OPEN:
+                if finding.version < waits_below:
+                    return
+                if (ending := await _settle(means, finding, evidence, replay)) == OPEN:
+                    if means.peer and _is_nowhere(finding, evidence):
+                        continue
                     return
                 loss = evidence.losses.get(finding.version)
                 if loss and loss.intent.request and _is_voided(finding.version, evidence):
@@ -140,6 +144,14 @@ async def _settle(means: Means, finding: Finding, evidence: _Evidence, replay: R
     return GIVEN_UP if means.give_up else OPEN
 
 
+def _is_nowhere(finding: Finding, evidence: _Evidence) -> bool:
+    """It stays open until it is given up, and no repair can write it, so the writes beneath it need not wait."""
+    loss = evidence.losses.get(finding.version)
+    if not loss or is_row(finding.key) or finding.version in evidence.stranded.get(finding.key, {}):
+        return False
+    return not _repeated_by(loss.intent, evidence)
+
+
 def _is_voided(version: Version, evidence: _Evidence) -> bool:
     return any(above < version < below for above, below in evidence.voids)
 
@@ -168,6 +180,8 @@ async def replay_write(means: Means, revision: Revision, intent: Intent) -> Endi
             return Ending(
                 "restored", "it was only a copy of the adopted bucket's file, and the key has a later version"
             )
+        if (current := await means.site.stores.newest(revision.key)) and lost_writes.is_same(revision, current):
+            return Ending("restored", f"{show(current.version)} has written the same again")
         return await _keep_as_conflict(means, revision, body)
     return Ending("restored", f"{show(revision.version)} was replayed") if receipt else OPEN
 

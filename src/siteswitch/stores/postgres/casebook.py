@@ -7,6 +7,7 @@ import msgspec
 
 from siteswitch.config import RowsConfig
 from siteswitch.protocol.cases import Finding, FindingState, Operation
+from siteswitch.protocol.findings import UNSETTLED
 from siteswitch.protocol.keys import Key
 from siteswitch.stores.postgres.columns import from_key
 from siteswitch.stores.postgres.database import TIMEOUT_S, Database, allowance, script
@@ -79,6 +80,8 @@ class PostgresCasebook:
             where("operation = {}", operation.encode())
         if states:
             where("state = ANY ({})", states)
+        if states and set(states) <= set(UNSETTLED):  # Spelled out, so that the plan can use their own index.
+            where("state IN ('open', 'conflict')")
         if keys is not None:
             where("key = ANY ({})", [from_key(key) for key in keys])
         if after:
@@ -95,6 +98,9 @@ class PostgresCasebook:
             None if operation is None else operation.encode(),
         )
         return {(finding, state): lines for finding, state, lines in rows}
+
+    async def conflicts(self) -> int:
+        return int(await self._database.value("SELECT count(*) FROM records WHERE state = 'conflict' AND NOT moved"))
 
     async def unsettled(self) -> set[str]:
         sql = "SELECT DISTINCT operation FROM counts WHERE state IN ('open', 'conflict') AND lines > moved"

@@ -83,6 +83,9 @@ class MemoryCasebook:
     async def counts(self, operation: str | None = None) -> dict[tuple[str, FindingState], int]:
         return dict(Counter((f.finding, f.state) for f in self._all() if operation in (None, f.operation)))
 
+    async def conflicts(self) -> int:
+        return sum(finding.state == "conflict" for finding in self._all(each=True))
+
     async def unsettled(self) -> set[str]:
         return {f.operation for f in self._all() if f.state in ("open", "conflict")}
 

@@ -425,7 +425,7 @@ class MemoryRows:
         newest_other = max((i.version for i in losses if i.request != write.request), default=0)
         higher = [other for other in history if other.version > version]
         if (
-            (first_try and not write.origin and max(current, newest_other) > first_try)
+            (first_try and not write.origin and condition.below is None and max(current, newest_other) > first_try)
             or condition.exists not in (None, exists)
             or (condition.one_of is not None and not (exists and current in condition.one_of))
             or (condition.below is not None and current >= condition.below)

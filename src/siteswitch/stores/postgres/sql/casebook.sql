@@ -38,6 +38,9 @@ CREATE TABLE records (
     PRIMARY KEY (key, operation, version)
 );
 CREATE INDEX ON records (change);
+-- Findings are kept for good, and repairs read only those that are not settled yet.
+CREATE INDEX ON records (key, operation) WHERE state IN ('open', 'conflict');
+CREATE INDEX ON records (moved) WHERE state = 'conflict';
 
 -- A report's line for a key: a copy of the foremost of its records.
 CREATE TABLE findings (
@@ -52,6 +55,7 @@ CREATE TABLE findings (
     PRIMARY KEY (key, operation)
 );
 CREATE INDEX ON findings (operation, key);
+CREATE INDEX ON findings (key, operation) WHERE state IN ('open', 'conflict');
 
 CREATE TABLE counts (
     operation bytea,

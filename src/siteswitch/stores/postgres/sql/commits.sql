@@ -33,7 +33,7 @@ BEGIN
         INTO first_answer, lost_try;
         IF first_answer IS NOT NULL THEN
             RETURN ('DUPLICATE'::text, first_answer);
-        ELSIF w.origin = 0 AND lost_try IS NOT NULL THEN
+        ELSIF w.origin = 0 AND w.below IS NULL AND lost_try IS NOT NULL THEN
             -- From the first try, since a resend that was lost too may lie above a delete of what that try wrote.
             IF latest > lost_try OR EXISTS (
                 SELECT FROM losses WHERE key = r.key AND version + 0 > lost_try AND request IS DISTINCT FROM w.request)

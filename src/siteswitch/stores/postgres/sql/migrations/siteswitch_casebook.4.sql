@@ -13,6 +13,9 @@ CREATE TABLE records (
     PRIMARY KEY (key, operation, version)
 );
 CREATE INDEX ON records (change);
+CREATE INDEX ON records (key, operation) WHERE state IN ('open', 'conflict');
+CREATE INDEX ON records (moved) WHERE state = 'conflict';
+CREATE INDEX ON findings (key, operation) WHERE state IN ('open', 'conflict');
 INSERT INTO records SELECT key, operation, version, stage, finding, state, packed, change FROM findings;
 ALTER TABLE findings DROP change;
 
