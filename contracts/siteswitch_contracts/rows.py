@@ -271,7 +271,12 @@ async def test_a_voided_write_keeps_its_request(rows):
     await rows.apply([Intent(A, v(2), request=b"sent")])
     await rows.void(v(1), v(4))
     assert [(one.intent.request, one.intent.origin) for one in await rows.lost([v(2)])] == [(b"sent", 0)]
-    assert await rows.remembered([b"sent"]) == set()
+    assert await rows.remembered([b"sent"]) == {}
+
+
+async def test_a_replays_request_is_remembered_with_the_replays_own_version(writer):
+    await commit(writer, revision(A, 5), request=b"sent", origin=v(2))
+    assert await writer.remembered([b"sent", b"other"]) == {b"sent": v(5)}
 
 
 async def test_a_voided_write_that_came_without_its_request_is_given_it_later(writer):

@@ -26,12 +26,12 @@ async def test_requests_outlast_a_leap_of_the_wall_clock_and_go_as_time_passes(e
     await rows.commit([Write(revision(), request=b"key")], NO_FLOORS)
     await east.sql(LEAP)
     await rows.retire(0, 0, 1, 10)
-    assert await rows.remembered([b"key"]) == {b"key"}
+    assert list(await rows.remembered([b"key"])) == [b"key"]
 
     await east.sql("SELECT setval('steady_ms', last_value + 7199000) FROM steady_ms")
     await asyncio.sleep(1.2)
     await rows.retire(0, 0, 1, 10)
-    assert await rows.remembered([b"key"]) == set()
+    assert await rows.remembered([b"key"]) == {}
 
 
 async def test_a_refused_write_never_commits_and_its_refusal_goes_only_once_the_mark_has_passed_it(east):

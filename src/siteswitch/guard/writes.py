@@ -12,6 +12,7 @@ from prometheus_client import Histogram
 from siteswitch.guard.admission import Admission
 from siteswitch.guard.errors import ConditionFailed, NotFound, OutcomeUnknown, Overtaken, Refused, Unavailable
 from siteswitch.guard.lease import Lease
+from siteswitch.guard.resends import complete_first_try
 from siteswitch.network.calls import Unreachable
 from siteswitch.payload import Payload
 from siteswitch.protocol.journal import STORES, UNCONFIRMED, Fate, Intent
@@ -141,7 +142,7 @@ class Writer:
         version = await self.admission.intend(intent)
         began = _time("intent", began)
         try:
-            write = await self._store_parts(write, version, body, links)
+            stored = await self._store_parts(write, version, body, links)
         except BaseException as error:
             self.admission.settle(version, Fate.REFUSED)
             if isinstance(error, NodeSilent):
@@ -152,7 +153,7 @@ class Writer:
         began = _time(intent.body.store, began) if intent.body else began
         try:
             with limiters["rows"].live():
-                verdict = await self._commits[self._stores.shard_index(key)].submit(write)
+                verdict = await self._commits[self._stores.shard_index(key)].submit(stored)
         except NotSent as error:
             await self._refuse(version, deleted)
             raise _refusal(Result.FENCED) from error
@@ -169,10 +170,21 @@ class Writer:
         if verdict.result == Result.DUPLICATE:
             if not deleted:  # Its first try may have been given up as unanswered, and is acknowledged now.
                 self.admission.settle(verdict.version, Fate.COMMITTED)
+            if again := await self._complete(write, body):
+                return await self._attempt(again, body, links)
             return await self._acknowledge(write, max(version, verdict.version), Receipt(verdict.version))
         if verdict.result != Result.FENCED:
             raise _refusal(verdict.result)
         return None
+
+    async def _complete(self, resend: Write, body: Payload | None) -> Write | None:
+        """A replay that finds its write there already leaves the body to the rest of its repair."""
+        if body is None or not resend.revision.body or resend.origin:
+            return None
+        try:
+            return await complete_first_try(self._stores, resend, body)
+        except StoreError as error:
+            raise OutcomeUnknown("An earlier try was committed, but its body could not be checked.") from error
 
     def floors(self, shard: int = 0) -> Floors:
         return Floors(self._holder.floor, self._holder.rows_floor(shard))

@@ -15,10 +15,11 @@ from siteswitch.protocol import cases
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.findings import choose, was_kept
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
+from siteswitch.protocol.requests import request_for
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.accounts import expect_whole
-from siteswitch.recovery.repair.means import Means, repair_writer, request_for
+from siteswitch.recovery.repair.means import Means, repair_writer
 from siteswitch.recovery.repair.rows import keep_row
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.site import Site
@@ -181,8 +182,7 @@ async def _keep_stranded(site: Site, order: cases.Resolve) -> Version:
     if head and (head.deleted or head.last_delete > revision.version):
         next_step = "To use its contents, take them from `conflicts show` and write them anew."
         raise Ended("refused", "The key was deleted after that write, and a delete is never undone.", next_step)
-    # With `below`, it is not taken for a client's resend if a failover has lost an earlier try.
-    unchanged = Condition(one_of=(head.version,), below=head.version + 1) if head else Condition(below=1)
+    unchanged = Condition.unchanged(head)
     try:
         with repair_writer(site) as writer:
             if is_row(key) and not order.dry_run:

@@ -72,6 +72,11 @@ class Condition(Struct, frozen=True, array_like=True, gc=False):
     below: Version | None = None
     """The key has no revision, tombstones included, at or above this version. Only repairs use it."""
 
+    @classmethod
+    def unchanged(cls, head: Head | None) -> "Condition":
+        """For a repair's write. With `below`, it is not taken for a client's resend if an earlier try was lost."""
+        return cls(one_of=(head.version,), below=head.version + 1) if head else cls(below=1)
+
     def holds(self, head: Head | None) -> bool:
         exists, version = bool(head and not head.deleted), head.version if head else 0
         return (

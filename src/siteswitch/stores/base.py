@@ -149,8 +149,8 @@ class Rows(Protocol):
     async def requests(self, after: bytes, limit: int) -> list[tuple[bytes, Version, Version]]:
         """The remembered requests, in byte order. Each has the version of its write, and what a resend is told."""
 
-    async def remembered(self, requests: Sequence[bytes]) -> set[bytes]:
-        """Those of these requests that are remembered."""
+    async def remembered(self, requests: Sequence[bytes]) -> dict[bytes, Version]:
+        """Those of these requests that have committed and are not forgotten, each with the version of its write."""
 
     async def void(self, above: Version, below: Version) -> None:
         """Treat each write strictly between these versions, here now or arriving later, as a certain loss.

@@ -10,8 +10,9 @@ from siteswitch.guard.errors import ConditionFailed
 from siteswitch.protocol.cases import Finding, newest_by_key
 from siteswitch.protocol.findings import OPEN, Ending
 from siteswitch.protocol.keys import Condition, Head, Key, Link, Revision, Write
+from siteswitch.protocol.requests import giving_up
 from siteswitch.protocol.versions import Version, show
-from siteswitch.recovery.repair.means import Means, request_for, runs_of_rows
+from siteswitch.recovery.repair.means import Means, runs_of_rows
 from siteswitch.replication.bodies import body_size, intents_of, missing_bodies
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.limiter import Priority
@@ -55,9 +56,9 @@ async def make_whole(means: Means, findings: Sequence[Finding], at_peer: bool) -
 
     async def recall_removals(rows: Rows, keys: list[Key]) -> None:
         """Or it may have removed the key, which is no user's delete."""
-        requests = {key: _removal_request(found_at[key]) for key in keys}
+        requests = {key: giving_up(found_at[key]) for key in keys}
         # The request is remembered for two hours. The tombstone has it for good, unless a failover applied it.
-        made = await rows.remembered(list(requests.values()))
+        made = set(await rows.remembered(list(requests.values())))
         made |= {tombstone.data for tombstone in await rows.revisions([heads[key].version for key in keys])}
         remedies.update({key: Ending("given_up", "removed") for key in keys if requests[key] in made})
 
@@ -130,7 +131,7 @@ async def _restore(means: Means, heads: dict[Key, Head], lacking: dict[Key, list
 async def _last_resort(means: Means, revision: Revision, head: Head) -> Ending:
     """No site has the body. Write what the row renders to today; or, on the operator's word, go back or remove."""
     assert revision.body
-    unchanged = Condition(one_of=(head.version,))
+    unchanged, request = Condition.unchanged(head), giving_up(head.version)
     if body := means.render(revision):
         again = replace(revision, body=replace(revision.body, size=body.size, digest=body.digest))
         return Ending("restored", "rendered again") if await means.write(Write(again, unchanged), body) else OPEN
@@ -143,15 +144,7 @@ async def _last_resort(means: Means, revision: Revision, head: Head) -> Ending:
     for version in versions:
         older = next(iter(await rows.revisions([version])), None)
         if older and ((body := await means.body_of(older)) or not older.body):
-            done = await means.write(Write(older, unchanged), body)
+            done = await means.write(Write(older, unchanged, request), body)
             return Ending("given_up", f"rolled back to {show(older.version)}") if done else OPEN
-    return Ending("given_up", "removed") if await means.write(_removal(head.key, head.version), None) else OPEN
-
-
-def _removal(key: Key, version: Version) -> Write:
-    request = _removal_request(version)
-    return Write(Revision(key, 0, deleted=True, data=request), Condition(one_of=(version,)), request)
-
-
-def _removal_request(version: Version) -> bytes:
-    return request_for("give up", version)
+    removal = Write(Revision(head.key, 0, deleted=True, data=request), unchanged, request)
+    return Ending("given_up", "removed") if await means.write(removal, None) else OPEN

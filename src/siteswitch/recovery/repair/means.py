@@ -1,6 +1,5 @@
 """What every kind of repair works with: the sites that answer, the bodies that they can supply, and the write path."""
 
-import hashlib
 import logging
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
@@ -28,10 +27,6 @@ from siteswitch.stores.wholeness import load_body
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 _RUN_BYTES = 4 << 20
-
-
-def request_for(action: str, version: Version) -> bytes:
-    return hashlib.sha256(f"{action} {version}".encode()).digest()[:16]
 
 
 def runs_of_rows(items: Iterable[T], writes_of: Callable[[T], Iterable[Intent | Head]]) -> list[list[T]]:

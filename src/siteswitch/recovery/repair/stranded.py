@@ -21,10 +21,11 @@ from siteswitch.protocol.journal import Intent, Loss, State
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.lost_writes import DELETED, GIVEN_UP, OVERRULED, Case, Dossier, dossiers
 from siteswitch.protocol.originals import is_original
+from siteswitch.protocol.requests import request_for
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.accounts import expect_whole
-from siteswitch.recovery.repair.means import Means, request_for, runs_of_rows
+from siteswitch.recovery.repair.means import Means, runs_of_rows
 from siteswitch.recovery.repair.resends import list_overwritten
 from siteswitch.replication.bodies import body_size
 from siteswitch.runtime.faults import FAULTS

@@ -268,10 +268,9 @@ class PostgresRows:
                  WHERE request > $2 ORDER BY request, version LIMIT $1"""
         return [(row[0], row[1], row[2]) for row in await self._page(sql, limit, after)]
 
-    async def remembered(self, requests: Sequence[bytes]) -> set[bytes]:
-        return {
-            row[0] for row in await self._batch("SELECT request FROM remembered WHERE request = ANY ($1)", requests)
-        }
+    async def remembered(self, requests: Sequence[bytes]) -> dict[bytes, Version]:
+        sql = "SELECT request, min(version) FROM remembered WHERE request = ANY ($1) GROUP BY request"
+        return {row[0]: row[1] for row in await self._batch(sql, requests)}
 
     async def void(self, above: Version, below: Version) -> None:
         # The range's size is unknown, and it must go in one transaction.

@@ -203,8 +203,8 @@ class MemoryRows:
         found = ((request, version, answer) for request, (answer, _, version) in self.tables.requests.items())
         return sorted(one for one in found if one[0] > after)[:limit]
 
-    async def remembered(self, requests: Sequence[bytes]) -> set[bytes]:
-        return self.tables.requests.keys() & requests
+    async def remembered(self, requests: Sequence[bytes]) -> dict[bytes, Version]:
+        return {request: self.tables.requests[request][2] for request in requests if request in self.tables.requests}
 
     async def void(self, above: Version, below: Version) -> None:
         self.tables.voids.append((above, below))

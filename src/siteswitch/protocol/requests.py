@@ -1,0 +1,14 @@
+"""The requests of the harness's own writes. Each takes effect once, and can be recognised afterwards."""
+
+import hashlib
+
+from siteswitch.protocol.versions import Version
+
+
+def request_for(action: str, version: Version) -> bytes:
+    return hashlib.sha256(f"{action} {version}".encode()).digest()[:16]
+
+
+def giving_up(version: Version) -> bytes:
+    """Of the write that rolls a key back or removes it, because no site has that version's body."""
+    return request_for("give up", version)
