@@ -273,6 +273,35 @@ def test_a_switch_lets_a_commit_s_sequel_finish_and_refuses_to_begin_another():
     run(script)
 
 
+def test_a_switch_waits_for_a_slow_sequel_and_aborts_rather_than_cut_one_off():
+    async def script(world, clients, faults, operator):
+        journal = world.services[WEB].transactions
+        await world.ask(WEB, journal.begin_sequel("slow"), 1)
+        aborted = await operator.order(Switch("west", max_pause_s=20))
+        assert aborted.outcome == "aborted" and "follows a commit" in aborted.reason
+        assert aborted.write_pause_seconds < 20
+        await asyncio.sleep(3)
+        switch = asyncio.create_task(operator.order(Switch("west")))
+        await asyncio.sleep(20)
+        assert (await transact(world, WEB, ["row-0"])).outcome == "acknowledged"
+        await world.ask(WEB, journal.end_sequel("slow"), 1)
+        assert (await switch).outcome == "done"
+
+    run(script)
+
+
+def test_a_switch_does_not_wait_long_for_the_sequel_of_a_dead_process():
+    async def script(world, clients, faults, operator):
+        await world.ask(WEB, world.services[WEB].transactions.begin_sequel("dying"), 1)
+        await asyncio.sleep(10)
+        world.kill(WEB)
+        switch = await operator.order(Switch("west"))
+        world.start(WEB)
+        assert switch.outcome == "done" and switch.write_pause_seconds < 6
+
+    run(script)
+
+
 def test_a_site_that_was_given_up_on_can_still_take_over_with_every_transaction():
     """Seen in seed 5."""
 

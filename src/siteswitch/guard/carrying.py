@@ -16,7 +16,7 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.messages.keepers import Read
 from siteswitch.protocol.messages.scribes import Amend, Carry, Conclude, Extend, NoteTables
-from siteswitch.protocol.messages.sequels import BeginSequel, EndSequel
+from siteswitch.protocol.messages.sequels import BeginSequel, EndSequel, KeepSequel
 from siteswitch.protocol.transactions import MAX_BYTES, intent_for
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock, sealing
@@ -36,6 +36,7 @@ _SMALL_BYTES = 4 << 20
 """Beyond any of these, a transaction does its slow work before it takes its place, so that no other waits for it."""
 _CONFIRM_S = 15.0
 _KEY_KEPT_S = 1.0
+_SEQUEL_BEAT_S = 1.0
 _NO_WRITES = "This site's database takes no writes just now."
 
 
@@ -94,6 +95,8 @@ class Transactions:
         self._refused = False
         self._at_work: dict[Version, contextlib.ExitStack] = {}
         """The scribe hears that these large ones live, until they take their places."""
+        self._sequels: dict[str, asyncio.Task[None]] = {}
+        """And that these live, until they end."""
         self._key, self._key_read_at = b"", -math.inf
 
     async def prepare(self) -> bytes:
@@ -147,10 +150,23 @@ class Transactions:
         with contextlib.suppress(Unreachable):
             if state and state.writer == site.name and not await site.network.call(state.scribe, BeginSequel(name), 1):
                 raise WrongSite(site.peer_name, site.config.places[site.peer_name].url)
+        if name not in self._sequels:
+            self._sequels[name] = site.tasks.spawn(self._keep_sequel(name))
+
+    async def _keep_sequel(self, name: str) -> None:
+        while True:
+            await asyncio.sleep(_SEQUEL_BEAT_S)
+            self._tell_scribes(KeepSequel(name))
 
     async def end_sequel(self, name: str) -> None:
+        if keeping := self._sequels.pop(name, None):
+            keeping.cancel()
+        self._tell_scribes(EndSequel(name))
+
+    def _tell_scribes(self, call: KeepSequel | EndSequel) -> None:
+        """The spares too, since one may take over."""
         for scribe in self._site.config.places[self._site.name].scribes:
-            self._site.tasks.spawn(self._site.network.call(scribe, EndSequel(name), 1))
+            self._site.tasks.spawn(self._site.network.call(scribe, call, 1))
 
     async def intend_copies(self, intents: list[Intent]) -> tuple[Version, Floors]:
         """For rows that `adopt` copies as they stand. Each is a write of its own. Returns the first version."""

@@ -188,7 +188,7 @@ class SyncGuard:
         """As `Guard.commit`. The connection is used only on the caller's thread.
 
         A `migration` may change tables that are not adopted at a site that is waiting for `adopt`. A `sequel` is a
-        unique name for writes that will follow the commit. A planned switch waits up to 5 s for `end_sequel`.
+        unique name for writes that will follow the commit. A planned switch waits for `end_sequel`, or aborts.
         """
 
         async def on_loop(step: Callable[[Transactions], Awaitable[R]]) -> R:

@@ -5,6 +5,8 @@ heir the next epoch without any promises. The heir opens it only once its own st
 silent or late, the old site opens a later epoch, which it may do only if the heir's opening has not been seen.
 """
 
+import asyncio
+import contextlib
 import logging
 from functools import partial
 
@@ -16,7 +18,7 @@ from siteswitch.protocol.adoptions import Adoptions
 from siteswitch.protocol.cases import Switch
 from siteswitch.protocol.election import opening_version
 from siteswitch.protocol.journal import Entry, State
-from siteswitch.protocol.messages.moves import Handoff, Yield
+from siteswitch.protocol.messages.moves import Handoff, Inquire, Yield
 from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import Tasks
 from siteswitch.scribe.approach import Approaching, unchanged
@@ -29,6 +31,7 @@ log = logging.getLogger(__name__)
 _GRACE_S = 1.0
 """How long a failover may wait for a switch that has fenced, which would lose nothing."""
 _YIELD_S = 10.0
+_ASK_S = 1.0
 
 
 async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[Term, set[str]]:
@@ -46,7 +49,8 @@ async def inherit(site: Site, scribe: str, order: Switch, move: Move) -> tuple[T
         move.fenced_at = clock.now() + site.journal.round_trip_s / 2
         call = Yield(move.progress.operation, state.epoch, scribe, approach.budget_left_s)
         deadline = clock.now() + call.budget_s
-        handoff = await _have_it_fenced(site, state, call, checked)
+        handoff = await _have_it_fenced(site, state, call, move, approach.drain)
+        _expect_fit(site, handoff, checked)
 
         move.step(cases.DRAIN_THE_REST)
         await _drain_the_rest(approach.drain, handoff.final, move, deadline)
@@ -65,19 +69,33 @@ def _budget_s(site: Site, order: Switch) -> float:
     return order.max_pause_s - max(min(order.max_pause_s / 2, 3.0), 2.5 * site.journal.round_trip_s)
 
 
-async def _have_it_fenced(site: Site, state: State, call: Yield, checked: Adoptions) -> Handoff:
+async def _have_it_fenced(site: Site, state: State, call: Yield, move: Move, drain: SiteDrain) -> Handoff:
+    """The old scribe gets longer while it says what it waits for. Writes go on meanwhile, and so does the drain."""
+    asking = site.tasks.spawn(site.network.call(state.scribe, call, call.budget_s))
+    why, heard_at = "", clock.now()
     try:
-        handoff = await site.network.call(state.scribe, call, min(call.budget_s, _YIELD_S))
-    except Unreachable:
-        handoff = None
-    if handoff is None:
-        raise GaveUp(f"{state.writer} did not fence its database and hand over in time")
+        while not (await asyncio.wait([asking], timeout=_ASK_S))[0]:
+            if clock.now() >= heard_at + _YIELD_S or (why and move.overtaken):
+                break
+            with contextlib.suppress(Unreachable):
+                progress = await site.network.call(state.scribe, Inquire(call.operation), _ASK_S)
+                if why := progress.reason if progress else "":
+                    heard_at = clock.now()
+                    await drain.reach(site.journal.tip.last, 0)
+        with contextlib.suppress(Unreachable):
+            if asking.done() and (handoff := asking.result()):
+                return handoff
+    finally:
+        asking.cancel()
+    raise GaveUp(why or f"{state.writer} did not fence its database and hand over in time")
+
+
+def _expect_fit(site: Site, handoff: Handoff, checked: Adoptions) -> None:
     if not handoff.final.state or handoff.final.state.sites[site.name].standing != "member":
         raise GaveUp(f"{site.name} has not rejoined")
     adoptions = handoff.final.state.adoptions
     if checked.news(adoptions.changed) or adoptions.generation > checked.generation:
         raise GaveUp("an adopted table has changed since the sites were compared. Run `adopt` first")
-    return handoff
 
 
 async def _drain_the_rest(drain: SiteDrain, final: Entry, move: Move, deadline: float) -> None:

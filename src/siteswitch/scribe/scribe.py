@@ -17,7 +17,7 @@ from siteswitch.protocol.messages.auditors import Trouble, Troubles
 from siteswitch.protocol.messages.moves import Handoff, Inherit, Inquire, Prepare, Seize, Yield
 from siteswitch.protocol.messages.readiness import DescribeTables
 from siteswitch.protocol.messages.scribes import Admitted, Amend, Carry, Intend, Settle
-from siteswitch.protocol.messages.sequels import BeginSequel, EndSequel
+from siteswitch.protocol.messages.sequels import BeginSequel, EndSequel, KeepSequel
 from siteswitch.protocol.tips import newest, voting
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
@@ -30,7 +30,7 @@ from siteswitch.scribe.move import GaveUp, Move
 from siteswitch.scribe.office import Office
 from siteswitch.scribe.shards import admit_if_unwatched
 from siteswitch.scribe.term import Term
-from siteswitch.scribe.transactions import Sequels
+from siteswitch.scribe.transactions import SEQUELS_AT_WORK, Sequels
 from siteswitch.site import Site
 
 log = logging.getLogger(__name__)
@@ -87,6 +87,8 @@ class Scribe:
                 return await self._office.amend(call) if self._office else None
             case BeginSequel(name):
                 return self._sequels.begin(name)
+            case KeepSequel(name):
+                return self._sequels.keep(name)
             case EndSequel(name):
                 return self._sequels.end(name)
             case Troubles():
@@ -215,8 +217,12 @@ class Scribe:
         await asyncio.wait([handing])
         return None if handing.cancelled() or handing.exception() else handing.result()
 
-    async def _hand_over(self, office: Office, call: Yield) -> Handoff:
-        await self._sequels.wind_down(call.budget_s / 3)
+    async def _hand_over(self, office: Office, call: Yield) -> Handoff | None:
+        progress = self._moves[call.operation].progress
+        progress.reason = SEQUELS_AT_WORK
+        if not await self._sequels.wind_down(call.budget_s / 2):
+            return None
+        progress.reason = ""
         self._yielding = office.yielded = True
         return await yielding.hand_over(self._site, office.term)
 

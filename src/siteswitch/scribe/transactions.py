@@ -9,6 +9,8 @@ from siteswitch.scribe.term import Term
 
 _WAIT_S = 2.0
 _SEQUEL_S = 5.0
+_LOOK_S = 0.1
+SEQUELS_AT_WORK = "an application has not finished the work that follows a commit, such as Django's `on_commit`"
 
 
 class Sequels:
@@ -22,9 +24,12 @@ class Sequels:
 
     def begin(self, name: str) -> bool:
         if not self.closed:
-            self._forget()
-            self._until[name] = clock.now() + _SEQUEL_S
+            self.keep(name)
         return not self.closed
+
+    def keep(self, name: str) -> None:
+        self._forget()
+        self._until[name] = clock.now() + _SEQUEL_S
 
     def end(self, name: str) -> None:
         self._until.pop(name, None)
@@ -33,12 +38,14 @@ class Sequels:
     def _forget(self) -> None:
         self._until = {name: until for name, until in self._until.items() if until > clock.now()}
 
-    async def wind_down(self, most_s: float) -> None:
-        self.closed = True
+    async def wind_down(self, most_s: float) -> bool:
+        """False if some are still at work after that long."""
+        self.closed, deadline = True, clock.now() + most_s
         self._forget()
-        await self._changed.until(
-            lambda: not self._until, min(most_s, max(self._until.values(), default=0) - clock.now())
-        )
+        while self._until and clock.now() < deadline:
+            await self._changed.until(lambda: not self._until, min(_LOOK_S, deadline - clock.now()))
+            self._forget()
+        return not self._until
 
 
 async def carry_on(term: Term, call: Extend | Conclude) -> Version | None:

@@ -4,7 +4,13 @@ from siteswitch.protocol.messages import Call
 
 
 class BeginSequel(Call[bool]):
-    """Sent before the commit. False if a switch is about to fence, and otherwise a switch waits briefly for its end."""
+    """Sent before the commit. False if a switch is about to fence, and otherwise a switch waits for its end."""
+
+    name: str
+
+
+class KeepSequel(Call[None]):
+    """It is still at work. One that is not heard of for some seconds has died with its process."""
 
     name: str
 
