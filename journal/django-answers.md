@@ -21,6 +21,21 @@ Turning `ATOMIC_REQUESTS` on would give the block, but Django refuses async view
 The first idea for `SessionInterrupted` was to roll back whenever the view had answered with success and the final status was an error. That is wrong: a middleware that locks
 an account out turns the login form's 200 into 429, and the failed attempt must be kept. Only an exception rolls back.
 
+## A file that keeps its name
+
+A transaction may delete a file and save another under its name. The rows and the file must change together, though they commit apart.
+
+| Option | Verdict |
+| --- | --- |
+| Give the file a new name | Right for a model's field. A direct caller often ignores the name that `save` returns, and would lose the file. |
+| Replace it before the commit, and put it back on a refusal | A death then destroys bytes that committed rows name. |
+| Replace it after the commit | It was so at first. A death left new rows with old bytes. |
+| Make the file's key a row of the transaction | Rows travel in the journal and have no bodies, and the auditors, the cache and repair all rely on that. |
+| Note the replacement in a table at the writer | It would not reach the standby, and the likeliest death is the whole site's. |
+| **Stage the bytes, and let one of the transaction's rows carry the note** | Chosen. It arrives with the rows, and releases that do not know the field ignore it. |
+
+A reader follows the note and never finishes the replacement: a transaction that is committed here may still be left out by a failover.
+
 ## The cache
 
 | Option | Verdict |

@@ -10,6 +10,6 @@ taken a deleted file's name served the old bytes.
 **Fix.** Nothing is removed once the request has taken effect. A model's field gets a new name, and its bytes are stored before the commit. A direct `save` keeps the name, since its
 caller may ignore the one returned, and the old version is deleted if the new cannot be stored.
 
-**Cost.** If the process dies between the commit and such a direct replacement, the old bytes stay under the name. That request gets no answer. It is open, and `test_a_row_never_names_the_file_that_its_transaction_replaced` in tests/adoption/test_django_answers.py is expected to fail on it.
+**Cost.** A process that died between the commit and such a direct replacement left [the old bytes under the name](django-row-names-replaced-file.md), which is fixed too.
 
 **Test.** `tests/adoption/test_django_answers.py`, `a_file_saved_after_the_commit_outlasts_a_failure` and `a_field_s_file_is_stored_before_its_row_commits`.

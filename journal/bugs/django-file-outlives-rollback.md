@@ -7,10 +7,8 @@
 **Cause.** A file is saved at once, since a row may name it as soon as it commits.
 
 **Fix.** A request that fails with nothing committed removes the versions that it saved. A planned switch waits for that, and if it fails the answer
-is 504. A file is not removed at a mere rollback, since Django's `FieldFile` does not save it again when the application retries. A switch still waits
-only 5 s for `on_commit` work, which then gets a truthful 504.
+is 504. A file is not removed at a mere rollback, since Django's `FieldFile` does not save it again when the application retries.
 
 **Cost.** One local call in each request that saves a file. With the scribe down, such a request gets 504 where it got 503.
 
 **Test.** `tests/adoption/test_django_answers.py`, `a_failed_request_leaves_no_file`.
-`test_a_switch_waits_for_slow_work_after_a_commit` shows the limit of 5 s, and is expected to fail.

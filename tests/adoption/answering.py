@@ -16,6 +16,7 @@ from django.core.cache import cache
 from django.core.exceptions import PermissionDenied
 from django.core.files.base import ContentFile
 from django.core.files.storage import default_storage as files
+from django.core.files.storage import storages
 from django.core.handlers.asgi import ASGIHandler
 from django.core.management import call_command
 from django.db import DatabaseError, IntegrityError, close_old_connections, connection, connections, transaction
@@ -25,6 +26,7 @@ from django.urls import path
 from wiki.models import Attachment, Page
 
 from siteswitch.django import guard, reading
+from siteswitch.django.storage import Storage
 from siteswitch.guard import OutcomeUnknown, Payload, Refused
 
 POOL = ThreadPoolExecutor(1)
@@ -131,6 +133,30 @@ def the_view_catches_a_database_error():
 
     add("there")
     assert (ask(view), ask(view, method="PUT"), ask(reads, method="GET"), titles()) == (500, 200, 200, ["there"])
+
+
+def a_caught_error_undoes_writes_that_no_reply_shows():
+    def copy():
+        with connection.cursor().copy("COPY wiki_page FROM STDIN") as rows:
+            rows.write_row(("copied", ""))
+
+    def view(write):
+        write()
+        with contextlib.suppress(IntegrityError):
+            add("there")
+        return HttpResponse(status=201)
+
+    add("there"), files.save("avatar", ContentFile("old"))
+    body = "INSERT INTO wiki_page VALUES ('called', '')"
+    connection.cursor().execute(f"CREATE OR REPLACE FUNCTION add_page() RETURNS void LANGUAGE sql AS $${body}$$")
+    for write in (
+        lambda: files.delete("avatar"),
+        lambda: connection.cursor().execute("SELECT add_page()"),
+        lambda: connection.cursor().callproc("add_page"),
+        copy,
+    ):
+        assert ask(lambda _, write=write: view(write)) == 500
+    assert (titles(), read("avatar")) == (["there"], "old")
 
 
 def another_middleware_answers_for_the_view_s_exception():
@@ -325,6 +351,20 @@ def a_failed_request_leaves_no_file():
     assert (ask(view), files.exists("orphan")) == (400, False)
     assert (ask(lambda request: files.save("orphan", ContentFile("text")) / 0), files.exists("orphan")) == (500, False)
     assert (ask(retries), read("retried")) == (200, "text")
+
+
+def each_storage_of_a_kind_has_its_own_urls():
+    def status(url):
+        return Client().get(url).status_code
+
+    name, backend = files.save("avatar", ContentFile("private")), "siteswitch.django.storage.Storage"
+    options = {"public": {"kind": "media", "url_seconds": None}, "default": {"kind": "media"}}
+    with override_settings(STORAGES={alias: {"BACKEND": backend, "OPTIONS": one} for alias, one in options.items()}):
+        signed, expired = storages["default"].url(name), Storage("media", url_seconds=-1).url(name)
+        assert [status(signed), status(storages["public"].url(name))] == [200, 200]
+        assert [status(url) for url in (signed.partition("?")[0], expired, expired.replace("=-1", "=99"))] == [404] * 3
+    with override_settings(STORAGES={}):
+        assert status(Storage("media").url(name)) == 200
 
 
 def cached(*keys):

@@ -169,6 +169,7 @@ async def test_a_second_adoption_follows_what_was_done_in_the_bucket_since_the_f
     assert (old.get("upload"), old.get("logo")) == (b"private", None)
     old.delete("upload")
     old.put("logo", b"second logo")
+    assert [await served(app, name) for name in ("upload", "logo", "untouched")] == [None, b"second logo", b"stays"]
     app.must("adopt")
     for site in ("east", "west"):
         assert [await served(app, name, site) for name in ("upload", "logo")] == [None, b"second logo"]
@@ -220,6 +221,14 @@ async def test_a_file_that_is_deleted_as_it_is_being_written_back_is_not_missing
     async with command.open_job(guard.load_config(app.path), print) as job:
         await command.remove(job, [])
     assert (job.problems, old.get("fleeting")) == ([], None)
+
+
+async def test_what_was_cached_before_a_delete_stays_void_once_nothing_is_adopted(app, old):
+    async with app.guard() as opened:
+        before = await opened.expect_read()
+        await through_the_guard(app, "cached", b"private", None)
+        app.must("adopt", "--remove")
+        assert (await opened.expect_read()).era != before.era
 
 
 async def test_a_file_that_was_copied_without_its_headers_gets_them(app, old):

@@ -212,9 +212,12 @@ async def test_the_standby_s_cache_serves_no_deleted_row(app, django_site, brows
     django_site.shell("west", "from django.core.cache import cache; cache.delete('titles')")
     assert "Secret" in await browser.titles("west")
     await browser.edit("east", "Unseen", "text")
-    django_site.shell("east", "Session.objects.all().delete()")
     await app.agree("wiki_page")
-    assert "Unseen" not in await browser.titles("west"), "it is not served from the cache"
+    assert "Unseen" in await browser.titles("west")
+    django_site.shell("east", "Session.objects.all().delete()")
+    await app.agree("django_session")
+    cached = "from django.core.cache import cache; print(cache.get('titles'))"
+    assert "Secret" in django_site.shell("west", cached), "it is served from the cache"
     app.lab.stall("rows")
     assert (await browser.send("east", "/wiki/Secret/delete", {}))[0] == 302
     assert "Secret" not in await browser.titles("west")

@@ -37,7 +37,6 @@ def test_case(shell, case, atomic_requests):
     assert not failure, failure
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="An eviction reaches only the writer's cache.")
 async def test_an_eviction_reaches_the_standby_s_cache(app, django_site, shell):
     read = (
         "from django.core.cache import cache; print(cache.get_or_set('text', lambda: Page.objects.get(title='E').text))"
@@ -66,16 +65,31 @@ DYING = """if True:
         files.delete("dying.txt")
         Page.objects.create(title="Dying", text=files.save("dying.txt", ContentFile(b"new")))"""
 
+REPLACED_AGAIN = """if True:
+    from django.core.files.base import ContentFile
+    from django.core.files.storage import default_storage as files
+    from django.db import transaction
+    from siteswitch.django import guard
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="A file is replaced only after the commit.")
-def test_a_row_never_names_the_file_that_its_transaction_replaced(django_site, shell):
+    with transaction.atomic():
+        files.delete("dying.txt")
+        Page.objects.filter(title="Dying").update(text=files.save("dying.txt", ContentFile(b"newer")))
+    print(files.open("dying.txt").read(), [key for key in guard().keys("media").keys if key.name.startswith(".")])"""
+
+
+async def test_a_row_never_names_the_file_that_its_transaction_replaced(app, django_site, shell):
     django_site.shell("east", DYING, check=False)
     read = """if True:
         from django.core.files.storage import default_storage
         print(default_storage.open(Page.objects.get(title="Dying").text).read())"""
-    if (said := django_site.shell("east", read, check=False)) not in ("b'old'", "b'new'"):
-        raise RuntimeError(said)
-    assert said == "b'new'"
+    assert django_site.shell("east", read) == "b'new'"
+    await app.agree("wiki_page")
+
+    async def read_at_the_standby():
+        return "Missing" not in (said := django_site.shell("west", read, check=False)) and said
+
+    assert await app.until(read_at_the_standby) == "b'new'"
+    assert django_site.shell("east", REPLACED_AGAIN).split() == ["b'newer'", "[]"]
 
 
 TWICE = """
@@ -107,36 +121,99 @@ async def test_a_migration_that_replaces_a_column_is_not_applied_twice(app, djan
 
 
 SLOW_WORK = """if True:
-    import subprocess, time
+    import contextlib, subprocess, time
     from django.db import transaction
     from siteswitch.django import guard
     from siteswitch.guard import Refused
 
     def slow_work():
-        with subprocess.Popen({switch!r}, stdout=subprocess.DEVNULL):
-            deadline = time.monotonic() + 15
-            while guard().writable() and time.monotonic() < deadline:
-                time.sleep(0.1)
-            try:
-                print(Page.objects.create(title="Second half"))
-            except Refused as error:
-                print(error)
+        stack.enter_context(subprocess.Popen({switch!r}, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+        deadline = time.monotonic() + 15
+        while guard().writable() and time.monotonic() < deadline:
+            time.sleep(0.1)
+        try:
+            print(Page.objects.create(title="Second half"))
+        except Refused as error:
+            print(error)
 
-    with transaction.atomic():
+    with contextlib.ExitStack() as stack, transaction.atomic():
         Page.objects.create(title="First half")
         transaction.on_commit(slow_work)"""
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="A planned switch waits only 5 s for `on_commit` work.")
 def test_a_switch_waits_for_slow_work_after_a_commit(app, django_site, shell):
     switch = [sys.executable, "-m", "siteswitch", "-c", str(app.path), "switch", "--to", "west", "--yes"]
     said = django_site.shell("east", SLOW_WORK.format(switch=switch), check=False)
     app.writer = app.lab.run("status")[1]["writer"]
-    if "Traceback" in said:
-        raise RuntimeError(said)
-    assert said == "Second half"
+    assert (said, app.writer) == ("Second half", "west")
 
 
+DATA = """
+from django.db import migrations, models
+
+def step(apps, editor):
+    pages = apps.get_model("wiki", "Page").objects
+    {step}
+
+class Migration(migrations.Migration):
+    dependencies = [("wiki", "0001_initial")]
+    operations = [{first}migrations.RunPython(step)]
+"""
+
+
+@pytest.fixture
+def add_migration(django_site, tmp_path, monkeypatch):
+    monkeypatch.setattr(django_site, "code", shutil.copytree(django_site.code, tmp_path / "site"))
+    path = django_site.code / f"wiki/migrations/0002_{tmp_path.name}.py"
+    return lambda step, first="": path.write_text(DATA.format(step=step, first=first))
+
+
+async def test_a_step_that_fails_at_the_standby_is_not_passed_over_unless_it_only_changes_rows(
+    app, django_site, shell, add_migration
+):
+    add_migration('pages.create(title="Seeded"); editor.execute("CREATE TABLE scratch ()")')
+    django_site.manage(app.writer, "migrate")
+    await app.agree("wiki_page")
+    said = django_site.manage(app.standby, "migrate", check=False)
+    assert "IntegrityError" in said and "... OK" not in said
+
+
+async def test_a_failover_between_the_two_runs_of_a_migration_changes_no_row_twice(
+    app, django_site, shell, add_migration
+):
+    django_site.shell(app.writer, "Page.objects.all().delete(); Page.objects.create(title='Once', text='a')")
+    add_migration(
+        'pages.update(slug="filled", text=models.functions.Concat("text", "text"))',
+        'migrations.AddField("page", "slug", models.TextField(null=True)), ',
+    )
+    django_site.manage(app.writer, "migrate")
+    for other in (app.standby, "witness"):
+        app.lab.cut(app.writer, other)
+    app.fail_over("needs_attention")
+    django_site.manage(app.writer, "migrate")
+    app.lab.heal()
+    app.rejoin()
+    app.must("adopt")
+    for site in ("east", "west"):
+        assert await app.rows(site, "SELECT DISTINCT text, slug FROM wiki_page") == [("aa", "filled")]
+
+
+REPLACE = """if True:
+    from django.core.files.base import ContentFile
+    from django.core.files.storage import default_storage as files
+    from django.db import transaction
+
+    with transaction.atomic():
+        files.delete("portrait.txt")
+        files.save("portrait.txt", ContentFile({!r}))"""
+PORTRAIT = "from django.core.files.storage import default_storage as files; print(files.open('portrait.txt').read())"
+DELETE_LOST = """if True:
+    from django.core.files.storage import default_storage as files
+    from django.db import transaction
+
+    with transaction.atomic():
+        files.delete("unwanted.txt")
+    print(files.exists("unwanted.txt"))"""
 LOST_FILE = """if True:
     from django.core.files.storage import default_storage as files
     from siteswitch.django import guard
@@ -155,13 +232,23 @@ LOST_FILE = """if True:
 
 async def test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_given_up(app, django_site, shell):
     writer, standby = app.writer, app.standby
+
+    async def arrived():
+        return django_site.shell(standby, PORTRAIT, check=False) == "b'old'"
+
+    django_site.shell(writer, REPLACE.format("old"))
+    await app.until(arrived)
     app.lab.stall("rows")
     save = (
         "from django.core.files import base, storage; print(storage.default_storage.save({!r}, base.ContentFile('x')))"
     )
-    django_site.shell(writer, "; ".join(map(save.format, ["scan.txt", "repaired.txt"])))
+    django_site.shell(writer, "; ".join(map(save.format, ["scan.txt", "repaired.txt", "unwanted.txt"])))
+    django_site.shell(writer, REPLACE.format("new"))
+    assert "Missing" in django_site.shell(standby, PORTRAIT, check=False)
     app.lab.kill(writer)
     app.fail_over()
+    assert "Missing" in django_site.shell(standby, PORTRAIT, check=False)
+    assert django_site.shell(standby, DELETE_LOST) == "False"
     assert django_site.shell(standby, LOST_FILE) == "8"
     app.must("reconcile", "--give-up-on", writer)
     assert re.fullmatch(r"scan_\w+\.txt", django_site.shell(standby, save.format("scan.txt")))

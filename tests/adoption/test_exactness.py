@@ -99,6 +99,28 @@ async def test_a_row_that_is_inserted_again_takes_its_new_identity_along(app):
     assert await app.agree("app_tickets") != before
 
 
+async def test_a_connection_with_no_encoding_commits(app):
+    url, password = app.login(app.writer)
+    options = {"password": password, "client_encoding": "SQL_ASCII", "autocommit": True}
+    async with (
+        app.guard() as opened,
+        await psycopg.AsyncConnection.connect(url, **options) as connection,
+        opened.transaction(connection),
+    ):
+        await connection.execute("INSERT INTO public.app_tickets VALUES ('plain')")
+    assert any("plain" in row for row in await app.agree("app_tickets"))
+
+
+async def test_an_audit_finds_a_row_that_was_changed_behind_the_triggers(app):
+    unseen = """SET siteswitch.fitting = on;
+                UPDATE app_prices SET price = 0 WHERE id = 1; DELETE FROM app_prices WHERE id = 2"""
+    await app.sql(app.standby, unseen)
+    reason = app.must("audit", outcome="needs_attention")["reason"]
+    assert f"At {app.standby}, rows of app_prices are not as committed, such as '1', '2'" in reason
+    assert reason.count("not as committed") == 1
+    assert app.must("adopt")["tables"]["app_prices"]["mended"] == 2
+
+
 async def test_a_check_may_call_unqualified_functions(app):
     await app.write("SET LOCAL search_path = public, util; INSERT INTO app_checked VALUES (1, 5)")
     assert await app.agree("app_checked") == ["(1,5)"]

@@ -123,6 +123,16 @@ async def test_the_standby_shows_no_part_of_a_transaction_that_trades_many_uniqu
     assert await looking == set(expected)
 
 
+@contextlib.asynccontextmanager
+async def unable_to_settle(app, site):
+    """Or else its scribe would ask the database about a transaction whose guard has been silent for 3 s."""
+    await app.sql(site, "ALTER FUNCTION siteswitch.settle RENAME TO settle_later")
+    try:
+        yield
+    finally:
+        await app.sql(site, "ALTER FUNCTION siteswitch.settle_later RENAME TO settle")
+
+
 async def leave_two_undecided(app, statements, later, **options):
     """The first one's guard dies just after the commit. The second builds on it, and so cannot be acknowledged."""
 
@@ -134,13 +144,18 @@ async def leave_two_undecided(app, statements, later, **options):
             async with app.connect(site) as connection, opened.transaction(connection):
                 await connection.execute(statements)
 
-    site = app.writer
-    async with app.guard() as dying, app.guard() as healthy:
+    async def conclude(*args, real=Transactions.conclude, **more):
+        concluding.set()
+        await real(*args, **more)
+
+    site, concluding = app.writer, asyncio.Event()
+    async with app.guard() as dying, app.guard() as healthy, unable_to_settle(app, site):
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr(Transactions, "conclude", die)
             await commit(dying, statements)
-        waiting = asyncio.create_task(commit(healthy, later))
-        await asyncio.sleep(0.5)
+            patch.setattr(Transactions, "conclude", conclude)
+            waiting = asyncio.create_task(commit(healthy, later))
+            await asyncio.wait_for(concluding.wait(), 60)
         assert not waiting.done()
         await asyncio.to_thread(lose_the_writer, app, **options)
         await waiting

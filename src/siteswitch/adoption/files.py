@@ -11,7 +11,7 @@ from functools import partial
 from siteswitch.adoption.job import Job, Refusal, patiently
 from siteswitch.guard.originals import Originals
 from siteswitch.protocol.keys import Head, Key
-from siteswitch.protocol.originals import Original
+from siteswitch.protocol.originals import FINISHED, GIVEN_BACK, SOURCE, Original, beacon_of
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.tasks import together
 from siteswitch.stores.base import Bodies
@@ -20,8 +20,6 @@ from siteswitch.stores.postgres.tables import Tables
 
 _PAGE = 1000
 _NAMED = 20
-_FINISHED, _GIVEN_BACK, _SOURCE = "", "-given-back", "-source"
-"""How the names of a kind's beacons end."""
 
 
 @dataclass(frozen=True)
@@ -39,7 +37,6 @@ class File:
 class Files:
     def __init__(self, job: Job, originals: Originals, kind: str) -> None:
         self._job, self.originals, self.kind, self.bucket = job, originals, kind, originals.buckets[kind]
-        self._beacon = f"-adopted-{kind.encode().hex()}"
 
     async def named(self, names: Sequence[str]) -> dict[str, File]:
         heads = await patiently(partial(self._job.site.stores.heads, [(self.kind, name) for name in names]))
@@ -65,22 +62,23 @@ class Files:
         for tables in self._job.sites.values():
             if (adopted := (await patiently(tables.adopted)).get(self.kind)) and adopted.whole:
                 return True
-        return max(await self._beacons(_FINISHED)) > max(await self._beacons(_GIVEN_BACK))
+        return max(await self._beacons(FINISHED)) > max(await self._beacons(GIVEN_BACK))
 
     async def was_another(self) -> bool:
         """Whether the copy that was finished last was of another bucket or prefix."""
-        return any(source not in (0, self.bucket.source) for source in await self._beacons(_SOURCE))
+        return any(source not in (0, self.bucket.source) for source in await self._beacons(SOURCE))
 
     async def record_finished(self, *, finished: bool) -> None:
         """In each site's blob store too, since a database that is lost or restored forgets it."""
-        this, opposite = (_FINISHED, _GIVEN_BACK) if finished else (_GIVEN_BACK, _FINISHED)
+        this, opposite = (FINISHED, GIVEN_BACK) if finished else (GIVEN_BACK, FINISHED)
         version = max(self._job.site.journal.tip.last, max(await self._beacons(opposite)) + 1)
         for site in self._job.sites:
-            for suffix, value in ((this, version), (_SOURCE, self.bucket.source)):
-                await patiently(partial(self._blobs(site).set_beacon, value, self._beacon + suffix))
+            for suffix, value in ((this, version), (SOURCE, self.bucket.source)):
+                await patiently(partial(self._blobs(site).set_beacon, value, beacon_of(self.kind, suffix)))
 
     async def _beacons(self, suffix: str) -> list[int]:
-        return await together(patiently(partial(self._blobs(s).beacon, self._beacon + suffix)) for s in self._job.sites)
+        name = beacon_of(self.kind, suffix)
+        return await together(patiently(partial(self._blobs(site).beacon, name)) for site in self._job.sites)
 
     def may_have_been_finished(self, file: File) -> bool:
         """Both sites' databases have gone backwards since it was copied, so every record of that may be lost."""

@@ -1,15 +1,18 @@
 """Carries what was changed through the guard back to an adopted bucket, and leaves what was changed there."""
 
 import mimetypes
+from contextlib import suppress
 from functools import partial
 
 from siteswitch.adoption.files import File, Files, Troubles
 from siteswitch.adoption.first_copy import ARCHIVED, CLASH
 from siteswitch.adoption.job import Job, patiently
-from siteswitch.protocol.keys import Head
+from siteswitch.guard.errors import ConditionFailed, NotFound, Overtaken
+from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.originals import Original, original_of
 from siteswitch.runtime.tasks import each
 from siteswitch.stores.adopted_bucket import Archived, is_regular
+from siteswitch.stores.postgres.replacements import replacements
 from siteswitch.stores.wholeness import load_body
 
 _MISSING = "files of {kind} are missing, such as {names}. Run `audit`."
@@ -27,12 +30,31 @@ class GiveBack:
 
     async def run(self) -> bool:
         """False if it has added to the job's problems."""
+        await patiently(self._finish_replacements)
         async for page in self._files.pages():
             await each(page, lambda file: patiently(partial(self._give_back, file)), at_once=32)
             self._tally["objects"] += sum(bool(file.head.body) for file in page)
             self._job.progress(f"{self._files.kind}: {self._tally['objects']:,} files compared with the bucket")
         self._job.problems += self._troubles.sentences()
         return not self._troubles.counts
+
+    async def _finish_replacements(self) -> None:
+        """Only Django's storage reads a staged file in place of the one that a transaction has replaced."""
+        stores, writer, seen = self._job.site.stores, self._job.writer, set[Key]()
+        for one in await replacements(self._job.here):
+            is_newest, staged = one.key not in seen, (one.key[0], one.staged)
+            seen.add(one.key)
+            head = (await stores.heads([staged])).get(staged)
+            if one.key[0] != self._files.kind or not (head and head.body):
+                continue
+            with suppress(ConditionFailed, NotFound, Overtaken):
+                if is_newest and one.stands_in:
+                    if not (payload := await load_body(stores, (staged, head.version), head.body)):
+                        self._troubles.note(_MISSING, one.key[1])
+                        continue
+                    put = Write(Revision(one.key, 0, body=head.body), Condition(below=one.version + 1))
+                    await writer.write(put, payload)
+                await writer.write(Write(Revision(staged, 0, deleted=True)))
 
     async def _give_back(self, file: File) -> None:
         name = file.head.key[1]

@@ -5,7 +5,7 @@ running it again resumes it, audits it, or carries a schema change's new values 
 """
 
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -24,11 +24,8 @@ from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.tasks import each, together
 from siteswitch.stores.postgres.columns import from_key, stripe
-from siteswitch.stores.postgres.tables import Tables
 
 _PAGE = 5_000
-_FIRST_PAGE = 50
-_PAGE_BYTES = 16 << 20
 _CHUNKS = 10
 _CHUNKS_AT_ONCE = 5
 _CARRY_S = 30.0
@@ -136,18 +133,6 @@ async def _take(job: Job, site: str, table: Table, *, enforce: bool, source: boo
     await patiently(take)
 
 
-async def _compared(tables: Tables, kind: str) -> AsyncIterator[tuple[int, list[str], list[str]]]:
-    """For each page: its size, the rows that differ from their heads, and those with none."""
-    after, most = None, _FIRST_PAGE
-    while True:
-        page = await patiently(partial(tables.page, "compare_page", kind, after, most))
-        after, rows, size, differing, headless = page
-        if after is None:
-            return
-        most = max(1, min(_PAGE, 4 * most, _PAGE_BYTES * rows // size))
-        yield rows, differing, headless
-
-
 async def _copy(job: Job, kind: str, *, rekeyed: bool) -> None:
     tally = job.tables[table_of(kind)] = {"rows": 0, "copied": 0, "mended": 0}
     journal, sent = Transactions(job.site, job.writer), deque[Version]()
@@ -187,7 +172,7 @@ async def _copy(job: Job, kind: str, *, rekeyed: bool) -> None:
 
     served = all([(await patiently(tables.adopted))[kind].whole for tables in job.sites.values()])
     send = carry if served else copy
-    async for rows, differing, headless in _compared(job.here, kind):
+    async for rows, differing, headless in job.here.compared(kind, patiently):
         # In the order of their locks, so that each chunk holds up few of the application's commits.
         names = sorted([*differing, *headless], key=lambda name: stripe(from_key((kind, name))))
         for name in names:
@@ -208,7 +193,7 @@ async def _audit(job: Job, kind: str, *, spare: bool) -> bool:
     job.progress(f"Auditing {name}")
     tally, strays = job.tables[name], 0
     tally["mended"] += sum(await together(tables.fill(kind, patiently) for tables in job.sites.values()))
-    async for _, differing, headless in _compared(job.there, kind):
+    async for _, differing, headless in job.there.compared(kind, patiently):
         tally["mended"] += await job.there.place(kind, differing if spare else differing + headless, patiently)
         strays += len(headless) * spare
     if strays:

@@ -1,7 +1,8 @@
-"""Lets `migrate` run unchanged at the standby, whose adopted rows may only come from the writer.
+"""Lets `migrate` run unchanged at both sites, though a migration must change the adopted rows only once.
 
-A step that changes rows still runs there, since it may also change the schema or tables that are not adopted. Then the
-adopted rows are made as the writer left them. So a later step, such as one that adds NOT NULL, finds those values.
+The writer notes each migration that has steps which change rows. Those still run at the other site, since they may also
+change the schema or tables that are not adopted. Then the adopted rows are made as the writer left them. So a later
+step, such as one that adds NOT NULL, finds those values. That holds after a move too, and after a restore.
 """
 
 import logging
@@ -15,16 +16,24 @@ from django.db import InterfaceError, OperationalError, connections, migrations,
 
 log = logging.getLogger(__name__)
 
-_DEFINITION = re.compile(r"\b(CREATE|ALTER|DROP)\b", re.IGNORECASE)
+_DEFINITION = re.compile(
+    r"(^|;|\*/)\s*(CREATE|ALTER|DROP|GRANT|REVOKE|COMMENT|DO|CALL)\b", re.IGNORECASE | re.MULTILINE
+)
+_TARGET = re.compile(
+    r"""\b(?:INSERT\s+INTO|MERGE\s+INTO|DELETE\s+FROM|TRUNCATE|(?<!FOR\s)(?<!KEY\s)(?<!DO\s)UPDATE)
+        \s+(?:ONLY\s+|TABLE\s+)?((?:"[^"]+"|\w+)(?:\.(?:"[^"]+"|\w+))?)""",
+    re.IGNORECASE | re.VERBOSE,
+)
+_ALL_ADOPTED = """SELECT NOT EXISTS (SELECT FROM unnest(%s::text[]) name WHERE NOT EXISTS (
+                      SELECT FROM pg_trigger WHERE tgrelid = to_regclass(name) AND tgname = 'siteswitch_insert'))"""
 
 
 def adapt_plan(plan: Iterable[tuple[migrations.Migration, bool]], using: str, **_: object) -> None:
     """Receives `pre_migrate`, which comes once for each application."""
-    for migration, backwards in plan if getattr(connections[using], "migrates_standby", False) else ():
-        method = "database_backwards" if backwards else "database_forwards"
-        for step in _data_steps(migration.operations):
-            if method not in vars(step):
-                setattr(step, method, partial(_run, migration, step, getattr(step, method)))
+    for migration, backwards in plan if getattr(connections[using], "migrates_adopted", False) else ():
+        method = "unapply" if backwards else "apply"
+        if method not in vars(migration) and any(_data_steps(migration.operations)):
+            setattr(migration, method, partial(_migrate, migration, backwards, getattr(migration, method)))
 
 
 def ending_migration(handle: Callable[..., Any]) -> Callable[..., Any]:
@@ -49,7 +58,57 @@ def _data_steps(operations: Iterable[Any]) -> Iterator[Any]:
         yield from _data_steps(getattr(operation, "database_operations", ()))
 
 
-def _run(migration: object, step: Any, run: Callable[..., None], label: str, editor: Any, *states: Any) -> None:
+def _migrate(migration: migrations.Migration, backwards: bool, run: Callable[..., Any], state: Any, editor: Any) -> Any:
+    connection, key = editor.connection, ("django:migration", str(migration))
+    note = {"backwards": backwards, "rows_only": (rows_only := list[int]())}
+    if connection.follows_writer:  # For its lock, so that no rows arrive that the note does not speak of.
+        connection.take_writers_rows(arrived_too=False)
+    theirs = connection.latest_note(key)
+    if theirs and not (theirs["arrived"] and theirs["backwards"] == backwards):
+        theirs = {}
+    if theirs and not connection.migrates_standby:
+        log.warning("The adopted rows have already been through %s, so it leaves them as they are.", migration)
+        connection.follows_writer = True
+        connection.take_writers_rows(arrived_too=False)  # For its lock, which must come before any table's.
+    method, steps = "database_backwards" if backwards else "database_forwards", list(_data_steps(migration.operations))
+    for number, step in enumerate(steps):
+        if connection.follows_writer:
+            around = partial(_follow, migration, number in theirs.get("rows_only", ()))
+        else:
+            around = partial(_lead, partial(rows_only.append, number))
+        setattr(step, method, partial(around, getattr(step, method)))
+    try:
+        state = run(state, editor)
+    finally:
+        for step in steps:
+            vars(step).pop(method, None)
+    if not connection.follows_writer and connection.takes_notes():
+        with transaction.atomic(connection.alias, savepoint=False):
+            connection.note(key, note)
+    return state
+
+
+def _lead(on_rows_only: Callable[[], None], run: Callable[..., None], label: str, editor: Any, *states: Any) -> None:
+    """Runs a step, and sees whether all that it changes in the database is adopted rows."""
+    connection, targets, definitions = editor.connection, set[str](), list[str]()
+
+    def watch(execute: Callable[..., Any], sql: Any, *rest: Any) -> Any:
+        text = sql if isinstance(sql, str) else sql.as_string(connection.connection)
+        targets.update(_TARGET.findall(text))
+        definitions.extend(_DEFINITION.findall(text))
+        return execute(sql, *rest)
+
+    with connection.execute_wrapper(watch):
+        run(label, editor, *states)
+    with connection.cursor() as cursor:
+        cursor.execute(_ALL_ADOPTED, [list(targets)])
+        if cursor.fetchone()[0] and not definitions:
+            on_rows_only()
+
+
+def _follow(
+    migration: object, rows_only: bool, run: Callable[..., None], label: str, editor: Any, *states: Any
+) -> None:
     connection = editor.connection
     try:
         with transaction.atomic(connection.alias) if connection.in_atomic_block else nullcontext():
@@ -58,7 +117,7 @@ def _run(migration: object, step: Any, run: Callable[..., None], label: str, edi
         raise
     except Exception as error:
         # What it did at the writer has arrived, so it may find a row that it inserts, or miss one that it changes.
-        if _DEFINITION.search(str([getattr(step, name, "") for name in ("sql", "reverse_sql")])):
+        if not rows_only:
             raise
-        log.warning("%s: the writer's rows stand in for a step that failed at the standby: %s", migration, error)
+        log.warning("%s: the other site's rows stand in for a step that failed here: %s", migration, error)
     connection.take_writers_rows(arrived_too=True)

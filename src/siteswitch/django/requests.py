@@ -105,8 +105,10 @@ class RequestTransaction:
             self._sequel = name
 
     def close(self) -> None:
-        self.roll_back()
-        for connection in self._connections:
-            connection.holds = False
-        if self._sequel:
-            guard().end_sequel(self._sequel)
+        try:
+            self.roll_back()
+        finally:
+            for connection in self._connections:
+                connection.holds = False
+            if self._sequel:
+                guard().end_sequel(self._sequel)

@@ -79,6 +79,11 @@ def _named(sql: str) -> frozenset[str]:
     return frozenset(TABLE + table for table, _ in tokens if table is not None)
 
 
+def is_plain(sql: str) -> bool:
+    """It calls no function that could write."""
+    return bool(_named(sql))
+
+
 def kinds_read(sql: str, adopted: Collection[str]) -> frozenset[str] | None:
     """None if it may have read anything."""
     kinds = _named(sql)

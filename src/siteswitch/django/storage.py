@@ -2,7 +2,9 @@
 
 import contextlib
 import io
+import math
 import mimetypes
+import secrets
 import tempfile
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
@@ -19,7 +21,7 @@ from django.utils.deconstruct import deconstructible
 from django.utils.http import urlencode
 
 from siteswitch.django.postgresql.base import open_transaction
-from siteswitch.django.postgresql.holding import Effect
+from siteswitch.django.postgresql.holding import Effect, HoldingWrapper
 from siteswitch.django.scope import current, guard
 from siteswitch.guard import (
     Condition,
@@ -29,17 +31,21 @@ from siteswitch.guard import (
     Key,
     Missing,
     NotFound,
+    OutcomeUnknown,
     Overtaken,
     Payload,
     SyncGuard,
+    Unavailable,
 )
 from siteswitch.payload import CHUNK_BYTES
 from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.versions import Version
+from siteswitch.stores.postgres.replacements import Replacement
 
 T = TypeVar("T")
 
 _ABSENT = Condition(exists=False)
+_URL_SECONDS = 3600
 
 
 def _spool(chunks: Iterable[bytes]) -> Any:
@@ -61,19 +67,35 @@ def _missing(why: str) -> Missing:
     return _Unreadable(why)
 
 
-def _remove(delete: Callable[..., object], kind: str, name: str, version: Version) -> None:
-    """Only that version. Whatever has the name by now is somebody else's."""
+def _remove(delete: Callable[..., object], kind: str, name: str, version: Version = 0) -> None:
+    """Given a version, only that one. Whatever has the name by now is somebody else's."""
     with contextlib.suppress(NotFound, ConditionFailed):
-        delete(kind, name, condition=Condition(one_of=(version,)))
+        delete(kind, name, condition=Condition(one_of=(version,)) if version else None)
+
+
+def _replacements(key: Key) -> list[Replacement]:
+    return guard().run(lambda opened: opened.absence.replacements(key))
+
+
+def _left_staged(key: Key) -> list[str]:
+    return [one.staged for one in _replacements(key) if not one.discarded]
 
 
 @dataclass
 class _Change(Effect):
-    """A file that a transaction has deleted, and the one that it has since saved under that name, if any."""
+    """A file that a transaction has deleted, and the one that it has since saved under that name, if any.
+
+    The key keeps the old bytes until the commit, and the process may die just then. So the new ones are first staged
+    under another name, and the transaction notes that this stands in for the key until the key has them.
+    """
 
     key: Key
     version: Version
+    """0 if the key has none, and yet its name is taken: the file is lost, or another stands in for it."""
+    earlier: list[str]
+    """What earlier transactions have left staged for it."""
     body: Payload | None = None
+    staged: str = ""
     writes = True
 
     def read(self) -> Payload:
@@ -81,36 +103,55 @@ class _Change(Effect):
             raise FileNotFoundError(self.key[1])
         return self.body
 
-    def settle(self, fate: Fate) -> None:
-        if fate != Fate.COMMITTED:
-            return None
-        if self.body is None:
-            return _remove(guard().delete, *self.key, self.version)
+    def prepare(self, connection: HoldingWrapper) -> None:
+        if self.body is not None and connection.takes_notes():
+            self.staged = f".siteswitch-{secrets.token_hex(16)}"
+            current().writing(self._stage)
+            connection.note(self.key, {"over": self.version, "staged": self.staged})
+
+    def _stage(self) -> None:
         try:
-            guard().put(*self.key, body=self.body, condition=Condition(one_of=(self.version,)))
-        except (ConditionFailed, Overtaken):  # Somebody else has deleted it, or has taken its name.
+            SyncGuard.put(guard(), self.key[0], self.staged, body=self.body)
+        except OutcomeUnknown as error:
+            raise Unavailable("The file could not be stored.") from error
+
+    def settle(self, fate: Fate) -> None:
+        if fate == Fate.COMMITTED:
+            self.carry_out()
+        if self.staged and fate != Fate.UNKNOWN:
+            with contextlib.suppress(GuardError):  # Nothing reads it any more, and it goes with the file.
+                SyncGuard.delete(guard(), self.key[0], self.staged)
+
+    def carry_out(self) -> None:
+        """A put alone would leave the old bytes to be served at the standby, and after a failover."""
+        _remove(guard().delete, *self.key, self.version)
+        for staged in self.earlier:
+            _remove(guard().delete, self.key[0], staged)
+        if self.body is not None:
             guard().put(*self.key, body=self.body, condition=_ABSENT)
-        except GuardError:  # The old bytes must not pass for the new.
-            _remove(guard().delete, *self.key, self.version)
-            raise
 
 
 @deconstructible(path="siteswitch.django.storage.Storage")
 class Storage(storage.Storage):
-    def __init__(self, kind: str, url_seconds: int | None = 3600, gzip: bool = False) -> None:
+    def __init__(self, kind: str, url_seconds: int | None = _URL_SECONDS, gzip: bool = False) -> None:
         """A file's URL is signed, and lasts `url_seconds`. With None, whoever knows its name may fetch it.
 
         With `gzip`, as in django-storages, `open` decompresses a file that its old bucket held compressed.
         """
         self.kind, self.url_seconds, self.gzip = kind, url_seconds, gzip
-        self.signer = signing.TimestampSigner(salt=f"siteswitch {kind}")
 
     def _read(self, read: Callable[[str, str], T], name: str) -> T:
         current().read(self.kind)
+        if (noted := _replacements((self.kind, name))) and noted[0].stands_in:
+            with contextlib.suppress(FileNotFoundError):  # It goes once the key has been written.
+                return self._read_key(read, noted[0].staged, staged=True)
+        return self._read_key(read, name)
+
+    def _read_key(self, read: Callable[[str, str], T], name: str, *, staged: bool = False) -> T:
         try:
             with contextlib.suppress(NotFound):
                 return read(self.kind, name)
-            guard().run(lambda opened: opened.absence.settle((self.kind, name)))
+            guard().run(lambda opened: opened.absence.settle((self.kind, name), staged=staged))
             return read(self.kind, name)
         except Missing as error:
             raise _missing(str(error)) from error
@@ -157,7 +198,7 @@ class Storage(storage.Storage):
     def _save(self, name: str, content: "File[Any]") -> str:
         body = Payload.collect(chunk.encode() if isinstance(chunk, str) else chunk for chunk in content.chunks())
         if (change := self._change(name)) and change.body is None and (connection := open_transaction()):
-            connection.effects.append(_Change(change.key, change.version, body))
+            connection.effects.append(_Change(change.key, change.version, change.earlier, body))
             return name
         scope = current()
         if scope.request:
@@ -178,14 +219,14 @@ class Storage(storage.Storage):
     def delete(self, name: str) -> None:
         """In a transaction, it waits for the commit: until then the rows may still name the file."""
         if not (connection := open_transaction()):
-            with contextlib.suppress(NotFound):
-                guard().delete(self.kind, name)
+            _Change((self.kind, name), 0, _left_staged((self.kind, name))).carry_out()
         elif change := self._change(name):
-            connection.effects.append(_Change(change.key, change.version))
+            connection.effects.append(_Change(change.key, change.version, change.earlier))
         else:
             look = partial(guard().run, lambda opened: opened.version_to_change(self.kind, name))
-            if (version := current().writing(look)) or self._was_ever_lost(name):
-                connection.effects.append(_Change((self.kind, name), version))
+            change = _Change((self.kind, name), current().writing(look), _left_staged((self.kind, name)))
+            if change.version or change.earlier or self._was_ever_lost(name):
+                connection.effects.append(change)
 
     def exists(self, name: str) -> bool:
         try:
@@ -207,20 +248,38 @@ class Storage(storage.Storage):
         with contextlib.suppress(FileNotFoundError, _Unreadable):
             self.size(name)
         path = reverse("siteswitch-file", args=[self.kind, name])
-        if self.url_seconds is None:
+        usual = _usual_seconds(self.kind) == self.url_seconds
+        if usual and self.url_seconds is None:
             return path
-        return f"{path}?{urlencode({'signature': self.signer.sign(name).removeprefix(name)})}"
+        query = {} if usual else {"seconds": str(math.inf if self.url_seconds is None else self.url_seconds)}
+        query["signature"] = _signer(self.kind, query.get("seconds")).sign(name).removeprefix(name)
+        return f"{path}?{urlencode(query)}"
+
+
+def _usual_seconds(kind: str) -> int | None:
+    """The strictest that `STORAGES` gives the kind. The URLs of any other storage say how long they last."""
+    stores = (storage.storages[alias] for alias in storage.storages.backends)
+    given = [one.url_seconds for one in stores if isinstance(one, Storage) and one.kind == kind] or [_URL_SECONDS]
+    return min((seconds for seconds in given if seconds is not None), default=None)
+
+
+def _signer(kind: str, seconds: str | None) -> signing.TimestampSigner:
+    return signing.TimestampSigner(salt=f"siteswitch {kind}" if seconds is None else f"siteswitch:{(kind, seconds)}")
+
+
+def _check_signature(request: HttpRequest, kind: str, name: str) -> None:
+    if (usual := _usual_seconds(kind)) is not None:
+        signed, seconds = name + request.GET.get("signature", ""), request.GET.get("seconds")
+        if (signer := _signer(kind, seconds)).unsign(signed) != name:
+            raise signing.BadSignature
+        signer.unsign(signed, usual if seconds is None else float(seconds))  # type: ignore[arg-type]
 
 
 @transaction.non_atomic_requests
 def serve(request: HttpRequest, kind: str, name: str) -> FileResponse:
-    stores = (storage.storages[alias] for alias in storage.storages.backends)
-    store = next((one for one in stores if isinstance(one, Storage) and one.kind == kind), None)
     try:
-        signed = name + request.GET.get("signature", "")
-        if not store or (store.url_seconds is not None and store.signer.unsign(signed, store.url_seconds) != name):
-            raise FileNotFoundError(name)
-        file, headers = store.fetch(name)
+        _check_signature(request, kind, name)
+        file, headers = Storage(kind).fetch(name)
     except (FileNotFoundError, signing.BadSignature) as error:
         raise Http404 from error
     content_type = mimetypes.guess_type(name)[0] or "application/octet-stream"

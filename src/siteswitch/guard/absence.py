@@ -1,13 +1,18 @@
 """Tells a key that does not exist from one that an adopted row may name, and that is lost or yet to arrive."""
 
 import asyncio
+from typing import TYPE_CHECKING
 
 from siteswitch.guard.errors import Missing, asking_the_database
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.reads import Reader
 from siteswitch.protocol.keys import Key
+from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.site import Site
+
+if TYPE_CHECKING:
+    from siteswitch.stores.postgres.replacements import Replacement
 
 _ARRIVAL_S = 1.5
 _AGAIN_S = 0.05
@@ -32,22 +37,35 @@ class Absence:
         with asking_the_database():
             return (tables := self._stores.tables(key)) is not None and await absence.was_ever_lost(tables, key)
 
-    async def settle(self, key: Key) -> None:
-        """For a key that a read did not find. Once this returns, the next read's "not found" can be believed."""
+    async def replacements(self, key: Key) -> "list[Replacement]":
+        from siteswitch.stores.postgres.replacements import replacements
+
+        with asking_the_database():
+            return await replacements(tables, key) if (tables := self._stores.tables(key)) else []
+
+    async def settle(self, key: Key, *, staged: bool = False) -> None:
+        """For a key that a read did not find. Once this returns, the next read's "not found" can be believed.
+
+        A `staged` file is deleted once another has its bytes, so for that it awaits all that came before the delete.
+        """
         if await self.is_lost(key):
             raise Missing("The file was lost in a failover, and has not been repaired yet.")
         if (state := self._lease.holder.state) and state.writer != self._site.name:
             with asking_the_database():
-                await self._catch_up(key)
+                await self._catch_up(key, await self._deleted_at(key) if staged else 0)
 
-    async def _catch_up(self, key: Key) -> None:
+    async def _deleted_at(self, key: Key) -> Version:
+        heard = [delete.version for delete, _ in self._lease.holder.remembered() if delete.key == key]
+        return max([*heard, *(head.version for head in (await self._stores.heads([key])).values())], default=0)
+
+    async def _catch_up(self, key: Key, at_least: Version) -> None:
         """Transactions reach the standby through the journal, ahead of the keys that were written before them."""
         from siteswitch.stores.postgres import absence
 
         if not (tables := self._stores.tables()):
             return
         mark = (await self._stores.marks([key]))["rows"]
-        needed, deadline = await absence.newest_transaction(tables, mark), clock.now() + _ARRIVAL_S
+        needed, deadline = max(at_least, await absence.newest_transaction(tables, mark)), clock.now() + _ARRIVAL_S
         while mark < needed:
             if clock.now() > deadline:  # For a while no read waits, since each would tie up a thread.
                 self._lagging_until = clock.now() + 2 * _ARRIVAL_S

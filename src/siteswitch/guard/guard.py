@@ -126,7 +126,7 @@ class Guard:
 
     async def version_to_change(self, kind: str, name: str) -> Version:
         """For a later write's condition: the key's version at the writer, even if its body is missing. 0 if absent."""
-        key = await self._brought(kind, name)
+        key = await self._brought(kind, name, to_write=True)
         await self.expect_write()
         with asking_the_database():
             head = (await self._site.stores.heads([key])).get(key)
@@ -205,7 +205,7 @@ class Guard:
             raise InvalidRequest("The row's data begins with the mark that siteswitch gives an adopted file.")
         revision = Revision(key, 0, data=data, body=Body(store, body.size, body.digest) if body and store else None)
         write = Write(revision, condition, _request("put", key, idempotency_key))
-        await self._brought(kind, name)
+        await self._brought(kind, name, to_write=True)
         with counted("put"):
             return await self._writer.write(write, body, links)
 
@@ -215,14 +215,14 @@ class Guard:
         """Once this returns, no read at either site returns the deleted data."""
         key, condition = self._key(kind, name), arguments.checked(condition)
         write = Write(Revision(key, 0, deleted=True), condition, _request("delete", key, idempotency_key))
-        await self._brought(kind, name)
+        await self._brought(kind, name, to_write=True)
         with counted("delete"):
             return await self._writer.write(write)
 
-    async def _brought(self, kind: str, name: str) -> Key:
+    async def _brought(self, kind: str, name: str, *, to_write: bool = False) -> Key:
         key = self._key(kind, name)
         if self._originals:
-            await self._originals.bring(key)
+            await self._originals.bring(key, to_write=to_write)
         return key
 
     def _link(self, link: Key) -> Key:

@@ -6,6 +6,7 @@ import contextlib
 from siteswitch.guard.errors import (
     ConditionFailed,
     Missing,
+    NotFound,
     OutcomeUnknown,
     Overtaken,
     Unavailable,
@@ -14,8 +15,8 @@ from siteswitch.guard.errors import (
 )
 from siteswitch.guard.writes import Writer
 from siteswitch.payload import Payload
-from siteswitch.protocol.keys import Body, Condition, Key, Revision, Write
-from siteswitch.protocol.originals import Original
+from siteswitch.protocol.keys import Body, Condition, Head, Key, Revision, Write
+from siteswitch.protocol.originals import FINISHED, GIVEN_BACK, Original, beacon_of
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
@@ -30,24 +31,58 @@ class Originals:
         self._site, self._writer = site, writer
         self.buckets = {kind: AdoptedBucket(site.config, kind) for kind in site.config.adopt.buckets}
         self._unfinished = set(self.buckets)
+        self._given_back: dict[str, Version] = {}
         site.tasks.spawn(self._close_with_the_site())
 
-    async def bring(self, key: Key) -> None:
+    async def bring(self, key: Key, *, to_write: bool) -> None:
         stores, kind = self._site.stores, key[0]
+        if kind not in self._unfinished:
+            return
         with asking_the_database():
-            if kind not in self._unfinished or await stores.heads([key]):
-                return
             tables = stores.tables()
             adopted = (await tables.adopted()).get(kind) if tables else None
-        try:
             if adopted and adopted.whole:
                 self._unfinished.discard(kind)
-            elif found := await self.buckets[kind].read(key[1]):
-                await self.put(key, *found)
+                return
+            head = (await stores.heads([key])).get(key)
+            etags = await self._etags_given_back(head) if head else []
+        try:
+            if not head:
+                await self._fetch(key)
+            elif etags:
+                await self._follow(head, etags, to_write=to_write)
         except Archived as error:
             raise Missing("The file is archived in its old bucket, and must be restored there.") from error
         except (StoreError, OutcomeUnknown, WrongSite) as error:
             raise Unavailable(f"The first copy of {kind} is not finished, and lacks this key.") from error
+
+    async def _fetch(self, key: Key, over: Version = 0) -> None:
+        if found := await self.buckets[key[0]].read(key[1]):
+            await self.put(key, *found, over=over)
+
+    async def _etags_given_back(self, head: Head) -> list[str]:
+        """What the bucket had, if the key is as `adopt --remove` left it. The bucket has been in use since."""
+        from siteswitch.stores.postgres.originals import originals_of  # It loads the driver.
+
+        stores, source = self._site.stores, self.buckets[head.key[0]].source
+        if (kind := head.key[0]) not in self._given_back:
+            blobs = stores.cells[0].bodies["blobs"]
+            finished, given_back = await together(blobs.beacon(beacon_of(kind, end)) for end in (FINISHED, GIVEN_BACK))
+            self._given_back[kind] = given_back if given_back > finished else 0
+        own = stores.tables(head.key)
+        records = await originals_of(own.database, [head.key]) if own and head.version <= self._given_back[kind] else []
+        return [one.etag for _, version, one in records if (version, one.source) == (head.version, source)]
+
+    async def _follow(self, head: Head, etags: list[str], *, to_write: bool) -> None:
+        """A read deletes nothing: only `adopt` can tell a deleted object from a bucket that was emptied by mistake."""
+        listed = await self.buckets[head.key[0]].find(head.key[1])
+        if listed and listed.etag not in etags:
+            await self._fetch(head.key, head.version)
+        elif not listed and not head.deleted:
+            if not to_write:
+                raise NotFound("The file has been deleted from its old bucket.")
+            with contextlib.suppress(ConditionFailed, NotFound, Overtaken):
+                await self._writer.write(Write(Revision(head.key, 0, deleted=True), Condition(one_of=(head.version,))))
 
     async def put(self, key: Key, original: Original, payload: Payload, over: Version = 0) -> None:
         """Unless the key has been written since version `over`."""

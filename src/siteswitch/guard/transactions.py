@@ -20,6 +20,9 @@ from siteswitch.stores.base import Floors
 
 R = TypeVar("R")
 
+_TEXT = 25
+"""The number of PostgreSQL's type."""
+
 
 @dataclass
 class Transaction:
@@ -35,7 +38,11 @@ async def query(connection: Any, sql: str, *numbers: int) -> Sequence[Any]:
     cursor = await _done(connection.execute(sql.format(*numbers), prepare=False))
     if not cursor.description:
         return []
-    return [tuple(row.values()) if isinstance(row, dict) else row for row in await _done(cursor.fetchall())]
+    rows = [tuple(row.values()) if isinstance(row, dict) else row for row in await _done(cursor.fetchall())]
+    if connection.info.parameter_status("client_encoding") != "SQL_ASCII":
+        return rows
+    texts = [column.type_code == _TEXT for column in cursor.description]  # With no encoding, psycopg gives it as bytes.
+    return [[v.decode() if text and v is not None else v for v, text in zip(row, texts, strict=True)] for row in rows]
 
 
 @contextmanager

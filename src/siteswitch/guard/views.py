@@ -26,9 +26,9 @@ class View(Struct, frozen=True):
     """What a cache must know. Something derived from this site's data stays good while both parts are unchanged."""
 
     era: str
-    """Changes when the writer moves, or this site's database goes back in time or undoes a transaction."""
+    """Changes when the writer moves, or this site's database goes back, undoes a transaction or ends all adoption."""
     tokens: dict[str, str]
-    """For each adopted kind. It changes whenever one of its keys is deleted, or taken back after a failover."""
+    """For each adopted kind. It changes whenever one of its keys is deleted, or is changed here by the harness."""
 
 
 class Viewer:
@@ -69,5 +69,6 @@ class Viewer:
             await asyncio.sleep(0.01)
         here = state.sites[site.name]
         era = f"{state.operation}.{state.promoted:d}.{max(here.rolled_back, here.required.get(TABLES_CACHE, 0))}"
+        era += f".{standing.uninstalled}" if standing.uninstalled else ""
         unsure = {delete.key[0]: secrets.token_hex(8) for delete in unapplied}
         return [View(era, (standing.tokens or {}) | unsure)] * len(askers)

@@ -14,7 +14,7 @@ from siteswitch.protocol.messages.scrubbing import Scrub, WalkName
 from siteswitch.protocol.versions import ORIGIN
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
-from siteswitch.site.layouts import has_adopted, table_divergences
+from siteswitch.site.layouts import has_adopted, table_divergences, untrue_tables
 
 _CATCH_UP_S = 10
 _EXCHANGE_S = 15
@@ -56,7 +56,9 @@ async def audit(run: Run, order: cases.Audit) -> Ended:
     finally:
         with contextlib.suppress(*FAULTS):
             await run.count([operation.id], by="finding")
-    unlike = await table_divergences(site) if both and await has_adopted(site) else []
+    unlike = []
+    if both and await has_adopted(site):
+        unlike = await table_divergences(site) or await untrue_tables(site, order.keys_per_s)
     unread = walks.total("unread")
     operation.complete = both and not (unread or unlike or "stuck" in operation.resume)
     operation.stores_verified = "stuck" not in operation.resume

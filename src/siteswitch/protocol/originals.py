@@ -9,6 +9,8 @@ import msgspec
 from msgspec import Struct
 
 _MARK = b"\0siteswitch original\0"
+FINISHED, GIVEN_BACK, SOURCE = "", "-given-back", "-source"
+"""How the names of a kind's beacons end."""
 
 
 class Original(Struct, frozen=True, array_like=True):
@@ -30,6 +32,10 @@ class Original(Struct, frozen=True, array_like=True):
     def content_headers(self) -> dict[str, str]:
         """Those that say how to read the bytes."""
         return {name: value for name, value in self.headers.items() if name.startswith("Content-")}
+
+
+def beacon_of(kind: str, ending: str) -> str:
+    return f"-adopted-{kind.encode().hex()}{ending}"
 
 
 def is_original(data: bytes) -> bool:

@@ -2,7 +2,8 @@
 
 import re
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from typing import Any, Self
 
@@ -16,7 +17,9 @@ from psycopg.pq import TransactionStatus
 from siteswitch.django.migrating import adapt_plan, ending_migration
 from siteswitch.django.postgresql.holding import HoldingWrapper
 from siteswitch.django.scope import current, end_job, guard
+from siteswitch.django.sources import is_plain
 from siteswitch.guard import GuardError, OutcomeUnknown, Unavailable, WrongSite
+from siteswitch.guard.transactions import blocking, roll_back
 from siteswitch.protocol.journal import Fate
 
 _WRITE = re.compile(r"(?:\s|--[^\n]*|/\*.*?\*/)*+(INSERT|UPDATE|DELETE|MERGE|WITH)\b", re.IGNORECASE | re.DOTALL)
@@ -25,6 +28,7 @@ _NO_CHANGE = re.compile(r"(SELECT|SHOW|SET|RESET|SAVEPOINT|RELEASE|ROLLBACK|FETC
 """What the database says of a statement that it has run."""
 _INNER_WRITE = re.compile(r"\(\s*(INSERT|UPDATE|DELETE|MERGE)\b", re.IGNORECASE)
 _MOVES_PATH = re.compile(r"search_path|\bSCHEMA\s+'|\bSET\s+(\w+\s+)?ROLE\b|\bTEMP(ORARY)?\s", re.IGNORECASE)
+_SOUND = (TransactionStatus.IDLE, TransactionStatus.INTRANS)
 _BYPASS = "siteswitch refuses this change"
 _HAS_ADOPTED = """SELECT to_regproc('siteswitch_tables.take_writers_rows') IS NOT NULL
                      AND EXISTS (SELECT FROM pg_trigger WHERE tgname = 'siteswitch_insert')"""
@@ -42,16 +46,26 @@ def _is_standby() -> bool:
 
 
 class _Cursor(utils.CursorWrapper):
-    """Django's wrappers see only `execute`, and these read too."""
+    """Django's wrappers see only `execute`, and these read and write too."""
 
     def callproc(self, *args: Any, **kwargs: Any) -> Any:
-        current().read_sql("")
-        return super().callproc(*args, **kwargs)
+        with self._unseen():
+            return super().callproc(*args, **kwargs)
 
-    def __getattr__(self, name: str) -> Any:
-        if name in ("copy", "stream"):
-            current().read_sql("")
-        return super().__getattr__(name)
+    @contextmanager
+    def copy(self, *args: Any, **kwargs: Any) -> Iterator[Any]:
+        with self._unseen(), self.cursor.copy(*args, **kwargs) as copy:
+            yield copy
+
+    def stream(self, *args: Any, **kwargs: Any) -> Iterator[Any]:
+        with self._unseen():
+            yield from self.cursor.stream(*args, **kwargs)
+
+    @contextmanager
+    def _unseen(self) -> Iterator[None]:
+        current().read_sql("")
+        yield
+        self.db.look_for_writes()
 
 
 class _DebugCursor(_Cursor, utils.CursorDebugWrapper):
@@ -80,7 +94,9 @@ class DatabaseWrapper(HoldingWrapper):
     last_version = 0
     """What the latest commit on this connection returned."""
     migrates_standby = follows_writer = False
-    """Whether `migrate` found this site to be the standby, and whether one of its migrations is running."""
+    """Whether `migrate` found this site to be the standby, and whether the migration that is running changes no adopted
+    row, since the other site's run of it counts."""
+    migrates_adopted = False
     _migrating = _in_sequel = False
     _in_public = False
     """A bare name on this connection means a table of the schema `public`."""
@@ -102,16 +118,21 @@ class DatabaseWrapper(HoldingWrapper):
         super().prepare_database()
         with self.cursor() as cursor:
             cursor.execute(_HAS_ADOPTED)
-            self.migrates_standby = cursor.fetchone()[0] and _is_standby()
+            self.migrates_adopted = cursor.fetchone()[0]
+        self.migrates_standby = self.migrates_adopted and _is_standby()
 
     def end_migration(self) -> None:
         """The process may go on to serve, and its reads must be checked again."""
-        self._migrating = self.migrates_standby = False
+        self._migrating = self.migrates_adopted = self.migrates_standby = False
 
     def take_writers_rows(self, *, arrived_too: bool) -> None:
         """Undoes the transaction's changes to adopted rows. It can also put in those that the schema had kept out."""
         with self.cursor() as cursor:
-            cursor.execute("SELECT siteswitch_tables.take_writers_rows(%s)", [arrived_too])
+            cursor.execute(self._taking(arrived_too=arrived_too))
+
+    def _taking(self, *, arrived_too: bool) -> str:
+        function = "take_writers_rows" if self.migrates_standby else "take_heads"
+        return f"SELECT siteswitch_tables.{function}({arrived_too})"
 
     def close_if_unusable_or_obsolete(self) -> None:
         """`close_old_connections` calls this, as task queues do between jobs."""
@@ -133,11 +154,13 @@ class DatabaseWrapper(HoldingWrapper):
         def run() -> Any:
             begins = self.follows_writer and self.connection.info.transaction_status == TransactionStatus.IDLE
             if begins and not self.autocommit:  # For its lock, which must come before any table's.
-                self.connection.execute("SELECT siteswitch_tables.take_writers_rows(false)")
+                self.connection.execute(self._taking(arrived_too=False))
             result = execute(sql, params, many, context)
             if not self.autocommit and not self.wrote:
                 said = context["cursor"].statusmessage or ""
                 self.wrote = many or not _NO_CHANGE.match(said) or bool(_INNER_WRITE.search(text))
+                if not (is_plain(text) or _WRITE.match(text) or _CONTROL.match(text)):
+                    self.look_for_writes()
             return result
 
         if not self.autocommit:
@@ -154,14 +177,15 @@ class DatabaseWrapper(HoldingWrapper):
 
     def commit_now(self) -> None:
         scope = current()
-        if self.follows_writer and self.connection.info.transaction_status == TransactionStatus.INTRANS:
+        if self.follows_writer and self._status() == TransactionStatus.INTRANS:
             self.take_writers_rows(arrived_too=False)
         # What `on_commit` has queued may write too, and a switch must not come between.
         follows = self.run_on_commit or any(effect.writes for effect in self.effects)
-        sequel = secrets.token_hex(8) if follows and not self._in_sequel else ""
+        sequel = (self._sequel or secrets.token_hex(8)) if follows and not self._in_sequel else ""
         self._sequel = sequel or self._sequel
         commit = partial(guard().commit, self.connection, migration=self._migrating, sequel=sequel)
         try:
+            self._prepare_effects()
             with self.wrap_database_errors:
                 self.last_version = scope.writing(commit)
         except BaseException as error:
@@ -175,15 +199,39 @@ class DatabaseWrapper(HoldingWrapper):
         if self.last_version or self.wrote:
             scope.note_commit()
 
+    def _prepare_effects(self) -> None:
+        try:
+            for effect in self.last_effects if self._status() in _SOUND else ():
+                effect.prepare(self)
+        except BaseException:
+            blocking(roll_back(self.connection))
+            raise
+
     def run_and_clear_commit_hooks(self) -> None:
         nested, self._in_sequel = self._in_sequel, True
         try:
             super().run_and_clear_commit_hooks()
         finally:
             self._in_sequel = nested
-            if self._sequel and not nested:
-                guard().end_sequel(self._sequel)
-                self._sequel = ""
+            self._end_sequel()
+
+    def commit(self) -> None:
+        try:
+            super().commit()
+        finally:
+            if not (self.run_on_commit and self.commit_on_exit):  # Only `atomic` goes on to run the hooks.
+                self._end_sequel()
+
+    def _close(self) -> None:
+        try:
+            super()._close()
+        finally:
+            self._end_sequel()
+
+    def _end_sequel(self) -> None:
+        if self._sequel and not self._in_sequel:
+            guard().end_sequel(self._sequel)
+            self._sequel = ""
 
 
 def open_transaction() -> DatabaseWrapper | None:

@@ -4,6 +4,7 @@ While a commit is held back, Django believes that it has happened, and the middl
 connection as it would under `ATOMIC_REQUESTS`. Each transaction that it makes is then a savepoint in the held one.
 """
 
+import json
 from collections.abc import Callable, Hashable
 from typing import Any
 
@@ -12,6 +13,7 @@ from django.db.backends.postgresql import base
 from psycopg.pq import TransactionStatus
 
 from siteswitch.protocol.journal import Fate
+from siteswitch.protocol.keys import Key
 
 _STEP = "siteswitch_step"
 
@@ -22,6 +24,9 @@ class Effect:
     key: Hashable
     writes = False
     """Whether it writes through the guard, so that a planned switch must wait for it."""
+
+    def prepare(self, connection: "HoldingWrapper") -> None:
+        """Just before a transaction that has written commits. If this raises, it is rolled back."""
 
     def settle(self, fate: Fate) -> None:
         raise NotImplementedError
@@ -51,7 +56,11 @@ class HoldingWrapper(base.DatabaseWrapper):
     def drops_writes(self) -> bool:
         """An error was caught, so the block will end in a rollback of writes that nobody has given up."""
         failed = self.needs_rollback or self._status() == TransactionStatus.INERROR
-        return failed and self.wrote and not self._abandoned
+        return failed and (self.wrote or any(effect.writes for effect in self.effects)) and not self._abandoned
+
+    @property
+    def last_effects(self) -> list[Effect]:
+        return list({effect.key: effect for effect in self.effects}.values())
 
     def effect(self, key: Hashable) -> Effect | None:
         return next((effect for effect in reversed(self.effects) if effect.key == key), None)
@@ -94,18 +103,37 @@ class HoldingWrapper(base.DatabaseWrapper):
             self.end(Fate.COMMITTED)
 
     def end(self, fate: Fate) -> None:
-        effects, self.effects, self._marks, self._held_hooks = self.effects, [], {}, []
+        effects, self.effects, self._marks, self._held_hooks = self.last_effects, [], {}, []
         self._lost |= self.held
         self.rollbacks += self.wrote and fate == Fate.REFUSED
         self.wrote = self.held = self._abandoned = False
-        _settle(list({effect.key: effect for effect in effects}.values()), fate)
+        _settle(effects, fate)
 
     def _status(self) -> TransactionStatus | None:
         return self.connection and self.connection.info.transaction_status  # type: ignore[no-any-return]
 
-    def _send(self, sql: str) -> Any:
+    def _send(self, sql: str, *params: object) -> Any:
         with self.wrap_database_errors:
-            return self.connection.execute(sql, prepare=False)
+            return self.connection.execute(sql, params or None, prepare=False)
+
+    def takes_notes(self) -> bool:
+        return bool(self._send("SELECT to_regproc('siteswitch_tables.note') IS NOT NULL").fetchone()[0])
+
+    def note(self, key: Key, body: dict[str, Any]) -> None:
+        """Each site gets it along with this transaction's rows, and loses it with them."""
+        self._send("SELECT siteswitch_tables.note(%s, %s, %s)", *key, json.dumps(body))
+
+    def latest_note(self, key: Key) -> dict[str, Any]:
+        body = self.takes_notes() and self._send("SELECT siteswitch_tables.latest_note(%s, %s)", *key).fetchone()[0]
+        return json.loads(body) if body else {}
+
+    def look_for_writes(self) -> None:
+        """After a statement whose reply does not tell, such as one that calls a function."""
+        if not self.wrote and self._status() == TransactionStatus.INTRANS:
+            self.wrote = self._has_written()
+
+    def _has_written(self) -> bool:
+        return self._send("SELECT pg_current_xact_id_if_assigned()").fetchone()[0] is not None
 
     def _set_autocommit(self, autocommit: bool) -> None:
         if not self.held:
@@ -138,8 +166,7 @@ class HoldingWrapper(base.DatabaseWrapper):
             return False
         if self.wrote or self.run_on_commit or self.effects:
             return True
-        begun = self._status() == TransactionStatus.INTRANS
-        return begun and self._send("SELECT pg_current_xact_id_if_assigned()").fetchone()[0] is not None
+        return self._status() == TransactionStatus.INTRANS and self._has_written()
 
     def _rollback(self) -> None:
         if not self.held:

@@ -40,6 +40,7 @@ _HELD, _DUE, _RELEASED = "generation of adoptions", "generation of adoptions tha
 """Bookmarks, since they must outlast the schema, and be there before it. See `protocol.adoptions`."""
 _BOOKMARK = "coalesce((SELECT value::bigint FROM bookmarks WHERE name = '{}'), 0)"
 _OUTDATED = f"({_BOOKMARK.format(_HELD)} < {_BOOKMARK.format(_DUE)})"
+_UNINSTALLED = f"{_BOOKMARK.format('uninstalled')} AS uninstalled"
 _INSTALLED = f"to_regnamespace('{_SCHEMA}') IS NOT NULL"
 # The tables that have rows in the harness, but for the `known` ones. It takes one look at the index for each table.
 _STRAY = rf"""ARRAY(
@@ -53,10 +54,11 @@ _STRAY = rf"""ARRAY(
         SELECT true FROM heads WHERE key > prefix AND key < prefix || '\x01'::bytea AND NOT deleted
         ORDER BY key LIMIT 1)
     END) AS stray"""
-_PRESENCE = f"""SELECT f.*, {_INSTALLED} AS installed, {_OUTDATED} AS outdated, {_STRAY.format(known="ARRAY[]::text[]")}
+_PRESENCE = f"""SELECT f.*, {_INSTALLED} AS installed, {_OUTDATED} AS outdated, {_UNINSTALLED},
+                       {_STRAY.format(known="ARRAY[]::text[]")}
                 FROM floors f"""
 _KNOWN = f"ARRAY(SELECT kind FROM {_SCHEMA}.adopted WHERE enforced OR relation IS NULL)"
-_LIFE = f"life() || ' ' || to_regnamespace('{_SCHEMA}')::oid AS life, {_OUTDATED} AS outdated"
+_LIFE = f"life() || ' ' || to_regnamespace('{_SCHEMA}')::oid AS life, {_OUTDATED} AS outdated, {_UNINSTALLED}"
 _STANDING = f"SELECT *, {_LIFE}, {_STRAY.format(known=_KNOWN)} FROM floors, {_SCHEMA}.standing($1, $2)"
 _QUICK_STANDING = f"SELECT *, {_LIFE}, ARRAY[]::text[] AS stray FROM floors, {_SCHEMA}.standing($1, $2)"
 _KEEPALIVES = "set_config('tcp_keepalives_idle', '5', false), set_config('tcp_keepalives_interval', '2', false)"
@@ -64,6 +66,7 @@ _KEEPALIVES = "set_config('tcp_keepalives_idle', '5', false), set_config('tcp_ke
 _TURN_S = 60.0
 _RETRIED_AT_ONCE = 500
 _PAGE, _MENDED_AT_ONCE = 5_000, 200
+_FIRST_PAGE, _PAGE_BYTES = 50, 16 << 20
 _RESTORED = "its database was restored to before a table was adopted or let go"
 
 
@@ -90,6 +93,8 @@ class Fitness(Struct, frozen=True):
     """A table would not let go of a deleted row."""
     outdated: bool = False
     """The database is of an earlier generation of adoptions than the journal."""
+    uninstalled: int = 0
+    """Changes whenever the last adoption ends, since the tokens go with it."""
 
     @property
     def flaw(self) -> str:
@@ -159,7 +164,12 @@ class Tables:
 
     async def uninstall(self) -> None:
         await self.database.fetch(
-            f"DO $$ BEGIN SET LOCAL lock_timeout = '200ms'; DROP SCHEMA IF EXISTS {_SCHEMA} CASCADE; END $$"
+            f"""DO $$ BEGIN
+                    SET LOCAL lock_timeout = '200ms';
+                    DROP SCHEMA IF EXISTS {_SCHEMA} CASCADE;
+                    INSERT INTO bookmarks VALUES ('uninstalled', pg_current_xact_id()::text)
+                    ON CONFLICT (name) DO UPDATE SET value = excluded.value;
+                END $$"""
         )
 
     async def tend(self) -> None:
@@ -177,12 +187,29 @@ class Tables:
 
     async def fill(self, kind: str, attempt: Callable[[Step], Awaitable[Any]] = lambda step: step()) -> int:
         """Places the rows that the table lacks, or should have lost, and returns how many. `attempt` runs each step."""
-        after, placed = None, 0
+        return sum([await self.place(kind, missing, attempt) async for missing in self.missing(kind, attempt)])
+
+    async def missing(self, kind: str, attempt: Callable[[Step], Awaitable[Any]]) -> AsyncIterator[list[str]]:
+        """For each page of heads: the rows that the table lacks, or should have lost."""
+        after = None
         while True:
             after, missing = await attempt(partial(self.page, "missing_page", kind, after, _PAGE))
             if after is None:
-                return placed
-            placed += await self.place(kind, missing, attempt)
+                return
+            yield missing
+
+    async def compared(
+        self, kind: str, attempt: Callable[[Step], Awaitable[Any]]
+    ) -> AsyncIterator[tuple[int, list[str], list[str]]]:
+        """For each page of the table: its size, the rows that differ from their heads, and those with none."""
+        after, most = None, _FIRST_PAGE
+        while True:
+            page = await attempt(partial(self.page, "compare_page", kind, after, most))
+            after, rows, size, differing, headless = page
+            if after is None:
+                return
+            most = max(1, min(_PAGE, 4 * most, _PAGE_BYTES * rows // size))
+            yield rows, differing, headless
 
     async def place(self, kind: str, names: list[str], attempt: Callable[[Step], Awaitable[Any]]) -> int:
         for part in batches(names, _MENDED_AT_ONCE):
@@ -196,7 +223,8 @@ class Tables:
                 unfinished = "its tables have not been adopted" if row["stray"] or row["outdated"] else ""
                 unapplied = frozenset(delete.version for delete in deletes)
                 floors, unfilled = Floors(row[0], row[1]), frozenset(row["stray"])
-                return Fitness(floors, unapplied, None, unfinished, unfilled=unfilled, outdated=row["outdated"])
+                more = {name: row[name] for name in ("outdated", "uninstalled")}
+                return Fitness(floors, unapplied, None, unfinished, unfilled=unfilled, **more)
         try:
             row = await self._standing([from_key(d.key) for d in deletes], [d.version for d in deletes])
         except StoreError:
@@ -217,6 +245,7 @@ class Tables:
             row["gaps"],
             row["undead"],
             row["outdated"],
+            row["uninstalled"],
         )
 
     async def _standing(self, keys: list[bytes], versions: list[Version]) -> Record:
@@ -314,10 +343,19 @@ class Tables:
         await self.database.fetch(sql, list(versions), list(versions.values()))
 
     async def take_numbers(self, other: "Tables") -> None:
-        """Raises the sequences above all that the other site's have reached."""
+        """Raises the sequences above all that the other site's have reached, and takes its notes of migrations.
+
+        A refill brings neither if the rows that carried them have since been deleted or replaced.
+        """
         if await self.is_upgraded() and await other.is_upgraded():
             numbers = await other.call("all_numbers", timeout_s=6 * TIMEOUT_S)
             await self.call("take_numbers", numbers, timeout_s=6 * TIMEOUT_S)
+            sql = f"""SELECT key, version, body::text FROM {_SCHEMA}.true_notes
+                      WHERE version <= $1 AND body ? 'backwards'"""
+            if notes := await other.database.fetch(sql, (await self.standing()).floors.rows):
+                sql = f"""INSERT INTO {_SCHEMA}.notes SELECT k, v, b::jsonb, true
+                          FROM unnest($1::bytea[], $2::bigint[], $3::text[]) n (k, v, b) ON CONFLICT DO NOTHING"""
+                await self.database.fetch(sql, *zip(*notes, strict=True))
 
     async def set_patterns(self, patterns: Sequence[str]) -> None:
         sql = f"""WITH gone AS (DELETE FROM {_SCHEMA}.patterns WHERE pattern <> ALL ($1::text[]))

@@ -69,6 +69,8 @@ BEGIN
         END IF;
         DELETE FROM adopted WHERE kind = of_kind;
         DELETE FROM bypasses WHERE kind = of_kind;
+        INSERT INTO pending VALUES ('removed', of_kind);  -- Nobody saw what was deleted before.
+        PERFORM watch();
     ELSIF NOT enforce OR EXISTS (SELECT FROM unwatched WHERE kind = of_kind) THEN
         PERFORM set_triggers(of, of_kind, enforce);
         UPDATE adopted SET verified = coalesce(verified, description(of)) || '{"rewritten_columns": true, "unwatched": true}'
@@ -190,6 +192,12 @@ BEGIN
     IF (SELECT writable FROM fence) THEN
         RAISE 'This site has become the writer. Run the migration again.';
     END IF;
+    PERFORM take_heads(arrived_too);
+END $$;
+
+-- The same, for a site that has become the writer since the other ran the migration.
+CREATE FUNCTION take_heads(arrived_too boolean) RETURNS void LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
+BEGIN
     PERFORM pg_advisory_xact_lock(21335, -20);
     PERFORM place(kind, array_agg(name)) FROM (
         SELECT kind, name FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed'

@@ -1,13 +1,78 @@
 -- The guard's calls as it commits an application's transaction. See guard/carrying.py.
 
--- Its rows, in the order of their versions.
+-- Its rows, in the order of their versions. The last one carries its notes.
 CREATE FUNCTION numbered(OUT kind text, OUT name text, OUT data bytea) RETURNS SETOF record LANGUAGE plpgsql AS $$
 DECLARE
     numbers jsonb := nullif(current_setting('siteswitch.numbers', true), '');
+    noted jsonb := nullif(current_setting('siteswitch.notes', true), '');
 BEGIN
-    RETURN QUERY SELECT c.kind, c.name, data_of(image, numbers->c.kind) FROM changed() WITH ORDINALITY c (kind, name, image, n)
-                 ORDER BY image IS NOT NULL, n;
+    RETURN QUERY SELECT c.kind, c.name,
+                        CASE WHEN noted IS NULL OR image IS NULL OR lead(n) OVER rows IS NOT NULL THEN data_of(image, numbers->c.kind)
+                        ELSE convert_to(format('{"notes": %s, ', noted), 'UTF8') || substr(data_of(image, numbers->c.kind), 2) END
+                 FROM changed() WITH ORDINALITY c (kind, name, image, n)
+                 WINDOW rows AS (ORDER BY image IS NOT NULL, n) ORDER BY image IS NOT NULL, n;
 END $$;
+
+-- A note says what else a transaction has done, such as replacing a file. It travels in one of the rows, so each site has
+-- the note exactly when it has those. A transaction that leaves no row to carry it writes any one again, unchanged.
+CREATE FUNCTION note(kind text, name text, body jsonb) RETURNS void LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
+DECLARE
+    a record;
+    carrier text;
+BEGIN
+    PERFORM set_config('siteswitch.notes', (coalesce(nullif(current_setting('siteswitch.notes', true), ''), '[]')::jsonb
+                       || jsonb_build_object('kind', kind, 'name', name, 'body', body))::text, true);
+    IF EXISTS (SELECT FROM changed() WHERE image IS NOT NULL) OR EXISTS (SELECT FROM gaps)
+        OR current_setting('transaction_isolation') <> 'read committed'
+    THEN
+        RETURN;
+    END IF;
+    FOR a IN
+        SELECT t.kind, relation FROM adopted t JOIN pg_class ON oid = relation WHERE enforced AND whole
+        ORDER BY t.kind <> 'table:django_content_type', t.kind  -- Nobody waits for a row of that one.
+    LOOP
+        EXECUTE format('SELECT %s FROM %s t LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED', (key_sql(a.relation)).naming, a.relation)
+        INTO carrier;
+        IF carrier IS NOT NULL AND (images(a.relation, ARRAY[carrier]))[1] = head_image(a.kind, carrier) THEN
+            INSERT INTO pending VALUES ('changed', a.kind, carrier);
+            PERFORM watch();
+            RETURN;
+        END IF;
+    END LOOP;
+END $$;
+
+CREATE FUNCTION keep_notes() RETURNS trigger LANGUAGE plpgsql WITH SETTINGS AS $$
+BEGIN
+    DELETE FROM notes WHERE (key, version) IN (
+        SELECT n.key, n.version FROM notes n JOIN heads h USING (key)
+        WHERE NOT h.deleted AND h.version > (body->>'over')::bigint
+          AND (SELECT deleted FROM heads WHERE key = staged_key(n.key, body))
+        FOR UPDATE OF n SKIP LOCKED);
+    INSERT INTO notes SELECT key_of(kind, name), NEW.version, body,
+                             current_setting('siteswitch.committing', true) IS DISTINCT FROM 'on'
+    FROM jsonb_to_recordset(convert_from(NEW.data, 'UTF8')::jsonb->'notes') n (kind text, name text, body jsonb)
+    ON CONFLICT DO NOTHING;
+    RETURN NULL;
+END $$;
+
+CREATE TRIGGER siteswitch_notes AFTER INSERT ON siteswitch.revisions FOR EACH ROW
+WHEN (substr(NEW.key, 1, 6) = 'table:' AND substr(NEW.data, 1, 8) = '{"notes"') EXECUTE FUNCTION keep_notes();
+ALTER TABLE siteswitch.revisions ENABLE ALWAYS TRIGGER siteswitch_notes;
+
+-- Less those of transactions that were undone.
+CREATE VIEW true_notes AS
+SELECT * FROM notes n
+WHERE NOT EXISTS (SELECT FROM siteswitch.losses WHERE version = n.version OFFSET 0)
+  AND NOT EXISTS (SELECT FROM siteswitch.voids WHERE above < n.version AND n.version < below);
+
+CREATE FUNCTION latest_note(kind text, name text) RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER WITH SETTINGS AS $$
+BEGIN
+    RETURN (SELECT body || jsonb_build_object('arrived', arrived) FROM true_notes WHERE key = key_of(kind, name) ORDER BY version DESC LIMIT 1);
+END $$;
+
+-- The note of a replaced file has `over`, the version of its old bytes, and `staged`, the name of a file with the new.
+CREATE FUNCTION staged_key(key bytea, body jsonb) RETURNS bytea LANGUAGE sql STABLE
+RETURN substr(key, 1, position('\x00'::bytea IN key)) || convert_to(body->>'staged', 'UTF8');
 
 -- Of a transaction that has too many rows or bytes, it returns only that: one row with no kind.
 CREATE FUNCTION rows_to_carry(most integer, most_bytes bigint, OUT kind text, OUT name text, OUT data bytea)

@@ -13,7 +13,9 @@ BEGIN
         RETURN NULL;
     END IF;
     kind := convert_from(substr(key, 1, position('\x00'::bytea IN key) - 1), 'UTF8');
-    IF TG_OP = 'DELETE' OR NEW.last_delete > coalesce(OLD.last_delete, 0) THEN
+    IF TG_OP = 'DELETE' OR NEW.last_delete > coalesce(OLD.last_delete, 0)
+        OR NOT starts_with(kind, 'table:') AND NOT (SELECT writable FROM siteswitch.fence)
+    THEN
         INSERT INTO pending VALUES ('removed', kind);
         PERFORM watch();
     END IF;
@@ -268,6 +270,9 @@ BEGIN
             IF (cardinality(states_before) = cardinality(names) AND states_before = states_after) IS NOT TRUE THEN
                 UPDATE placings SET count = count + 1;
                 PERFORM note_trailing();
+                -- The application has not made this change, so it has evicted nothing from its cache for it.
+                INSERT INTO pending VALUES ('removed', of_kind);
+                PERFORM watch();
             END IF;
             RETURN;
         EXCEPTION WHEN lock_not_available THEN

@@ -1,6 +1,6 @@
 -- The application's own tables. Each is the kind `table:NAME`, a row's primary key is its name, and a revision's data
 -- is {"format": 1, "row": {column: text or null}}, or empty for a delete. A transaction's rows also have "numbers": how
--- far the sequence of each column had counted.
+-- far the sequence of each column had counted. One of them may have "notes".
 --
 -- The settings of each function that is called from outside are filled in by tables.py.
 -- Advisory locks, after those of ../locks.sql:  -20 placing rows,  -21 removals,  -22 setting a sequence.
@@ -27,8 +27,13 @@ CREATE TABLE patterns (pattern text PRIMARY KEY);
 -- What `adopt --remove` has let go of. The operator knows that nothing protects these.
 CREATE TABLE released (kind text PRIMARY KEY);
 
--- The token changes whenever a key of the kind is deleted or taken back, so a cache can tell what it may still serve.
+-- The token changes whenever a key of the kind is deleted or taken back, or a change to one comes from the other site. So a
+-- cache can tell what it may still serve.
 CREATE TABLE removals (kind text PRIMARY KEY, token uuid NOT NULL DEFAULT gen_random_uuid());
+
+-- What the transaction that had this version said about a key, and whether it committed elsewhere: at the other
+-- site, or in this database before a restore. See carrying.sql.
+CREATE TABLE notes (key bytea, version bigint, body jsonb NOT NULL, arrived boolean NOT NULL, PRIMARY KEY (key, version));
 
 -- When the tables were last known not to be as the writer had them, in microseconds since 1970; and how many times rows
 -- have been placed. See `began_in_time`.
@@ -42,7 +47,7 @@ CREATE INDEX ON drawn (sequence, number);
 
 -- What each open transaction has left to do. As a table, it follows savepoints.
 --   changed, observed  the application changed a row; or a table that is only observed, and `name` says how
---   arrived, removed   a head changed by other means; a key was deleted or taken back
+--   arrived, removed   a head changed by other means; the kind's token must change
 --   watch              its trigger runs `finish`
 CREATE UNLOGGED TABLE pending (
     what text NOT NULL,
