@@ -17,6 +17,7 @@ from siteswitch.protocol.messages.keepers import Read
 from siteswitch.replication import backlog, follower
 from siteswitch.stores.base import Busy, StoreError, Unreadable
 from siteswitch_lab.simulation.clients import FILES, PAGES
+from siteswitch_lab.simulation.faults import LastCopy
 from siteswitch_lab.simulation.layout import SITES, Layout
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.stores.rows import Tables
@@ -192,11 +193,13 @@ def test_auditors_that_disagree_on_who_is_alive_leave_no_lane_to_each_other():
 
 
 async def lose_both_sites_rows(world, clients, faults, operator):
-    faults.loses_data = faults.lost_last_copy = True
+    faults.loses_data = True
     await write(clients, PAGES)
     for site in SITES:
         [rows] = world.storage.sites[site].rows
-        rows.restore(Tables(marks={lane: [0] for lane in rows.tables.marks}))
+        empty = Tables(marks={lane: [0] for lane in rows.tables.marks})
+        faults.last_copies.append(LastCopy(rows, rows.lacking_in(empty)))
+        rows.restore(empty)
     await asyncio.sleep(follower._REREAD_S / 2)
     with counting_reads(world) as reads:
         await asyncio.sleep(follower._REREAD_S)

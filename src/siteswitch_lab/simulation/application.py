@@ -11,7 +11,7 @@ from siteswitch.guard import OutcomeUnknown, Refused, carrying
 from siteswitch.protocol.cases import LOST, newest_by_key
 from siteswitch.protocol.holes import is_hole
 from siteswitch.protocol.keys import Key, Revision
-from siteswitch.protocol.versions import Version, epoch_of, show
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version, epoch_of, show
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.stores.base import Floors
 from siteswitch_lab.simulation.stores.rows import MemoryRows
@@ -37,6 +37,8 @@ class Transaction:
     revisions: list[Revision] = field(default_factory=list)
     """Those of its last try."""
     outcome: Literal["unknown", "acknowledged", "refused"] = "unknown"
+    decided_by: Version = NEWER_THAN_ANY
+    """If it was acknowledged, the journal had its outcome by this entry."""
     _in_doubt: bool = False
 
     async def add(self, first: Version) -> bool:
@@ -76,7 +78,7 @@ async def transact(
             if guard := world.services.get(web):
                 steps = carrying.carry(transaction, rows, lambda step: step(guard.transactions))
                 await world.ask(web, steps, _PATIENCE_SECONDS)
-                transaction.outcome = "acknowledged"
+                transaction.outcome, transaction.decided_by = "acknowledged", world.journal_end()
         except Refused:
             transaction.outcome = "refused"
     return transaction
@@ -125,25 +127,27 @@ async def watch_tables(world: World) -> None:
                 faults += [(r.key, r.version, w) for r, w in _lacking(world, rows) if epoch_of(r.version) < state.epoch]
             sound[name] = None if faults else seen
             for key, version, why in faults:
-                excused = _is_unknowable(rows, voids, version) or _is_given_up(world, key, version)
+                excused = _is_unknowable(world, voids, version) or _is_given_up(world, key, version)
                 if not (excused or (name != state.writer and _awaits_a_delete(world, rows, key, version))):
                     return world.events.offend("whole_transactions", f"at {name}, {why}")
 
 
-def _is_unknowable(rows: MemoryRows, voids: set[tuple[Version, Version]], version: Version) -> bool:
+def _is_unknowable(world: World, voids: set[tuple[Version, Version]], version: Version) -> bool:
     """A failover that too few places answered could not know of it, or of its outcome."""
-    before_one = version in rows.tables.losses and any(version < below for _, below in voids)
-    return before_one or any(above < version < below for above, below in voids)
+    own = (one.decided_by for one in world.transactions if any(row.version == version for row in one.revisions))
+    decided_by = next(own, version)
+    return any(version < below and above < decided_by for above, below in voids)
 
 
 def _awaits_a_delete(world: World, rows: MemoryRows, key: Key, version: Version) -> bool:
     """A full copy brings no row that has been deleted since. Readers know of that delete, and wait for it."""
-    return bool(rows.restores) and any(at == key and later > version for at, later in world.storage.tombstones)
+    applied = max(version, min(rows.tables.marks["tombstones"]))
+    return bool(rows.restores) and any(at == key and later > applied for at, later in world.storage.tombstones)
 
 
 def _is_given_up(world: World, key: Key, version: Version) -> bool:
     lines = (line for site in world.storage.sites.values() for line in site.findings(each=True))
-    return any(line.key == key and line.version >= version and line.state == "given_up" for line in lines)
+    return any(line.key == key and line.version == version and line.state == "given_up" for line in lines)
 
 
 def _has(world: World, rows: MemoryRows, key: Key, version: Version) -> bool:
@@ -186,20 +190,38 @@ def _was_replaced(world: World, rows: MemoryRows, key: Key, version: Version) ->
     return bool(following) and epoch_of(following) == epoch_of(version) and seen[following] >= version
 
 
+def _lost_updates(world: World, listed: dict[Key, Version]) -> Iterator[str]:
+    """A later head proves nothing of an acknowledged row, unless its transaction had seen that row."""
+    lost = {version for site in world.storage.sites.values() for version in site.rows[0].tables.losses}
+    rows = [(row, one) for one in world.transactions if one.outcome == "acknowledged" for row in one.revisions]
+    newest: dict[Key, Version] = {}
+    for row, transaction in sorted(rows, key=lambda pair: pair[0].version):
+        if row.version not in lost:
+            if (before := newest.get(row.key, 0)) > max(transaction.built_on[row.key], listed.get(row.key, 0)):
+                yield f"{row.key[1]} {show(row.version)} replaced {show(before)} without having seen it"
+            newest[row.key] = row.version
+
+
 def offences(world: World) -> Iterator[str]:
-    """Once all has settled. Only a void range or a restored database can cost a transaction, and never unlisted."""
+    """Once all has settled. Only a void range or a restore can cost a transaction, each those that it touches, and
+    never unlisted."""
     state, sites = world.state(), world.storage.sites
     if not state or not world.transactions:
         return
     findings = [
         f for site in sites.values() for f in site.findings(each=True) if f.key[0] == KIND and f.finding in LOST
     ]
-    excused = state.voids or world.storage.voids() or any(site.rows[0].restores for site in sites.values())
-    listed = newest_by_key(findings) if excused else {}
+    listed, voids, taken = newest_by_key(findings), {*state.voids, *world.storage.voids()}, world.storage.taken()
+
+    def is_touched(version: Version) -> bool:
+        return version in taken or _is_unknowable(world, voids, version)
+
     for name, site in sites.items():
         rows = site.rows[0]
         for key, version, why in (*_broken(world, rows), *((r.key, r.version, w) for r, w in _lacking(world, rows))):
-            if version > listed.get(key, 0) and not (excused and _was_replaced(world, rows, key, version)):
+            if not (
+                is_touched(version) and (version <= listed.get(key, 0) or _was_replaced(world, rows, key, version))
+            ):
                 yield f"at {name}, {why}"
         for transaction in world.transactions:
             if transaction.outcome == "refused" and any(
@@ -209,5 +231,6 @@ def offences(world: World) -> Iterator[str]:
     for key in ((KIND, name) for name in _NAMES):
         if len({site.rows[0].head(key) for site in sites.values()}) > 1:
             yield f"the sites differ in {key[1]}"
-    if not excused and (conflict := next((finding for finding in findings if finding.stranded), None)):
+    yield from _lost_updates(world, listed)
+    if conflict := next((line for line in findings if line.stranded and not is_touched(line.stranded)), None):
         yield f"{conflict.key[1]} {show(conflict.version)} became a conflict"

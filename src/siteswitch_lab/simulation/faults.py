@@ -4,11 +4,12 @@ import asyncio
 import copy
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
-from typing import Any
+from typing import Any, NamedTuple
 
 from siteswitch.journal.keeper import Keeper
+from siteswitch.protocol.versions import Version
 from siteswitch_lab.simulation.layout import SITES
-from siteswitch_lab.simulation.servers import Server
+from siteswitch_lab.simulation.servers import Server, at_once
 from siteswitch_lab.simulation.stores.rows import Tables
 from siteswitch_lab.simulation.world import World
 
@@ -20,6 +21,13 @@ MOMENTS = (
     *("cache.evict", "cache.fill", "cache.reset", "blobs.put", "content.put", "blobs.remove", "casebook.record"),
 )
 """Calls right after which a process is worth killing, freezing or cutting off."""
+
+
+class LastCopy(NamedTuple):
+    """A restore of the only whole rows."""
+
+    rows: Any
+    taken: set[Version]
 
 
 class Faults:
@@ -38,8 +46,7 @@ class Faults:
         """The places where a keeper has had an empty or an old disk."""
         self.before_undoing: list[Callable[[str, str], None]] = []
         """Each is told a move and its new site, just before that site is restored. Any report is finished by then."""
-        self.lost_last_copy = False
-        """Whether the only whole rows were among that. Nothing can make up for them, but no answer may be wrong."""
+        self.last_copies: list[LastCopy] = []
 
     def draw_menu(self, lose_data: bool = False) -> None:
         """Each seed uses only some kinds, since a run that has them all is down too much to reach anything subtle."""
@@ -267,19 +274,25 @@ class Faults:
         if (state := self._world.state()) and not state.failover and state.writer == server.process.place:
             for tell in self.before_undoing:
                 tell(state.operation, state.writer)
-        self.lost_last_copy |= self._is_last_copy()
+        if self._is_last_copy():
+            self._world.events.reach("the only whole rows were restored")
+            self.last_copies.append(LastCopy(server.store, server.store.lacking_in(backup)))
         with self._in_force("rows restored from a backup", server.process.name), self._down([server]):
             server.store.restore(backup)
             await self._a_while()
+
+    def has_lost_a_shard(self) -> bool:
+        """A database that held the only whole rows is now older than the journal. Only `--accept-backup` mends that."""
+        start = self._world.journal_start()
+        return any(at_once(last.rows.record()).mark("rows") < start for last in self.last_copies)
 
     def _is_last_copy(self) -> bool:
         """The other site has been given up on, or the journal has been collected past it."""
         world = self._world
         other, state = world.config.peer_of(self.forgetful_site), world.state()
-        firsts = [first for disk in world.disks.values() if (first := next(disk.entries(0), None))]
-        start = max((first.previous for first in firsts), default=0)
         marks = [rows.tables.marks[lane] for rows in world.storage.sites[other].rows for lane in ("rows", "tombstones")]
-        return bool(state and state.sites[other].standing == "abandoned") or min(map(min, marks)) < start
+        abandoned = bool(state and state.sites[other].standing == "abandoned")
+        return abandoned or min(map(min, marks)) < world.journal_start()
 
     async def _bodies_wiped(self) -> None:
         [server] = self._servers(self._dice.choice(SITES), self._dice.choice(["content", "blobs"]))

@@ -29,6 +29,8 @@ class Links:
         """From and to. Faults overlap, so one pair may be here several times."""
         self.roughness = 0.0
         """The chance that a message is lost, and likewise that it is duplicated, or held up and overtaken."""
+        self.disturbed_until: dict[str, float] = {}
+        """For each place, when chance last took one of its messages, or when one that was held up arrives."""
         self._held: list[Callable[[], None]] = []
         self._last_arrival: dict[tuple[Process, Process], float] = {}
 
@@ -43,13 +45,19 @@ class Links:
         if source.place != target.place:
             seconds += self._one_way_seconds * (1 + draw() / 10)
         if self.roughness and (luck := draw() / self.roughness) < 3:
-            if luck > 1:
-                loop.after(seconds + 3 * draw() ** 3, target, deliver, *args)
+            late = seconds + 3 * draw() ** 3 if luck > 1 else 0
+            if late:
+                loop.after(late, target, deliver, *args)
             if luck < 2:
+                self.disturb(source.place, late)
+                self.disturb(target.place, late)
                 return
         pair = source, target
         arrival = self._last_arrival[pair] = max(loop.now + seconds, self._last_arrival.get(pair, 0) + 1e-7)
         loop.after(arrival - loop.now, target, deliver, *args)
+
+    def disturb(self, place: str, seconds: float) -> None:
+        self.disturbed_until[place] = max(self.disturbed_until.get(place, 0), self._loop.now + seconds)
 
     def heal(self, cuts: list[tuple[str, str]]) -> None:
         for cut in cuts:

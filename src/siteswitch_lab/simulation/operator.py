@@ -40,6 +40,9 @@ class Inventory:
     findings: list[Finding]
     damaged: dict[Key, float]
     """When a fault took the body of each dangling key that had one. Infinity if it only changed the bytes."""
+    wiped: set[Key]
+    """Those of them whose store was wiped, which leaves a sign."""
+    journal_start: Version
 
 
 @dataclass
@@ -51,6 +54,8 @@ class Command:
     operation: Operation | None = None
     """None unless the operator saw it end."""
     inventory: Inventory | None = None
+    partial: Inventory | None = None
+    """In its place, if a failover's report is finished but incomplete."""
     verified: Inventory | None = None
     """The same when a failover's report first said `stores_verified`."""
     disturbed: bool = True
@@ -119,6 +124,8 @@ class Operator:
                 command.inventory = self._left_by.get(id_) or self._take_inventory(state.writer)
                 if isinstance(order, cases.Failover):
                     self._watching.append(asyncio.create_task(self._await_verification(command, state.writer)))
+            elif seen.complete is False and (state := world.state()) and state.operation == id_ and not state.failover:
+                command.partial = self._left_by.get(id_) or self._take_inventory(state.writer)
         return command.operation
 
     def _note_what_was_left(self, move: str, site: str) -> None:
@@ -143,13 +150,14 @@ class Operator:
         heads = {key: head for key in keys if (head := site.shard(key).head(key))}
         dangling = {key for key, head in heads.items() if not site.is_whole(head)}
         losses = {version for rows in site.rows for version in rows.tables.losses}
-        damaged = {}
+        damaged, wiped = {}, set()
         for head in (heads[key] for key in dangling):
             assert head.body
             bodies, object_ = site.bodies[head.body.store], (head.key, head.version)
             if object_ in bodies.vanished or object_ in bodies.garbled:
                 damaged[head.key] = math.inf if object_ in bodies.objects else bodies.vanished.get(object_, math.inf)
-        return Inventory(heads, dangling, losses, site.findings(each=True), damaged)
+                wiped |= {head.key} if damaged[head.key] in bodies.wiped_at else set()
+        return Inventory(heads, dangling, losses, site.findings(each=True), damaged, wiped, self.world.journal_start())
 
     def _draw_patience(self) -> float:
         return self._dice.choices([0.3, 4, 25], [1, 1, 6])[0]

@@ -32,11 +32,15 @@ class PauseWatch:
     def __init__(self, world: World, commands: list[Command]) -> None:
         self._world, self._commands = world, commands
         self._disabled_at = dict.fromkeys(SITES, -_RECOVERY_SECONDS)
+        self._scribes = {site: world.named(site, "scribe")[0] for site in SITES}
+        """The one that was last in office."""
 
     async def run(self) -> None:
         world, pause, writing = self._world, None, None
         while True:
             await asyncio.sleep(_TICK_SECONDS)
+            if state := world.state():
+                self._scribes[state.writer] = state.scribe
             self._disabled_at |= {site: world.loop.now for site in SITES if not self._can_write(site)}
             was_writing, writing = writing, self._writing()
             if writing and pause:
@@ -74,12 +78,12 @@ class PauseWatch:
 
     def _can_write(self, site: str) -> bool:
         world = self._world
-        if world.links.roughness or world.storage.weather.slowness:
+        if world.loop.now - _TICK_SECONDS < world.links.disturbed_until.get(site, 0):
             return False
         databases = world.storage.sites[site].servers["rows"]
-        scribes = (world.process(name).running for name in world.named(site, "scribe"))
+        scribe = world.process(self._scribes[site])
         places = sum(self._reaches_keepers(site, place) for place in world.config.places)
-        return all(not s.down and s.process.running for s in databases) and all(scribes) and places >= 2
+        return all(not s.down and s.process.running for s in databases) and scribe.running and places >= 2
 
     def _reaches_keepers(self, site: str, place: str) -> bool:
         world = self._world

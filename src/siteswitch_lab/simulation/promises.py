@@ -76,18 +76,16 @@ class Promises:
         yield from self._no_answer_is_refuted()
         yield from self._findings_say_what_is_known()
         yield from (("whole_transactions", why) for why in application.offences(self._world))
-        # Nothing can account for a write once the journal has collected it and the only whole rows are lost.
-        if not self._faults.lost_last_copy:
-            for command in self._commands:
-                yield from self._move(command)
-                yield from self._verified(command, command.verified) if command.verified else ()
-            for read in self._record.reads:
-                yield from self._fresh(read)
-            yield from self._nothing_lost_silently()
-            yield from self._no_false_alarm()
-            yield from self._no_false_distrust()
-            yield from self._once_and_on_condition()
-            yield from self._answers_agree_with_conditions()
+        for command in self._commands:
+            yield from self._move(command)
+            yield from self._verified(command, command.verified) if command.verified else ()
+        for read in self._record.reads:
+            yield from self._fresh(read)
+        yield from self._nothing_lost_silently()
+        yield from self._no_false_alarm()
+        yield from self._no_false_distrust()
+        yield from self._once_and_on_condition()
+        yield from self._answers_agree_with_conditions()
 
     def _one_writer(self) -> Offences:
         writers: dict[int, Attempt] = {}
@@ -173,7 +171,7 @@ class Promises:
                     yield "no_wrong_data", f"{_seen(read)}, though it had shown {show(floor)}, which nothing removed"
 
     def _move(self, command: Command) -> Offences:
-        order, operation, held = command.order, command.operation, command.inventory
+        order, operation, held = command.order, command.operation, command.inventory or command.partial
         if not operation:
             return
         # A switch that has gone back by a switch of its own is aborted, though it moved the writer for a while.
@@ -186,20 +184,29 @@ class Promises:
                 yield "planned_switch", f"with nothing broken, {operation.id} ended as {operation.outcome}"
             if (pause := operation.write_pause_seconds or 0) > order.max_pause_s + _PAUSE_SLACK_SECONDS:
                 yield "planned_switch", f"{operation.id} paused writes for {pause:.1f} s of {order.max_pause_s} allowed"
-        if not (held and isinstance(order, cases.Switch | cases.Failover)) or operation.complete is False:
+        if not (held and isinstance(order, cases.Switch | cases.Failover)):
             return
         promise = "planned_switch" if isinstance(order, cases.Switch) else "complete_report"
         for key, attempts in self._by_key.items():
             before = [a for a in attempts if a.site != order.to and epoch_of(a.version) < (operation.epoch or 0)]
+            if operation.complete is False:
+                before = [attempt for attempt in before if self._was_knowable(attempt, held, order.to)]
             if not before:
                 continue
             newest, head = max(before, key=lambda attempt: attempt.version), held.heads.get(key)
             version = newest.version
             gone = not head or head.version < version or (version in held.losses and not self._is_moot(key, version))
-            dangling = head and head.version == version and key in held.dangling and key not in held.damaged
+            # Nothing tells of a body that a store loses by itself, but for a wipe.
+            unseen = key in held.damaged and not (key in held.wiped and held.damaged[key] < command.start)
+            dangling = head and head.version == version and key in held.dangling and not unseen
             if (gone or dangling) and not _lists(held.findings, key, version):
                 state = "missing" if gone else "without its body"
                 yield promise, f"after {operation.id}, {_told(newest)} is {state} at {order.to}, and not reported"
+
+    def _was_knowable(self, attempt: Attempt, held: Inventory, site: str) -> bool:
+        """An incomplete report may omit only what the journal does not name, or what a restore took meanwhile."""
+        version, rows = attempt.version, self._world.storage.sites[site].shard(attempt.change.key)
+        return version > held.journal_start and not self._is_void(version) and version not in rows.taken
 
     def _verified(self, command: Command, held: Inventory) -> Offences:
         """The journal cannot tell of a body that a store has lost by itself. Comparing the stores must."""
@@ -248,17 +255,13 @@ class Promises:
             # A delete that the failover could not know of may arrive only with the rejoin, after the line was written.
             in_its_epoch = (v for v in in_its_epoch if not self._is_void(v))
             if line.operation == cases.DAMAGE:
-                in_its_epoch = self._acknowledged_before_a_restore(line, set(in_its_epoch))
-            if line.operation == cases.DAMAGE and line.version not in self._committed.keys() | self._lost:
-                continue  # It was listed, and its key was written again before its loss could be recorded.
+                in_its_epoch = self._acknowledged_before_the_loss(line, set(in_its_epoch))
             if line.version not in self._lost:
                 yield "true_report", f"{said}, though it arrived"
             elif line.stranded and self._was_overwritten_by_a_resend(line):
                 continue
             elif line.operation == cases.DAMAGE and line.version in reported and not self._was_damage_first(line):
                 yield "true_report", f"{said}, though a failover had reported it"
-            elif (line.operation, line.finding) == (cases.DAMAGE, "maybe_lost"):
-                continue  # It is listed as its database restarts, and the same site writes on in the same epoch.
             elif any(line.version < other and epoch_of(other) == epoch_of(line.version) for other in in_its_epoch):
                 yield "true_report", f"{said}, though its own site had replaced it with a write that arrived"
 
@@ -276,11 +279,17 @@ class Promises:
         following = next((w for w in commits if w.revision.version > line.version), None)
         return bool(following and following.request and following.request in unheard)
 
-    def _acknowledged_before_a_restore(self, line: Finding, versions: set[Version]) -> Iterator[Version]:
-        """A restore does not end the epoch, and a write made after it does not undo the loss."""
+    def _acknowledged_before_the_loss(self, line: Finding, versions: set[Version]) -> Iterator[Version]:
+        """A restore does not end the epoch, and a write made after it does not undo the loss. A write that was in
+        flight is listed as its database restarts, by what that holds then."""
+        storage = self._world.storage
+        moments = storage.restored_at
+        if line.finding == "maybe_lost":
+            moments = [moment for site in storage.sites.values() for moment in site.shard(line.key).restarted_at]
+            versions = versions - storage.taken()
         written = max((a.start for a in self._first_answers if a.version <= line.version), default=0)
-        restored = min((moment for moment in self._world.storage.restored_at if moment > written), default=math.inf)
-        return (a.version for a in self._by_key[line.key] if a.version in versions and a.end < restored)
+        lost_at = min((moment for moment in moments if moment > written), default=math.inf)
+        return (a.version for a in self._by_key[line.key] if a.version in versions and a.end < lost_at)
 
     def _no_false_distrust(self) -> Offences:
         """It would stop the site for a while, and turn the writes in flight into findings."""

@@ -101,6 +101,8 @@ class Remote:
             wait = self._weather.lag_seconds.get(server.role, 0) if caller.place != server.process.place else 0
             if self._weather.slowness and self._random() < self._weather.slowness:
                 wait += 6 * self._random() ** 4
+                if server.role == "rows":
+                    self._links.disturb(server.process.place, wait)
             if server.bodies_per_second:
                 bodies = len(args[0]) if args and isinstance(args[0], list) else 1
                 server.busy_until = max(server.busy_until, loop.now) + bodies / server.bodies_per_second

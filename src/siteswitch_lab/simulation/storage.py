@@ -39,6 +39,10 @@ class _WatchedRows(MemoryRows):
         """How many adopted rows have been. A transaction that was open at the time is fenced."""
         self.newest_held: dict[Key, Version] = {}
         """Whatever has been restored since."""
+        self.taken: set[Version] = set()
+        """The writes that it held, kept or had set aside, and that a restore took."""
+        self.restarted_at: list[float] = []
+        self._ever_held: dict[Version, Key] = {}
 
     async def release(self, ends: Sequence[End]) -> None:
         for end in ends:
@@ -49,6 +53,7 @@ class _WatchedRows(MemoryRows):
     def _add(self, revision: Revision, *, early: bool = False) -> None:
         super()._add(revision, early=early)
         if revision.version in self.tables.revisions:
+            self._ever_held[revision.version] = revision.key
             self.newest_held[revision.key] = max(self.newest_held.get(revision.key, 0), revision.version)
 
     def serves(self) -> bool:
@@ -67,8 +72,21 @@ class _WatchedRows(MemoryRows):
         return verdicts
 
     def restore(self, tables: Tables) -> None:
+        self.taken |= self.lacking_in(tables)
         super().restore(tables)
         self._storage.note_restore()
+
+    def restart(self) -> None:
+        super().restart()
+        self.restarted_at.append(self._storage.now)
+
+    def lacking_in(self, backup: Tables) -> set[Version]:
+        """A row that it has collected counts, unless the backup has that row's key at a later version."""
+        newest = {key: max(versions, default=0) for key, versions in backup.versions.items()}
+        rows = {v for v, key in self._ever_held.items() if v not in backup.revisions and v > newest.get(key, 0)}
+        own = self.tables
+        rows |= own.revisions.keys() - backup.revisions.keys()
+        return rows | (own.stranded.keys() - backup.stranded.keys()) | (own.losses.keys() - backup.losses.keys())
 
     def _lose(self, loss: Loss) -> None:
         self.undone += is_row(loss.intent.key) and loss.intent.version in self.tables.revisions
@@ -172,6 +190,14 @@ class Storage:
         for name, site in self.sites.items():
             site.content.on_write = partial(self._pass_on, name)
         loop.create_task(self._replicate())
+
+    @property
+    def now(self) -> float:
+        return self._loop.now
+
+    def taken(self) -> set[Version]:
+        """By a restore of either site's rows."""
+        return {version for site in self.sites.values() for rows in site.rows for version in rows.taken}
 
     def voids(self) -> set[tuple[Version, Version]]:
         """The journal forgets them once both sites have undone them."""

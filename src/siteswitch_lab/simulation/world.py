@@ -57,7 +57,6 @@ class World:
         """For each epoch that acknowledged a write, the operation that gave its site the writing."""
         self.transactions: list[Any] = []
         """Every `application.Transaction` that was begun."""
-        """The versions of each that the application tried to commit."""
         self._lives = 0
         self._asked: dict[str, list[asyncio.Future[Any]]] = {}
 
@@ -75,6 +74,14 @@ class World:
         """The newest on any keeper's disk."""
         entries = [entry for disk in self.disks.values() if (entry := disk.newest_with_state())]
         return max(entries, key=lambda entry: entry.version).state if entries else None
+
+    def journal_start(self) -> Version:
+        """Some keeper has collected the journal up to here."""
+        firsts = [first for disk in self.disks.values() if (first := next(disk.entries(0), None))]
+        return max((first.previous for first in firsts), default=0)
+
+    def journal_end(self) -> Version:
+        return max((entry.version for disk in self.disks.values() if (entry := disk.last())), default=0)
 
     def moves(self) -> set[str]:
         """The operations that have opened an epoch, as far as the keepers and the clients remember."""

@@ -24,6 +24,7 @@ class MemoryBlobs:
         self.garbled: set[ObjectId] = set()
         self.vanished: dict[ObjectId, float] = {}
         """When a fault last took each."""
+        self.wiped_at: set[float] = set()
 
     async def install(self) -> None:
         pass
@@ -73,6 +74,7 @@ class MemoryBlobs:
     def wipe(self) -> None:
         self.lose(list(self.objects))
         self._beacons = {}
+        self.wiped_at.add(_true_time())
 
     def garble(self, object_: ObjectId) -> None:
         self.objects[object_] = Payload(b"garbled")
