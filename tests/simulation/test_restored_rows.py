@@ -7,7 +7,7 @@ from dataclasses import replace
 from functools import partial
 
 import pytest
-from steps import write
+from steps import until, write
 
 from siteswitch.guard.admission import Admission
 from siteswitch.protocol.cases import DAMAGE, LOST, Failover, Rejoin, Switch
@@ -586,3 +586,33 @@ async def repair_while_the_writer_has_forgotten_its_losses(world, clients, fault
 def test_a_repair_waits_until_a_restored_writer_knows_its_losses_again():
     """Seen in seed 10400102."""
     assert run_script(repair_while_the_writer_has_forgotten_its_losses, Layout()).offences == []
+
+
+async def restore_past_a_put_whose_body_was_mended(heard_late, world, clients, faults, operator):
+    """The finding of its body has the same key, version and report as that of its loss."""
+    faults.loses_data = True
+    east = world.storage.sites["east"]
+    [rows] = east.rows
+    await asyncio.sleep(1)
+    backup, empty = copy.deepcopy(rows.tables), east.casebook.backup()
+    with faults.lagging("rows", 60):
+        version = await write(clients, PAGE)
+        await asyncio.sleep(2)
+        east.content.garble((PAGE, version))
+        await clients.read(PAGE, "east")
+        await until(lambda: [line.state for line in world.storage.sites["west"].findings()] == ["restored"])
+        if heard_late:
+            world.kill("west-controller-0")
+            east.casebook.restore(empty)
+        rows.restore(backup)
+    await until(lambda: version in rows.tables.losses)
+    await asyncio.sleep(2)
+    if heard_late:
+        world.start("west-controller-0")
+    await asyncio.sleep(10)
+    assert [(line.version, line.finding, line.state) for line in east.findings()] == [(version, "lost", "open")]
+
+
+@pytest.mark.parametrize("heard_late", [False, True])
+def test_a_lost_write_is_listed_though_its_body_had_been_listed_and_mended(heard_late):
+    assert run_script(partial(restore_past_a_put_whose_body_was_mended, heard_late), Layout()).offences == []

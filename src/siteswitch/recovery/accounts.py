@@ -24,6 +24,7 @@ from siteswitch.runtime.faults import Fault
 from siteswitch.site import Site
 from siteswitch.stores.base import Rows, StoreError
 from siteswitch.stores.cell import Cell
+from siteswitch.stores.damage import record_losses
 from siteswitch.stores.losses import pages_of_losses
 
 _PAGE = 5_000
@@ -121,7 +122,7 @@ async def _list(site: Site, cell: Cell, rows: Rows, losses: list[Loss]) -> None:
         else:
             failed_over = version <= lost_through or _is_within(version, state.voids)
             findings.append(finding_of(loss, state.operation if failed_over else DAMAGE))
-    await cell.findings.record(findings)
+    await record_losses(site.stores, findings)
     await rows.release(moot)
 
 

@@ -15,6 +15,7 @@ from siteswitch.protocol.versions import NEWER_THAN_ANY
 from siteswitch.site import Site
 from siteswitch.stores.base import Garbage, ObjectId, Rows
 from siteswitch.stores.cell import Cell
+from siteswitch.stores.damage import record_losses
 from siteswitch.stores.sharded import Stores
 
 W = TypeVar("W", Intent, Head)
@@ -61,7 +62,7 @@ async def list_damage(stores: Stores, losses: Sequence[Loss]) -> None:
         return end(finding, Ending("removed", LEFT_OUT)) if is_left_out(loss) else finding
 
     if lines := [line(loss) for loss in losses if (loss.at_restart or loss.damage) and not loss.moot]:
-        await stores.casebook.record(lines)
+        await record_losses(stores, lines)
 
 
 async def discard_bodies(stores: Stores, intents: Sequence[Intent | Head]) -> None:
