@@ -12,6 +12,7 @@ from siteswitch.protocol.journal import UNCONFIRMED, Fate
 from siteswitch.protocol.keys import Key, Write
 from siteswitch.protocol.lost_writes import UNCOMMITTED
 from siteswitch.protocol.moves import way_back_of
+from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch_lab.simulation import application
 from siteswitch_lab.simulation.clients import Attempt, Change, Read, Record
@@ -262,6 +263,8 @@ class Promises:
                 continue
             elif line.operation == cases.DAMAGE and line.version in reported and not self._was_damage_first(line):
                 yield "true_report", f"{said}, though a failover had reported it"
+            elif is_row(line.key) and line.version not in self._committed:
+                continue  # A transaction that is left out must be listed, whatever else has changed its rows.
             elif any(line.version < other and epoch_of(other) == epoch_of(line.version) for other in in_its_epoch):
                 yield "true_report", f"{said}, though its own site had replaced it with a write that arrived"
 
