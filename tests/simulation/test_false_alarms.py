@@ -168,6 +168,5 @@ async def restore_a_site_whose_failover_was_overruled(world, clients, faults, op
     assert (rejoin.outcome, [(line.version, line.state) for line in lines]) == ("done", [(version, "restored")])
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Only the restored database knew of the loss.")
 def test_a_line_of_an_overruled_failover_ends_though_its_site_was_restored():
     assert run_script(restore_a_site_whose_failover_was_overruled, Layout(witness=False)).offences == []

@@ -18,6 +18,7 @@ UNCOMMITTED = "no site has it, and its own site never acknowledged it"
 REPLACED = "a later write has replaced it"
 DELETED = Ending("removed", "it was deleted afterwards")
 OVERRULED = Ending("removed", "it kept a stranded write, but the operator has since kept the current one")
+_SUPERSEDED = Ending("removed", REPLACED)
 GIVEN_UP = Ending("given_up")
 """Its note is written once the key has been made fit to serve."""
 _FOUND: tuple[FindingState, ...] = ("restored", "conflict", "discarded")
@@ -159,6 +160,14 @@ def with_nothing_stranded(case: Case, *, unacknowledged: bool, state: State) -> 
     restored = any(state.sites[name].rolled_back >= finding.version for name in makers_of(finding.version, state))
     vouched = unacknowledged and not presumed and not restored
     return Ending("removed", UNCOMMITTED) if finding.finding == "maybe_lost" and vouched else None
+
+
+def never_lost_here(case: Case) -> Ending | None:
+    """For a finding of a failover that has been voided. Its site may since have lost its record of the loss, and then
+    disputes nothing: the write is as this history has it."""
+    if case.loss or case.revision or not case.head or case.head.version < case.finding.version:
+        return None
+    return Ending("restored", "this site had kept it") if case.head.version == case.finding.version else _SUPERSEDED
 
 
 def newest_by_epoch(versions: Iterable[Version]) -> dict[int, Version]:

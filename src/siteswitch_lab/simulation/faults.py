@@ -281,10 +281,10 @@ class Faults:
             server.store.restore(backup)
             await self._a_while()
 
-    def has_lost_a_shard(self) -> bool:
-        """A database that held the only whole rows is now older than the journal. Only `--accept-backup` mends that."""
+    def beyond_repair(self) -> list[LastCopy]:
+        """Those whose database is now older than the journal. Only `--accept-backup` mends that."""
         start = self._world.journal_start()
-        return any(at_once(last.rows.record()).mark("rows") < start for last in self.last_copies)
+        return [last for last in self.last_copies if at_once(last.rows.record()).mark("rows") < start]
 
     def _is_last_copy(self) -> bool:
         """The other site has been given up on, or the journal has been collected past it."""

@@ -17,6 +17,7 @@ from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch_lab.simulation import application
 from siteswitch_lab.simulation.clients import Attempt, Change, Read, Record
 from siteswitch_lab.simulation.faults import Faults
+from siteswitch_lab.simulation.layout import SITES
 from siteswitch_lab.simulation.operator import Command, Inventory
 from siteswitch_lab.simulation.world import World
 
@@ -47,7 +48,6 @@ def _seen(read: Read) -> str:
 class Promises:
     def __init__(self, world: World, record: Record, commands: list[Command], faults: Faults) -> None:
         self._world, self._record, self._commands = world, record, commands
-        self._faults = faults
         self._committed = world.storage.committed
         self._acknowledged = [attempt for attempt in record.attempts if attempt.outcome == "acknowledged"]
         self._first_answers = [attempt for attempt in self._acknowledged if not attempt.resend]
@@ -63,6 +63,9 @@ class Promises:
             self._commits[write.revision.key].append(write)
         sites = world.storage.sites.values()
         self._lost = {version for site in sites for rows in site.rows for version in rows.tables.losses}
+        self._forgotten = world.storage.ever_lost & {v for last in faults.beyond_repair() for v in last.taken}
+        """Losses whose only record has gone, with the only whole rows. Their findings may have gone too."""
+        self._lost |= self._forgotten
         self._findings = [finding for site in sites for finding in site.findings()]
         self._of_each_write = [finding for site in sites for finding in site.findings(each=True)]
         self._voids = world.storage.voids()
@@ -230,6 +233,7 @@ class Promises:
             key, version = attempt.change.key, attempt.version
             if (
                 version in self._lost
+                and version not in self._forgotten
                 and not self._is_moot(key, version)
                 and not _lists(self._of_each_write, key, version)
             ):
@@ -258,7 +262,8 @@ class Promises:
             if line.operation == cases.DAMAGE:
                 in_its_epoch = self._acknowledged_before_the_loss(line, set(in_its_epoch))
             if line.version not in self._lost:
-                yield "true_report", f"{said}, though it arrived"
+                if not self._was_withdrawn(line):
+                    yield "true_report", f"{said}, though it arrived"
             elif line.stranded and self._was_overwritten_by_a_resend(line):
                 continue
             elif line.operation == cases.DAMAGE and line.version in reported and not self._was_damage_first(line):
@@ -267,6 +272,12 @@ class Promises:
                 continue  # A transaction that is left out must be listed, whatever else has changed its rows.
             elif any(line.version < other and epoch_of(other) == epoch_of(line.version) for other in in_its_epoch):
                 yield "true_report", f"{said}, though its own site had replaced it with a write that arrived"
+
+    def _was_withdrawn(self, line: Finding) -> bool:
+        """It was true of the site that listed it, whose failover has been voided and whose rows have been restored."""
+        epoch = next((c.operation.epoch for c in self._commands if c.id == line.operation and c.operation), None)
+        voided = epoch is not None and any(epoch_of(low) < epoch < epoch_of(high) for low, high in self._voids)
+        return voided and line.version in self._world.storage.ever_lost and line.state in ("restored", "removed")
 
     def _was_damage_first(self, line: Finding) -> bool:
         """A failover must list a write though the lost site had just done so, since it cannot know that."""
@@ -290,7 +301,9 @@ class Promises:
         if line.finding == "maybe_lost":
             moments = [moment for site in storage.sites.values() for moment in site.shard(line.key).restarted_at]
             versions = versions - storage.taken()
-        written = max((a.start for a in self._first_answers if a.version <= line.version), default=0)
+        shard = storage.sites[SITES[0]].shard
+        earlier = (a for a in self._first_answers if a.version <= line.version)
+        written = max((a.start for a in earlier if shard(a.change.key) is shard(line.key)), default=0)
         lost_at = min((moment for moment in moments if moment > written), default=math.inf)
         return (a.version for a in self._by_key[line.key] if a.version in versions and a.end < lost_at)
 

@@ -31,11 +31,10 @@ async def recover(world: World, operator: Operator, clients: Clients, faults: Fa
         left = [f for f in world.storage.sites[operator.writer].findings(each=True) if f.state == "open"]
         if not (left and (state := world.state())):
             return False
-        # A key's older findings wait for its newest. None of them may be given up with it.
-        newest = {f.key: f for f in sorted(left, key=lambda f: f.version)}
-        return all(
-            f.finding == "maybe_lost" and faults.replaced_keepers.intersection(makers_of(f.version, state))
-            for f in newest.values()
+        # A key's older findings wait for its newest.
+        newest = {f.key: f.version for f in sorted(left, key=lambda f: f.version)}
+        return all(f.finding == "maybe_lost" for f in left) and not any(
+            faults.replaced_keepers.isdisjoint(makers_of(version, state)) for version in newest.values()
         )
 
     def must_give_up() -> bool:
@@ -44,11 +43,7 @@ async def recover(world: World, operator: Operator, clients: Clients, faults: Fa
     await asyncio.sleep(_SETTLE_SECONDS)
     await _insist(operator, lambda: cases.Rejoin(operator.standby), must_give_up)
     if must_give_up():
-        left = {f.identity for f in world.storage.sites[operator.writer].findings(each=True) if f.state == "open"}
         await _insist(operator, lambda: cases.Reconcile(give_up_on=operator.standby))
-        for line in () if faults.loses_data else world.storage.sites[operator.writer].findings(each=True):
-            if line.identity in left and line.state == "given_up" and line.finding != "maybe_lost":
-                raise Stuck(f"no store lost data, and yet this was given up: {line}")
     findings = world.storage.sites[operator.writer].findings()
     for key in dict.fromkeys(finding.key for finding in findings if finding.state == "conflict"):
         await _insist(operator, partial(cases.Resolve, key, "current"))

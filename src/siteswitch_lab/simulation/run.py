@@ -121,7 +121,7 @@ async def _story(loop: VirtualLoop, events: Events, seed: int, layout: Layout | 
     try:
         await recover(world, operator, clients, faults)
     except Stuck as stuck:
-        if not faults.has_lost_a_shard():
+        if not faults.beyond_repair():
             events.offend("progress", str(stuck))
     for promise, why in (*Promises(world, clients.record, operator.commands, faults).offences(), *custody.offences()):
         events.offend(promise, why)

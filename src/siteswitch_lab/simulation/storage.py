@@ -89,6 +89,7 @@ class _WatchedRows(MemoryRows):
         return rows | (own.stranded.keys() - backup.stranded.keys()) | (own.losses.keys() - backup.losses.keys())
 
     def _lose(self, loss: Loss) -> None:
+        self._storage.ever_lost.add(loss.intent.version)
         self.undone += is_row(loss.intent.key) and loss.intent.version in self.tables.revisions
         super()._lose(loss)
 
@@ -178,6 +179,8 @@ class Storage:
         self.committed: dict[Version, Write] = {}
         self.committed_at: dict[Version, str] = {}
         self.restored_at: list[float] = []
+        self.ever_lost: set[Version] = set()
+        """Each write that a site has set aside, though a restore may have taken its record."""
         self.tombstones: set[tuple[Key, Version]] = set()
         self.applied_requests: set[bytes | None] = set()
         self.states_of: dict[Version, set[FindingState]] = {}

@@ -15,7 +15,7 @@ from siteswitch.guard.errors import ConditionFailed
 from siteswitch.guard.writes import Receipt
 from siteswitch.payload import Payload
 from siteswitch.protocol import lost_writes
-from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.cases import Failover, Finding
 from siteswitch.protocol.findings import OPEN, End, Ending, by_key, conflict_over, end
 from siteswitch.protocol.journal import Intent, Loss, State
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
@@ -52,6 +52,7 @@ class _Evidence:
     open: dict[Key, list[Finding]]
     heads: dict[Key, Head]
     unacknowledged: set[Version]
+    voided_failovers: set[str]
 
 
 async def settle_lost(means: Means, findings: Sequence[Finding], replay: Replay) -> list[Finding]:
@@ -107,7 +108,16 @@ async def _gather(means: Means, keys: list[Key], losses: dict[Version, Loss]) ->
     absent = {f.version for f in doubted if f.version not in stranded.get(f.key, ())}
     state = means.site.journal.state
     untold = await _vouched(means, absent, state)
-    return _Evidence(state, voids, losses, ends, stranded, dossiers(known), by_key(unended), heads, untold)
+    unrecorded = {line.operation for line in unended if line.is_loss and line.version not in losses}
+    voided = await _voided_among(means, unrecorded, voids) if voids and means.peer else set()
+    return _Evidence(state, voids, losses, ends, stranded, dossiers(known), by_key(unended), heads, untold, voided)
+
+
+async def _voided_among(means: Means, operations: set[str], voids: list[tuple[Version, Version]]) -> set[str]:
+    """The failovers that a later one knew nothing of."""
+    found = [await means.site.stores.casebook.operation(id_) for id_ in sorted(operations)]
+    failovers = (one for one in found if one and isinstance(one.order, Failover))
+    return {one.id for one in failovers if any(above < one.position < below for above, below in voids)}
 
 
 async def _vouched(means: Means, versions: set[Version], state: State) -> set[Version]:
@@ -129,6 +139,9 @@ async def _settle(means: Means, finding: Finding, evidence: _Evidence, replay: R
         return DELETED
     if loss and any(loss.intent.request == request_for("resolve", conflict) for conflict in known.discarded):
         return OVERRULED
+    unshared = finding.operation in evidence.voided_failovers and not _is_voided(version, evidence)
+    if unshared and (ending := lost_writes.never_lost_here(case)):
+        return ending
     with_peer = means.peer is not None
     untold = version in evidence.unacknowledged
     if not revision and (
