@@ -45,6 +45,8 @@ class Finding(Struct, frozen=True, array_like=True, gc=False):
     """When the write was made, in Unix time, and what it did to the key. Only the journal knows, so audits do not."""
     claim: str = ""
     """For a conflict, the operation that is settling it."""
+    restored_at: Version = 0
+    """That of its loss, if the journal said."""
 
     @property
     def identity(self) -> tuple[Key, str, Version]:

@@ -89,6 +89,8 @@ class Loss(Struct, frozen=True, array_like=True, gc=False):
     """It was in flight when its database restarted. No report is due, so whoever sets it aside lists it."""
     damage: bool = False
     """A database went backwards, and no site could give the row back. It is listed in the same way."""
+    restored_at: Version = 0
+    """For damage, when that database was found to have gone backwards. Its later writes never saw this one."""
 
     @property
     def presumed(self) -> bool:

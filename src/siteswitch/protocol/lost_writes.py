@@ -59,6 +59,14 @@ class Dossier:
     def of_write(self, version: Version) -> list[Finding]:
         return self._of_write.get(version, [])
 
+    def found_after(self, version: Version, state: State) -> list[Finding]:
+        """Those that may have been made in the knowledge of this write. A restore does not end the epoch, so if one
+        lost this write, only the writes from before that restore count."""
+        damage = [line.restored_at for line in self.of_write(version) if line.operation == DAMAGE]
+        if damage and _may_be_restored(version, state):
+            return [line for line in self.found if line.version < max(damage)]
+        return self.found
+
     def needs(self, version: Version) -> bool:
         """A later write that is unsettled may be this one's replay, or may have been taken to replace it."""
         return version <= self._unsettled
@@ -149,6 +157,11 @@ def makers_of(version: Version, state: State) -> list[str]:
     return [name for name, site in state.sites.items() if voided or site.wrote_until >= version]
 
 
+def _may_be_restored(version: Version, state: State) -> bool:
+    """A database of the site that made this write has gone backwards since."""
+    return any(state.sites[name].rolled_back >= version for name in makers_of(version, state))
+
+
 def with_nothing_stranded(case: Case, *, unacknowledged: bool, state: State) -> Ending | None:
     """A write came to nothing if both sites have said that they lack it, and its own site's keepers that it was
     `unacknowledged`. The rows must show no restore either, since a guard of a release up to 0.4.0 leaves no receipt."""
@@ -157,8 +170,7 @@ def with_nothing_stranded(case: Case, *, unacknowledged: bool, state: State) -> 
     if finding.stores != ("rows",) and not case.loss and case.head and case.head.version >= finding.version:
         return Ending("restored", "its row had arrived")
     presumed = case.loss.presumed if case.loss else finding.operation == DAMAGE
-    restored = any(state.sites[name].rolled_back >= finding.version for name in makers_of(finding.version, state))
-    vouched = unacknowledged and not presumed and not restored
+    vouched = unacknowledged and not presumed and not _may_be_restored(finding.version, state)
     return Ending("removed", UNCOMMITTED) if finding.finding == "maybe_lost" and vouched else None
 
 

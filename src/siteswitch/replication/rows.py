@@ -1,6 +1,7 @@
 """Finds the rows that a site lacks, and settles those that the other site lacks too."""
 
 from collections.abc import Sequence
+from functools import partial
 
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Intent, Loss
@@ -63,7 +64,8 @@ async def _record_lost(site: Site, peer: Stores | None, gone: list[Intent]) -> N
     pending = site.journal.state.failover
     # A report that is still being written may come upon the loss too.
     reported_below = pending.opened if pending else 0
-    losses = [Loss(i, certain=True, damage=i.version not in known and i.version >= reported_below) for i in gone]
+    loss = partial(Loss, certain=True, restored_at=site.journal.state.sites[site.name].rolled_back)
+    losses = [loss(i, damage=i.version not in known and i.version >= reported_below) for i in gone]
     await lose(site, losses)
     if pending:
         await site.stores.casebook.record(

@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from siteswitch.protocol.cases import DAMAGE, Finding
 from siteswitch.protocol.findings import End, Ending, end
 from siteswitch.protocol.journal import Intent, Loss
@@ -59,6 +61,7 @@ async def list_damage(stores: Stores, losses: Sequence[Loss]) -> None:
     def line(loss: Loss) -> Finding:
         intent, note = loss.intent, "it was in flight when its database restarted" if loss.at_restart else ""
         finding = Finding(DAMAGE, intent.key, intent.version, loss.finding, ("rows",), note=note, written_at=intent.at)
+        finding = replace(finding, restored_at=loss.restored_at)
         return end(finding, Ending("removed", LEFT_OUT)) if is_left_out(loss) else finding
 
     if lines := [line(loss) for loss in losses if (loss.at_restart or loss.damage) and not loss.moot]:

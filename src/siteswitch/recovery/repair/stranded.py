@@ -132,7 +132,8 @@ async def _settle(means: Means, finding: Finding, evidence: _Evidence, replay: R
     key, version, known = finding.key, finding.version, evidence.known[finding.key]
     loss, revision = evidence.losses.get(version), evidence.stranded.get(key, {}).get(version)
     case = Case(finding, loss, revision, evidence.heads.get(key), known.end_of(version) or evidence.ends.get(version))
-    replaced = lost_writes.replacement(finding, known.found, evidence.state, evidence.voids, found=bool(revision))
+    later = known.found_after(version, evidence.state)
+    replaced = lost_writes.replacement(finding, later, evidence.state, evidence.voids, found=bool(revision))
     if ending := lost_writes.ended_already(case) or replaced:
         return ending
     if lost_writes.was_deleted_unseen(case, evidence.voids):
