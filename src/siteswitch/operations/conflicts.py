@@ -89,25 +89,27 @@ async def show_conflict(site: Site, key: Key, version: Version | None) -> Sides:
 
 async def resolve(run: Run, order: cases.Resolve) -> Ended:
     site, key = run.site, order.key
-    await _begin(run)
+    epoch = await _begin(run)
     findings = [f for f in await site.stores.findings_of([key]) if order.version in (None, f.version)]
     if not (conflicts := [finding for finding in findings if finding.state == "conflict"]):
         return _without_conflict(order, findings)
-    await _settle(run, order, conflicts)
+    await _settle(run, order, conflicts, epoch)
     if not order.dry_run:
         with contextlib.suppress(*FAULTS):
             await run.colleagues.exchange()
     return Ended("done", f"The {order.keep} write {'would be' if order.dry_run else 'is'} kept.")
 
 
-async def _begin(run: Run) -> None:
-    """Claims are made in the writer's casebook alone, and the other site may have heard of a choice since."""
+async def _begin(run: Run) -> int:
+    """Claims are made in the writer's casebook alone, and the other site may have heard of a choice since. Returns an
+    epoch in which this site wrote."""
     run.step("resolve")
-    if (await run.state()).writer != run.site.name:
+    if (state := await run.state()).writer != run.site.name:
         raise Ended("refused", "A switch or a failover came first.", "Run the same command again.")
     with contextlib.suppress(*FAULTS):
         async with asyncio.timeout(_PULL_S):
             await run.colleagues.pull()
+    return state.epoch
 
 
 def _without_conflict(order: cases.Resolve, findings: list[Finding]) -> Ended:
@@ -121,7 +123,7 @@ def _without_conflict(order: cases.Resolve, findings: list[Finding]) -> Ended:
     return Ended("refused", f"The key has no conflict{which}.", "See `conflicts list`.")
 
 
-async def _settle(run: Run, order: cases.Resolve, conflicts: list[Finding]) -> None:
+async def _settle(run: Run, order: cases.Resolve, conflicts: list[Finding], epoch: int) -> None:
     """One key's. Raises `Ended` unless the chosen write is kept. A claim stays while a write's outcome is unknown."""
     site = run.site
     await expect_whole(site, site.stores.cell(order.key))
@@ -140,7 +142,7 @@ async def _settle(run: Run, order: cases.Resolve, conflicts: list[Finding]) -> N
             await claims.let_go(site, held)
         raise
     if not order.dry_run:
-        await _record(site, [conflict for conflict in held if kept in (0, conflict.version)], kept=bool(kept))
+        await site.stores.casebook.record([choose(c, epoch, kept=bool(kept)) for c in held if kept in (0, c.version)])
     if kept and order.keep == "current":
         raise Ended("refused", f"An earlier order has kept the stranded write {show(kept)}.", "See `explain`.")
 
@@ -155,10 +157,6 @@ async def _kept_already(site: Site, conflicts: Sequence[Finding]) -> Version:
         if stranded and current and (stranded.deleted, stranded.data) == (current.deleted, current.data):
             return conflict.version
     return 0
-
-
-async def _record(site: Site, conflicts: Sequence[Finding], *, kept: bool) -> None:
-    await site.stores.casebook.record([choose(conflict, site.journal.state.epoch, kept=kept) for conflict in conflicts])
 
 
 def _require_expected(order: cases.Resolve, head: Head | None) -> None:

@@ -12,6 +12,7 @@ from functools import partial
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.findings import Ending, by_key, end
+from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages.recovery import Repair, Share, Tally
 from siteswitch.protocol.transactions import is_row
 from siteswitch.recovery.repair.bulk import put_back
@@ -25,7 +26,7 @@ from siteswitch.replication.rendering import Rendering
 from siteswitch.replication.source import Nowhere, peer_source
 from siteswitch.replication.watermarks import has_set_aside
 from siteswitch.runtime import clock
-from siteswitch.runtime.faults import FAULTS, in_plain_words
+from siteswitch.runtime.faults import FAULTS, Fault, in_plain_words
 from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import each, each_streamed, together
 from siteswitch.site import Site
@@ -42,6 +43,7 @@ _FAULTS_S = 10.0
 _LEAST_PATIENCE_S = 0.5
 _RESTORED = Ending("restored")
 
+_Place = tuple[Key, str]
 _Repair = Callable[[Means, list[Finding]], Awaitable[Repaired]]
 
 
@@ -110,7 +112,22 @@ class _Pass:
         def ours(finding: Finding) -> bool:
             return wanted(finding) and self._share.has(finding.key)
 
-        await each_streamed(_open_pages(self._cell.findings, kinds, ours, size), work, at_once)
+        await each_streamed(_open_pages(self._read_open, kinds, ours, size), work, at_once)
+
+    async def _read_open(self, after: _Place) -> list[Finding]:
+        """The findings of a later failover reach this site too. Its stores still hold what they call lost, so it must
+        not judge them. Only a look at the journal that follows the read shows that none is among these."""
+        site, journal = self._site, self._site.journal
+
+        async def survey() -> None:
+            if not journal.decisive(await journal.survey()):
+                raise Unreachable("fewer than two places answer")
+
+        if found := await self._cell.findings.findings(None, ["open"], after=after, limit=_READ_AHEAD, each=True):
+            await persist(survey, _FAULTS_S)
+            if journal.state.writer != site.name or journal.state.sites[site.peer_name].wrote_until > self._task.seen:
+                raise Fault("the writer has changed")
+        return found
 
     async def _in_bulk(self, pace: Pace, page: list[Finding]) -> None:
         site, whole = self._site, []
@@ -169,11 +186,14 @@ async def _open_kinds(casebook: Casebook) -> list[str]:
 
 
 async def _open_pages(
-    casebook: Casebook, kinds: Iterable[str], wanted: Callable[[Finding], bool], size: int
+    read: Callable[[_Place], Awaitable[list[Finding]]],
+    kinds: Iterable[str],
+    wanted: Callable[[Finding], bool],
+    size: int,
 ) -> AsyncIterator[list[Finding]]:
     for kind in kinds:
         after, held, more = ((kind, ""), ""), list[Finding](), True
-        while more and (found := await casebook.findings(None, ["open"], after=after, limit=_READ_AHEAD, each=True)):
+        while more and (found := await read(after)):
             held += [finding for finding in found if finding.key[0] == kind and wanted(finding)]
             after = found[-1].key, found[-1].operation
             more = len(found) >= _READ_AHEAD and found[-1].key[0] == kind
