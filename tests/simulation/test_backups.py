@@ -122,6 +122,31 @@ def test_the_deletes_of_a_later_backup_stand_at_both_sites_and_no_put_beneath_th
     assert run_script(restore_a_later_standby, Layout()).offences == []
 
 
+async def restore_shards_that_were_backed_up_in_turn(world, clients, faults, operator):
+    faults.loses_data, (east, west) = True, world.storage.sites.values()
+    early = east.rows[0]
+    edited, deleted, new, *_ = [key for key in PAGES if east.shard(key) is early]
+    for key in edited, deleted:
+        await write(clients, key, links=())
+    await asyncio.sleep(3)
+    tables = copy.deepcopy(early.tables)
+    await write(clients, deleted, deleted=True)
+    later = {key: await write(clients, key, links=()) for key in (edited, edited, new)}
+    await write(clients, next(key for key in PAGES if east.shard(key) is not early), links=())
+    await asyncio.sleep(3)
+    await go_on_from([back_up(east), back_up(west), lambda: early.restore(tables)], world, clients, faults, operator)
+    assert not early.head(deleted).deleted
+    assert (await operator.order(Rejoin("west"))).outcome == "done"
+    for site in SITES:
+        assert (await clients.read(deleted, site)).outcome == "absent"
+        for key, version in later.items():
+            assert (await clients.read(key, site)).found.data == world.storage.committed[version].revision.data
+
+
+def test_a_shard_that_was_backed_up_before_the_others_gets_what_the_other_site_has_beyond_it():
+    assert run_script(restore_shards_that_were_backed_up_in_turn, Layout(shards=2)).offences == []
+
+
 async def restore_from_the_history_that_was_given_up(site, world, clients, faults, operator):
     faults.loses_data, storage = True, world.storage.sites[site]
     first = {key: await write(clients, key, links=()) for key in (FILE, PAGE)}

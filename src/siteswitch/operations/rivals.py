@@ -13,10 +13,12 @@ from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.transactions import is_row, rows_of
 from siteswitch.protocol.versions import Version
+from siteswitch.recovery.report.examine import finding_of
 from siteswitch.replication.source import CellSource
 from siteswitch.replication.tombstones import lose, objects_of
 from siteswitch.replication.transfer import Wanted, copy
 from siteswitch.runtime.tasks import together
+from siteswitch.scribe.bridging import gap_below
 from siteswitch.site import Site
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.losses import pages_of_losses
@@ -45,6 +47,24 @@ async def rewind_to_fork(site: Site, state: State) -> None:
 
     await together(map(rewind, site.peer.cells if state.voids else ()))
     await _share_voided_deletes(site, state)
+    await _lose_gaps(site, state)
+
+
+async def _gaps(cell: Cell, state: State) -> list[tuple[Version, Version]]:
+    return await gap_below(cell.rows, [above for above, _ in state.voids]) if state.voids else []
+
+
+async def _lose_gaps(site: Site, state: State) -> None:
+    """This site went on from backups, and the other's may have writes from below the void range that these lack. They
+    are set aside and replayed like those within it."""
+    for own, theirs in zip(site.stores.cells, site.peer.cells, strict=True):
+        for after, below in await _gaps(own, state):
+            while page := await theirs.rows.between(after, below, _PAGE // 10):
+                held, after = await own.rows.holds(objects_of(page)), page[-1].version
+                lacking = await theirs.rows.revisions([one.version for one in page if one.version not in held])
+                if losses := [Loss(Intent(r.key, r.version, r.deleted, r.body), certain=True) for r in lacking]:
+                    await own.findings.record([finding_of(loss, state.operation) for loss in losses])
+                    await lose(site, losses)
 
 
 async def _share_voided_deletes(site: Site, state: State) -> None:
@@ -61,7 +81,8 @@ async def _share_voided_deletes(site: Site, state: State) -> None:
         return [(site.journal.tip.start, max(forks) + 1)] if forks else []
 
     for own, theirs in zip(site.stores.cells, site.peer.cells, strict=True):
-        async for deletes in _copy_deletes(theirs, own, [*state.voids, *await before_forks(theirs)]):
+        ranges = [*state.voids, *await _gaps(own, state), *await before_forks(theirs)]
+        async for deletes in _copy_deletes(theirs, own, ranges):
             await site.stores.evict(objects_of(deletes), failed)
         async for _ in _copy_deletes(own, theirs, await before_forks(own)):
             pass  # Its caches are emptied before it serves again.

@@ -6,7 +6,7 @@ above them, so any store that has not got that far is copied in full.
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Container, Mapping, Sequence
 
 from siteswitch.protocol.journal import Lane, State
 from siteswitch.protocol.versions import ORIGIN, Version, epoch_of, show
@@ -15,6 +15,7 @@ from siteswitch.site import Site
 from siteswitch.stores.base import Extent, Rows
 
 _SHARD_S = 2.0
+_GAP = "gap in the backup"
 _LANES: tuple[Lane, ...] = ("tombstones", "rows")
 
 
@@ -61,9 +62,23 @@ async def bridge(site: Site, shards: Sequence[Rows], state: State, last: Version
         whole = max(whole, *(extent.newest for extent in await _extents(shards)))
     if whole <= last:
         return last
+    if not state.opened:
+        await together(_note_gap(rows, one, whole) for rows, one in zip(shards, after, strict=True))
     for lane, mark in marks.items():
         await together(rows.advance(lane, None, mark, whole, r.life) for rows, r in zip(shards, records, strict=True))
     return whole
+
+
+async def _note_gap(rows: Rows, marks: Mapping[Lane, list[Version]], base: Version) -> None:
+    """Backups are taken at different moments, and while writes are in flight. An earlier try has moved the marks."""
+    if not await gap_below(rows, [base]):
+        await rows.set_bookmark(_GAP, f"{min(min(marks[lane]) for lane in _LANES)} {base}")
+
+
+async def gap_below(rows: Rows, bases: Container[Version]) -> list[tuple[Version, Version]]:
+    """The open range in which the shard's backup may lack writes, if a journal began afresh from one of these bases."""
+    mark, base = map(int, (await rows.bookmarks()).get(_GAP, "0 0").split())
+    return [(mark, base + 1)] if base and base in bases else []
 
 
 async def _extents(shards: Sequence[Rows]) -> list[Extent]:
