@@ -116,3 +116,29 @@ async def restore_a_shard_that_has_been_reported_on(world, clients, faults, oper
 
 def test_a_report_is_not_complete_if_one_shard_goes_back_while_it_waits_for_another():
     assert run_script(restore_a_shard_that_has_been_reported_on, Layout(shards=2), 0).offences == []
+
+
+async def go_back_under_the_watermarks_write(emptied, world, clients, faults, operator):
+    faults.loses_data = True
+    blobs = world.storage.sites["west"].bodies["blobs"]
+    await write(clients, [("media", f"earlier-{number}") for number in range(150)])
+    await asyncio.sleep(3)
+    restore = blobs.wipe if emptied else snapshot(blobs)
+    objects, set_beacon = await write(clients, FILES[:5]), blobs.set_beacon
+    await asyncio.sleep(4)
+
+    async def restore_first(version, name=""):
+        if name == "-shard-1":
+            del blobs.set_beacon
+            restore()
+        await set_beacon(version, name)
+
+    blobs.set_beacon = restore_first
+    await asyncio.sleep(10)
+    assert "set_beacon" not in vars(blobs)
+    assert set(objects) <= blobs.objects.keys()
+
+
+@pytest.mark.parametrize("emptied", [False, True])
+def test_a_store_that_goes_back_just_as_its_watermark_is_written_is_refilled(emptied):
+    assert run_script(partial(go_back_under_the_watermarks_write, emptied), Layout(), 0).offences == []

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Body, Revision
+from siteswitch.stores import s3
 from siteswitch.stores.base import Busy, Unreadable
 from siteswitch.stores.s3 import S3Bodies
 from siteswitch.stores.wholeness import flaws
@@ -45,6 +46,22 @@ async def test_more_large_files_than_are_hashed_at_once(config, kind):
     for object_, payload in payloads.items():
         await store.put(object_, payload)
     assert await store.digests(list(payloads)) == [payload.digest for payload in payloads.values()]
+
+
+async def test_the_object_of_a_trial_that_was_cut_short_is_removed(config, kind, monkeypatch):
+    async def cancel(_):
+        raise asyncio.CancelledError
+
+    store, stored = S3Bodies(config), f"beacon-v1-trial/{kind.encode().hex()}"
+    with monkeypatch.context() as patch, pytest.raises(asyncio.CancelledError):
+        patch.setattr(store, "_read", cancel)
+        await store.try_write(kind)
+    for _ in range(2):
+        await store.install()
+    assert (await store._read(stored))[0]
+    monkeypatch.setattr(s3, "_ABANDONED_S", 0, raising=False)
+    await store.install()
+    assert not (await store._read(stored))[0]
 
 
 async def test_no_foreign_name_stops_a_scan_or_hides_an_object_of_ours(make_lab, kind):

@@ -240,6 +240,8 @@ class BodyWatch:
         self._watched_in = ""
         """The database's life, for as long as the store has not been out of sight."""
         self._named = False
+        self._echoed: Version = 0
+        """What it last wrote as the watermark's second copy."""
         self._hurried = asyncio.Event()
 
     def hurry(self) -> None:
@@ -264,6 +266,7 @@ class BodyWatch:
         record, start = await cell.rows.record(), self._site.journal.tip.start
         found, mark = await stored_mark(cell, store), record.mark(store)
         if took_back := await self._took_back(record, found, start):
+            self._echoed = self._echoed if found >= self._expected else 0
             self._expected, self._watched_in = found, record.life
         if await self._named_anew(record, found, start) or took_back:  # At once, since the lanes wait for it.
             return
@@ -273,6 +276,19 @@ class BodyWatch:
         if mark != found:
             await cell.bodies[store].set_beacon(mark, _name(cell))
         self._expected = mark
+        await self._echo(mark)
+
+    async def _echo(self, mark: Version) -> None:
+        """A store that goes back between the reading and the writing of its watermark shows no sign of it there. So it
+        keeps a second copy, which is read and written at another moment."""
+        bodies, name = self._cell.bodies[self._store], _name(self._cell)
+        if (echo := await bodies.beacon(f"{name}-echo")) < self._echoed:
+            await bodies.set_beacon(echo, name)
+            self.hurry()
+        elif echo != mark:
+            self._echoed = min(echo, mark)  # The write may or may not land.
+            await bodies.set_beacon(mark, f"{name}-echo")
+            self._echoed = mark
 
     async def _check_history(self) -> None:
         """A watermark that the store earned in a history that was given up says nothing of this one's bodies."""

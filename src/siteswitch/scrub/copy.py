@@ -8,16 +8,19 @@ import logging
 from collections.abc import AsyncIterator
 from functools import partial
 
+from msgspec import Struct, json
+
 from siteswitch.config import BodyStore
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.journal import Intent, Lane, State
-from siteswitch.protocol.keys import Head, Revision
+from siteswitch.protocol.keys import Head, Key, Revision
 from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.transactions import is_row
+from siteswitch.protocol.trust import Record
 from siteswitch.protocol.versions import ORIGIN, Version
 from siteswitch.replication import watch
-from siteswitch.replication.abandoned import abandoned_ranges
+from siteswitch.replication.abandoned import Range, abandoned_ranges
 from siteswitch.replication.bodies import body_size
 from siteswitch.replication.progress import Tally
 from siteswitch.replication.transfer import Wanted
@@ -35,7 +38,9 @@ from siteswitch.stores.sharded import cache_name
 
 log = logging.getLogger(__name__)
 _PAGE = 5_000
+_PAGES_TO_A_STAGE = 20
 _ACCEPTED = "accepted backup"
+_CURSOR = "full copy"
 
 
 async def full_copy(site: Site, lane: Lane, shard: int, tally: Tally) -> None:
@@ -104,15 +109,14 @@ async def _copy_rows(site: Site, cell: Cell, tally: Tally) -> Version:
     accepted = (await cell.rows.bookmarks()).get(_ACCEPTED)
     if accepted == _acceptance(life, with_peer=False):
         return start
-    mark = (await site.peer.rows[cell.index].record()).mark("rows")
+    mark = (theirs := await site.peer.rows[cell.index].record()).mark("rows")
     if mark < ORIGIN and not state.intents and site.name == site.config.first_writer:
         return ORIGIN  # Nothing has ever been written, and the first writer's rows are the truth.
     is_whole = mark >= start and state.sites[site.peer_name].standing == "member"
     if not is_whole and accepted != _acceptance(life, with_peer=True):
         way_out = f", and this database is older than the journal. Restore a later backup, or {_way_out(state)}"
         raise Unreachable(f"{site.peer_name} has no whole copy of the rows to give{way_out if state.intents else ''}")
-    await _take_rows(site, cell, mark, tally)
-    return max(mark, start)
+    return max(await _take_rows(site, cell, theirs, tally), start)
 
 
 def _way_out(state: State) -> str:
@@ -128,11 +132,53 @@ async def accept_backup(rows: Rows, life: str, *, with_peer: bool) -> None:
     await rows.set_bookmark(_ACCEPTED, _acceptance(life, with_peer=with_peer))
 
 
-async def _take_rows(site: Site, cell: Cell, mark: Version, tally: Tally) -> None:
-    rows, source = cell.rows, site.peer.rows[cell.index]
+class _Reached(Struct):
+    """The rows up to this key are here as they were at the mark. The journal has the rest of their writes."""
+
+    mark: Version
+    key: Key | None = None
+
+
+async def _take_rows(site: Site, cell: Cell, theirs: Record, tally: Tally) -> Version:
+    """Returns the source's mark when the copy first began."""
+    rows, source, mark = cell.rows, site.peer.rows[cell.index], theirs.mark("rows")
     log.warning("copying shard %d from %s", cell.index, site.peer_name)
     voids = sorted({*site.journal.state.voids, *await source.voids()})
     abandoned = await abandoned_ranges(site, rows, voids)
+    stored = (await rows.bookmarks()).get(_CURSOR)
+    reached = json.decode(stored, type=_Reached) if stored else _Reached(0)
+    voided = abandoned or any(above < reached.mark < below for above, below in voids)
+    if voided or not site.journal.tip.start <= reached.mark <= mark:
+        await rows.set_bookmark(_CURSOR, "")
+        await _take_records(site, cell, theirs.life, voids, abandoned)
+        reached = _Reached(mark)
+    mark, remaining = reached.mark, pages(source, reached.key, _PAGE)
+
+    async def stage() -> AsyncIterator[list[Wanted]]:
+        for _ in range(_PAGES_TO_A_STAGE):
+            if not (page := await anext(remaining, None)):
+                return
+            await _expect_lasting(source, theirs.life)
+            heads = [head for head in page if head.version <= mark or not is_row(head.key)]
+            await rows.copy_in([Revision(h.key, h.last_delete, deleted=True) for h in heads if h.last_delete])
+            await rows.copy_in(await _decided(source, set(page).difference(heads), mark))
+            live = [head for head in heads if not head.deleted]
+            held = await rows.holds([(head.key, head.version) for head in live])  # The copy may have been cut short.
+            reached.key = page[-1].key
+            yield [Wanted.row(head) for head in live if head.version not in held]
+
+    while True:
+        before = reached.key
+        await fetch(Job(site, cell, DAMAGE, mark), stage(), partial(_note, tally))
+        await _expect_lasting(source, theirs.life)
+        await rows.set_bookmark(_CURSOR, "" if reached.key == before else json.encode(reached).decode())
+        if reached.key == before:
+            return mark
+
+
+async def _take_records(site: Site, cell: Cell, life: str, voids: list[Range], abandoned: list[Range]) -> None:
+    """The losses, the void ranges and the requests."""
+    rows, source = cell.rows, site.peer.rows[cell.index]
     async for losses in pages_of_losses(source, _PAGE):
         await rows.strand(losses)
         await rows.release(await moot_among(site, source, losses))
@@ -142,20 +188,17 @@ async def _take_rows(site: Site, cell: Cell, mark: Version, tally: Tally) -> Non
         await rows.void(above, below)
     request = b""
     while requests := await source.requests(request, 10 * _PAGE):
+        await _expect_lasting(source, life)
         # Each keeps its write's version, so that it is forgotten if that write turns out to be lost.
         await rows.apply([Intent(("", ""), v, request=hashed, origin=answer) for hashed, v, answer in requests])
         request = requests[-1][0]
 
-    async def wanted() -> AsyncIterator[list[Wanted]]:
-        async for page in pages(source, None, _PAGE):
-            heads = [head for head in page if head.version <= mark or not is_row(head.key)]
-            await rows.copy_in([Revision(h.key, h.last_delete, deleted=True) for h in heads if h.last_delete])
-            await rows.copy_in(await _decided(source, set(page).difference(heads), mark))
-            live = [head for head in heads if not head.deleted]
-            held = await rows.holds([(head.key, head.version) for head in live])  # The copy may have been cut short.
-            yield [Wanted.row(head) for head in live if head.version not in held]
 
-    await fetch(Job(site, cell, DAMAGE, mark), wanted(), partial(_note, tally))
+async def _expect_lasting(source: Rows, life: str) -> None:
+    """Of all that has been read from it. A commit can show before its replica has it, and a takeover then undoes it."""
+    await source.holds([(("", ""), ORIGIN)])  # It answers only once all that is visible is durable.
+    if (await source.record()).life != life:
+        raise Unreachable("the other site's database has restarted, and may have lost rows that were being copied")
 
 
 async def _decided(source: Rows, heads: set[Head], mark: Version) -> list[Revision]:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
+import math
 import os
 import random
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
@@ -18,6 +19,7 @@ from siteswitch.config import Authority, BlobsConfig
 from siteswitch.payload import CHUNK_BYTES, Payload
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime import clock
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import each
 from siteswitch.stores import s3_checks, s3_forks, s3_listing
@@ -34,6 +36,8 @@ _Found = tuple[bytes | AsyncIterator[bytes] | None, str | None]
 
 _BEACON = s3_checks.RESERVED
 _OWNER = f"{_BEACON}-owner"
+_TRIALS = f"{_BEACON}-trial/"
+_ABANDONED_S = 120.0
 _TRIAL_BYTES = 4096
 """Garage keeps a smaller object with its metadata, which may be on another disk."""
 _PART_BYTES = 8 << 20
@@ -107,6 +111,8 @@ class S3Bodies:
         self.sightings = Sightings()
         self._authority = Authority(config.ca_file)
         self._opened: tuple[str | None, Endpoints[S3Store]] | None = None
+        self._trials: set[tuple[str, str | None]] = set()
+        self._trials_listed_at = -math.inf
 
     @property
     def _nodes(self) -> Endpoints[S3Store]:
@@ -149,17 +155,28 @@ class S3Bodies:
         )
 
     async def install(self) -> None:
-        """The bucket is the operator's to create, and needs no schema."""
+        """The bucket is the operator's to create, and needs no schema. An auditor calls this every few seconds, so it
+        removes the objects of trials that were cut short: those that two listings, far apart, show unchanged."""
+        if clock.now() - self._trials_listed_at < _ABANDONED_S:
+            return
+        with contextlib.suppress(StoreError):
+            listed = await self._call(partial(s3_listing.first_page, prefix=_TRIALS))
+            earlier, self._trials = self._trials, {(name, meta["e_tag"]) for name, meta in listed.items()}
+            await each([name for name, _ in earlier & self._trials], self._delete, _REMOVALS_AT_ONCE)
+        self._trials_listed_at = clock.now()
+
+    async def _delete(self, stored: str) -> None:
+        await self._call(lambda store: obstore.delete_async(store, stored))
 
     async def problems(self) -> list[Problem]:
         return await s3_checks.problems(self._config)
 
     async def try_write(self, name: str) -> None:
         """The object is new each time, since a bucket that has reached its quota may still let one be replaced."""
-        stored, payload = f"{_BEACON}-trial/{name.encode().hex()}", Payload(os.urandom(_TRIAL_BYTES))
+        stored, payload = _TRIALS + name.encode().hex(), Payload(os.urandom(_TRIAL_BYTES))
         await self._write(stored, payload)
         found, _ = await self._read(stored)
-        await self._call(lambda store: obstore.delete_async(store, stored))
+        await self._delete(stored)
         if found != payload.read():
             raise StoreError(f"{self._name} did not return an object that it had just stored")
 

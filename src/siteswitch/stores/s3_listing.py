@@ -78,6 +78,10 @@ async def our_page(store: S3Store, after: str) -> "dict[str, obstore.ObjectMeta]
     return await _list(store, PREFIX, after if after != PREFIX else "")
 
 
+async def first_page(store: S3Store, prefix: str) -> "dict[str, obstore.ObjectMeta]":
+    return await _list(store, prefix, "")
+
+
 async def _list(store: S3Store, prefix: str | None, after: str) -> "dict[str, obstore.ObjectMeta]":
     async for page in obstore.list(store, prefix, offset=after or None, chunk_size=PAGE):
         return {item["path"]: item for item in page if item["path"] != after}

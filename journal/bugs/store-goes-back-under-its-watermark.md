@@ -1,0 +1,15 @@
+# A body store went back unnoticed while its watermark was being written
+
+**Found by** reasoning about [store states](../store-states.md), and then shown in the simulator.
+
+**How it showed.** The standby's bucket was restored between the reading and the writing of its watermark. It stayed verified, and lacked five files.
+
+**Cause.** The write put back the only sign of the restore.
+
+**Fix.** The store keeps a second copy, which the watch reads and writes after the first. A restore can be hidden by one write, but then shows in the other copy, and the watermark is taken back to that.
+
+**Cost.** Two more small calls a second to each body store, for each shard.
+
+**What stays open.** A store that is restored within a second, to a snapshot less than a second old, and fails no call meanwhile, has both copies right. Only the bodies themselves show that. Catching it before the watermark moves would take a second look at every body after the copy is written, and so twice the reads and a second more of lag. That was not built: a real store that is restored stops answering, and any failed call has that second checked again. The scrubber finds the rest.
+
+**Test.** `test_a_store_that_goes_back_just_as_its_watermark_is_written_is_refilled` in tests/simulation/test_store_states.py. Only its restored case fails without the fix.
