@@ -1,6 +1,8 @@
 """A database that is replaced or restored under a running process is not believed until it has been looked at again."""
 
 import asyncio
+import contextlib
+import shutil
 import subprocess
 import sys
 from types import SimpleNamespace
@@ -99,6 +101,31 @@ async def test_a_backup_is_taken_into_a_later_history_unless_it_has_reached_that
         await take_in(7002)
     with pytest.raises(Foreign, match="a history that was given up"):
         await east.rows.install(2)
+
+
+async def test_a_database_that_goes_back_without_a_restart_begins_a_new_life(east, tmp_path):
+    """Only a virtual machine can do that, so the life here leaves out when the server started."""
+    life = "SELECT pg_relation_filenode('siteswitch.marks')::text"
+    await east.sql(f"CREATE OR REPLACE FUNCTION siteswitch.life() RETURNS text LANGUAGE sql STABLE AS $$ {life} $$")
+    await east.rows.admit((await east.rows.record()).life, 1, 0)
+    east.stop()
+    east.copy_to(tmp_path / "snapshot")
+    await east.start()
+    await commit(east.rows, *(revision(str(number)) for number in range(500)))
+    before = await east.rows.record()
+    assert before.admitted
+    east.stop()
+    shutil.rmtree(east.disk)
+    (tmp_path / "snapshot").rename(east.disk)
+    await east.start()
+
+    async def is_unchecked():
+        with contextlib.suppress(StoreError):
+            after = await east.rows.record()
+            assert (after.admitted, after.life != before.life) == (False, True)
+            return True
+
+    await until(is_unchecked)
 
 
 async def test_no_commit_fails_on_a_connection_from_before_a_restore(east):

@@ -1,6 +1,7 @@
 """`Rows` on PostgreSQL. The rules live in the database, in sql/, so that each call is one statement."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from functools import partial
 from itertools import groupby
@@ -64,6 +65,8 @@ async def _side_by_side(calls: Iterable[Awaitable[object]], *, one_statement: bo
 class PostgresRows:
     def __init__(self, config: RowsConfig, shard: int = 1, shards: int = 1) -> None:
         self._placement = shard, shards
+        self._logged: tuple[str, float] = "", 0
+        """The life that it last saw, and how far the write-ahead log had come in it."""
         self._primary = Database(config.primary, config.password, _SCHEMA, placement=self._placement)
         self.tables = Tables(config, self._primary)
         self._replica = (
@@ -338,14 +341,17 @@ class PostgresRows:
         return record
 
     async def _record(self, vet: Vet) -> Record:
+        logged = self._logged
         found = await self._primary.fetch(
-            """SELECT lane, marks, incarnation, owed, life() AS life, life = life_number() AS admitted
+            """SELECT lane, marks, incarnation, owed, life() AS life, life = life_number() AS admitted,
+                      pg_current_wal_flush_lsn() AS logged
                FROM (SELECT lane, array_agg(version ORDER BY slice) AS marks FROM marks GROUP BY lane) m
                LEFT JOIN store_states ON store = lane WHERE EXISTS (TABLE store_states)""",
             vet=vet,
         )
         if not (lanes := {row["lane"]: row for row in found}):
             raise StoreError(f"{self._primary.name}: {_UNFILLED}")
+        await self._expect_log_ahead(lanes["rows"]["life"], lanes["rows"]["logged"], logged)
         return Record(
             lanes["rows"]["life"],
             bool(lanes["rows"]["admitted"]),
@@ -353,6 +359,16 @@ class PostgresRows:
             {store: lanes[store]["incarnation"] for store in DURABLE},
             {store: lanes[store]["owed"] for store in DURABLE},
         )
+
+    async def _expect_log_ahead(self, life: str, position: float, earlier: tuple[str, float]) -> None:
+        """A machine that is rolled back with its memory does not restart, but its log gets shorter. It is then given a
+        new life, by a new file for its marks, and so is checked like any database that may have been restored."""
+        if life == earlier[0] and position < earlier[1]:
+            self._logged = life, math.inf
+            await self._primary.fetch("CLUSTER marks USING marks_pkey")
+            raise StoreError(f"{self._primary.name} has gone back in time without a restart")
+        if self._logged[0] != life or self._logged[1] < position:
+            self._logged = life, position
 
     async def advance(self, lane: Lane, slice_: int | None, since: Version, to: Version, incarnation: str = "") -> bool:
         return bool(
