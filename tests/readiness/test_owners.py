@@ -71,6 +71,14 @@ def test_another_deployments_stores_are_refused_though_its_sites_have_the_same_n
     assert operator_of(module_lab).check() == ""
 
 
+async def remove_record(lab, site):
+    stores = connect(lab.config().places[site])
+    try:
+        await stores.rows[0].set_owner("")
+    finally:
+        await stores.close()
+
+
 def test_keepers_that_start_empty_learn_the_deployments_id_from_its_databases(module_lab, operator_of):
     before = asyncio.run(records(module_lab, "east"))
     assert module_lab.run("switch", "--to", "west")[0] == module_lab.run("switch", "--to", "east")[0] == 0
@@ -96,10 +104,12 @@ def test_a_backup_from_between_two_returns_to_the_same_backups_is_refused(make_l
     operator, everything = operator_of(lab), ("east", "west", "witness")
     stores, snapshot = ("east-rows-0", "west-rows-0"), lab.folder.copies / "west-rows-0.snapshot"
 
-    def go_on_from_the_backups():
+    def go_on_from_the_backups(as_a_copy_of_wests=False):
         lab.kill(*everything)
         lab.wipe(*(node.name for role in ("keeper", "cache") for node in lab.nodes(role=role)))
         lab.restore(*stores)
+        if as_a_copy_of_wests:
+            asyncio.run(remove_record(lab, "east"))
         lab.start(*everything)
         operator.until(lambda: lab.run("failover", "--to", "east", "--accept-backup")[0] == 5, 90)
         operator.until(lambda: lab.run("rejoin", "--site", "west")[0] == 0, 90)
@@ -117,7 +127,7 @@ def test_a_backup_from_between_two_returns_to_the_same_backups_is_refused(make_l
     lab.snapshot("west-rows-0")
     between = snapshot.rename(snapshot.with_suffix(".between"))
     first.rename(snapshot)
-    assert go_on_from_the_backups() // 100 == epoch // 100
+    assert go_on_from_the_backups(as_a_copy_of_wests=True) // 100 == epoch // 100
     put("Kept")
 
     snapshot.rename(first)

@@ -21,7 +21,7 @@ from siteswitch.operations.scrubbing import keep_repairing_damage
 from siteswitch.operations.status import Observer
 from siteswitch.operations.survey import Survey
 from siteswitch.operations.unchecked import Reports
-from siteswitch.operations.verify import verify_failovers
+from siteswitch.operations.verify import as_it_stands, verify_failovers
 from siteswitch.protocol import cases, readiness
 from siteswitch.protocol.cases import AnyOrder, Finding, FindingState, Lagging, Operation, Problem, Status
 from siteswitch.protocol.keys import Key
@@ -266,7 +266,10 @@ class Controller:
                 found = await self._casebook.operation(found.resume["same_as"])
         else:
             found = next((op for op in await notable(self._site) if "report" in op.resume), None)
-        return (found, await self._reports.counts(found)) if found else None
+        if not found:
+            return None
+        counts = await self._reports.counts(found)
+        return await as_it_stands(self._site, found), counts
 
     async def unsettled(self) -> set[str]:
         return await self._casebook.unsettled()

@@ -2,11 +2,17 @@
 
 The journal accounts for every write above the watermarks. What a store has lost below them shows only here. It goes on
 after the failover has answered, and keeps its cursors in the failover's record, so any controller can carry it on.
+
+The report's lines are in the databases. If one goes backwards before the old site is back, the report is incomplete
+from then on, and the stores are compared again.
 """
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 from functools import partial
+
+from msgspec.structs import replace
 
 from siteswitch.operations.run import counted, notable
 from siteswitch.operations.scrubbing import Walks, repair_dangling
@@ -14,8 +20,16 @@ from siteswitch.protocol import cases
 from siteswitch.protocol.cases import DAMAGE, Operation
 from siteswitch.protocol.messages.scrubbing import Scrub
 from siteswitch.protocol.versions import Version, pack
+from siteswitch.replication import watch
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.retry import persist
+from siteswitch.runtime.tasks import together
 from siteswitch.scrub.walk import operation_in_force
 from siteswitch.site import Site
+
+_ROLLED_BACK = "rolled back"
+"""When the site's databases had last gone backwards, as the comparison began."""
+_ADMITTED_S = 3.0
 
 
 async def verify_failovers(site: Site, repairing: asyncio.Lock) -> None:
@@ -42,13 +56,55 @@ async def _unverified(site: Site) -> list[Operation]:
     state = site.journal.state
     if state.failover or state.sites[site.name].standing != "member":
         return []
+    operations = await notable(site)
+    for operation in operations:
+        if _is_in_force(site, operation) and _has_gone_back(site, operation):
+            _reopen(
+                operation, f"{site.name}'s database has gone backwards, so only what is still wrong is listed again"
+            )
+            operation.revision += 1
+            await site.stores.casebook.save(operation)
     return [
         operation
-        for operation in await notable(site)
+        for operation in operations
         if isinstance(operation.order, cases.Failover) and operation.order.to == site.name
         if operation.outcome and not operation.stores_verified and operation.resume.get("report") == operation.id
         if operation.stores_verified is False or operation.id == state.operation  # Release 0.3.0 left it unset.
     ]
+
+
+async def as_it_stands(site: Site, failover: Operation) -> Operation:
+    """Call this after reading its lines, which a database that has just been restored may have lost."""
+    with contextlib.suppress(*FAULTS):
+        if _is_in_force(site, failover):
+            try:
+                await persist(lambda: together(watch.admitted(site, cell) for cell in site.stores.cells), _ADMITTED_S)
+                await site.journal.survey()
+                whole = not _has_gone_back(site, failover)
+            except FAULTS:
+                whole = False
+            if not whole:
+                doubt = f"{site.name}'s database may have gone backwards, and lost some of its lines"
+                _reopen(failover := replace(failover), doubt)
+    return failover
+
+
+def _is_in_force(site: Site, operation: Operation) -> bool:
+    """It is the failover to this site whose report no other site has."""
+    state = site.journal.state
+    alone = state.writer == site.name and state.sites[site.peer_name].standing != "member"
+    return alone and state.operation == operation.id and _ROLLED_BACK in operation.resume
+
+
+def _has_gone_back(site: Site, failover: Operation) -> bool:
+    return site.journal.state.sites[site.name].rolled_back > int(failover.resume[_ROLLED_BACK])
+
+
+def _reopen(failover: Operation, doubt: str) -> None:
+    failover.resume = {k: v for k, v in failover.resume.items() if k != _ROLLED_BACK and not k.startswith("scrub ")}
+    if failover.complete:
+        failover.reason, failover.resume["doubt"] = f"The report is incomplete: {doubt}.", doubt
+    failover.complete = failover.stores_verified = False
 
 
 async def _verify(site: Site, operation: Operation) -> bool:
@@ -61,6 +117,7 @@ async def _verify(site: Site, operation: Operation) -> bool:
             operation.revision = max(operation.revision, stored.revision) + 1
             await casebook.save(operation)
 
+    operation.resume.setdefault(_ROLLED_BACK, str(site.journal.state.sites[site.name].rolled_back))
     horizon = pack(operation.epoch or site.journal.state.epoch, 0)
     walks = await _compare(site, operation.id, horizon, operation.resume, save)
     counts = cases.by_finding(await casebook.counts(operation.id))

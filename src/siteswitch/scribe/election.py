@@ -38,7 +38,7 @@ async def elect(site: Site, scribe: str, mandate: Mandate) -> Term:
     base = await bridge(site, shards, before, tip.last) if ballot.doubt else tip.last
     state = ballot.opening_state(before, scribe, epoch, tip.last, base)
     if from_backups:
-        state = replace(state, deployment=await new_history(site, epoch))
+        state = replace(state, deployment=await new_history(site, epoch, theirs))
     if mandate.failover and before.voids and before.sites[site.name].standing != "member":
         stored = await together(rows.voids() for rows in await _own_shards(site))
         caches = map(cache_name, range(len(site.peer.caches)))

@@ -2,7 +2,7 @@
 
 import asyncio
 import secrets
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from typing import cast
 
@@ -18,7 +18,7 @@ from siteswitch.runtime.latest import Latest
 from siteswitch.runtime.tasks import regardless
 from siteswitch.site import Site
 from siteswitch.site.trials import parts_of
-from siteswitch.stores.base import StoreError
+from siteswitch.stores.base import Rows, StoreError
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.ownership import Owned, Ownership
 from siteswitch.stores.sharded import Stores
@@ -59,20 +59,36 @@ async def deployment_id(site: Site) -> str:
 
     No other store is asked, or a new deployment would take on the id of one whose bucket it was given by mistake.
     """
-    databases = [rows for rows in map(_as_owned, site.stores.rows) if rows]
-    records = await asyncio.gather(*(rows.owner() for rows in databases), return_exceptions=True)
-    owners = [rows.ownership.decode(r) for rows, r in zip(databases, records, strict=True) if isinstance(r, str)]
+    return await _recorded_id(site.stores.rows) or (secrets.token_hex(6) if _as_owned(site.stores.rows[0]) else "")
+
+
+async def _recorded_id(adapters: Iterable[object]) -> str:
+    """The one with the longest history. It is empty only if each has said that it has no record."""
+    stores = [store for store in map(_as_owned, adapters) if store]
+    records = await asyncio.gather(*(store.owner() for store in stores), return_exceptions=True)
+    owners = [store.ownership.decode(r) for store, r in zip(stores, records, strict=True) if isinstance(r, str)]
     if known := [owner.deployment for owner in owners if owner]:
         return max((one for one in known if root(one) == root(known[0])), key=lambda one: len(histories(one)))
     for failure in records:
         if isinstance(failure, BaseException):
             raise failure
-    return secrets.token_hex(6) if databases else ""
+    return ""
 
 
-async def new_history(site: Site, epoch: int) -> str:
-    """The id for a journal that goes on from backups."""
+async def new_history(site: Site, epoch: int, theirs: Sequence[Rows]) -> str:
+    """The id for a journal that goes on from backups. `theirs` are the other site's databases that answer.
+
+    This is no new deployment, so other stores are asked too. A copy of the other site's database has had its record
+    removed.
+    """
+    for stores in (site.stores.rows, theirs, _bodies(site)):
+        if deployment := await _recorded_id(stores):
+            return _branched(deployment, epoch)
     return _branched(await deployment_id(site), epoch)
+
+
+def _bodies(site: Site) -> list[object]:
+    return [store for cell in site.stores.cells for store in cell.bodies.values()]
 
 
 def _branched(deployment: str, epoch: int) -> str:
@@ -82,12 +98,11 @@ def _branched(deployment: str, epoch: int) -> str:
 async def claim_stores(site: Site) -> None:
     async def claim(store: Owned, owner: Owner) -> None:
         # Bodies outlast any history. Their watch has a store of another one checked in full.
-        owner = replace(owner, deployment=root(deployment) if store in bodies else deployment)
+        owner = replace(owner, deployment=root(deployment) if store in _bodies(site) else deployment)
         recorded = store.ownership.decode(await store.owner())
         if not recorded or store.ownership.is_overwritten(recorded, owner):
             await _record(store, owner)
 
-    bodies: list[object] = [store for cell in site.stores.cells for store in cell.bodies.values()]
     if deployment := site.journal.state.deployment:
         await regardless(claim(*each) for each in _owned(site, site.name, site.stores))
 

@@ -1,0 +1,49 @@
+"""A failover's report is kept in the databases, and one of them is restored before the old site has rejoined."""
+
+import asyncio
+import copy
+from functools import partial
+
+import pytest
+from steps import write
+
+from siteswitch.protocol.cases import Failover, Rejoin
+from siteswitch_lab.simulation.clients import FILES
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
+
+
+async def lose_one_shards_lines(restored, world, clients, faults, operator):
+    faults.loses_data, rows = True, world.storage.sites["west"].rows[1]
+
+    async def report():
+        asked = world.services["west-controller-0"].report(None)
+        operation, counts = await world.ask("west-controller-0", asked, 30)
+        return operation.complete, operation.stores_verified, sum(counts.values())
+
+    await asyncio.sleep(2)
+    with faults.lagging("blobs", 90):
+        for key in FILES:
+            await write(clients, key)
+        await asyncio.sleep(2)
+        backup, book = copy.deepcopy(rows.tables), world.storage.sites["west"].casebooks[1]
+        lines = book.backup()
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+            await asyncio.sleep(3)
+            assert await report() == (True, True, len(FILES))
+            if restored:
+                book.restore(lines)
+            rows.restore(backup) if restored else rows.restart()
+            for _ in range(100):
+                complete, _, listed = await report()
+                assert complete == (listed == len(FILES) and not restored)
+                await asyncio.sleep(0.1)
+            assert await report() == (not restored, True, len(FILES))
+    await asyncio.sleep(3)
+    assert (await operator.order(Rejoin("east"))).outcome == "done"
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_a_report_that_a_restore_has_shortened_is_incomplete_and_gets_its_lines_back(restored):
+    assert run_script(partial(lose_one_shards_lines, restored), Layout(shards=2)).offences == []
