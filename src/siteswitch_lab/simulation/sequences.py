@@ -251,6 +251,21 @@ async def return_on_a_backup_from_before_the_commit(stage: Stage) -> Attempt:
     return write
 
 
+async def restore_the_only_rows(stage: Stage) -> Attempt:
+    """The standby has been given up on, and comes back afterwards."""
+    with stage.faults.stopped(stage.new):
+        if not stage.world.layout.witness:
+            await stage.fail_over(stage.old)
+        await stage.order(cases.Reconcile(give_up_on=stage.new))
+        restore = stage.back_up(stage.old)
+        write = await stage.put(PAGE, stage.old)
+        await asyncio.sleep(1)
+        await restore()
+        await asyncio.sleep(3)
+    await stage.order(cases.Rejoin(stage.new))
+    return write
+
+
 SEQUENCES: tuple[Callable[[Stage], Awaitable[Attempt]], ...] = (
     close_a_later_put_and_fail_over,
     restore_between_a_failover_and_its_rejoin,
@@ -264,4 +279,5 @@ SEQUENCES: tuple[Callable[[Stage], Awaitable[Attempt]], ...] = (
     restore_a_backup_from_amid_giving_up,
     replace_both_buckets_in_turn,
     return_on_a_backup_from_before_the_commit,
+    restore_the_only_rows,
 )
