@@ -44,10 +44,11 @@ class Custody:
         )
 
     def _replaces(self, write: Revision, later: Revision) -> bool:
-        """It is the same write again, or its site made it with no other site's write between."""
+        """It is the same write again, or its site made it with no other site's write between, and had not lost it."""
         sites = self._storage.committed_at
         between = (site for version, site in sites.items() if write.version < version <= later.version)
-        return later.data == write.data or all(site == sites[write.version] for site in between)
+        unseen = write.version in self._storage.made_without.get(later.version, ())
+        return later.data == write.data or (not unseen and all(site == sites[write.version] for site in between))
 
     def _is_safe(self, later: Revision) -> bool:
         """A replay counts once each site that is kept has held it. A write that was lost is judged in its own turn."""

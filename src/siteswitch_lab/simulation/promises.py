@@ -63,7 +63,8 @@ class Promises:
             self._commits[write.revision.key].append(write)
         sites = world.storage.sites.values()
         self._lost = {version for site in sites for rows in site.rows for version in rows.tables.losses}
-        self._forgotten = world.storage.ever_lost & {v for last in faults.beyond_repair() for v in last.taken}
+        self._gone = {version for last in faults.beyond_repair() for version in last.taken}
+        self._forgotten = world.storage.ever_lost & self._gone
         """Losses whose only record has gone, with the only whole rows. Their findings may have gone too."""
         self._lost |= self._forgotten
         self._findings = [finding for site in sites for finding in site.findings()]
@@ -258,7 +259,7 @@ class Promises:
             arrived = (w for w in self._commits[line.key] if w.revision.version not in self._lost)
             in_its_epoch: Iterator[Version] = (w.revision.version for w in arrived if not _spares(w, line.version))
             # A delete that the failover could not know of may arrive only with the rejoin, after the line was written.
-            in_its_epoch = (v for v in in_its_epoch if not self._is_void(v))
+            in_its_epoch = (v for v in in_its_epoch if not self._is_void(v) and v not in self._gone)
             if line.operation == cases.DAMAGE:
                 in_its_epoch = self._acknowledged_before_the_loss(line, set(in_its_epoch))
             if line.version not in self._lost:

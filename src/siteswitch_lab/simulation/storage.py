@@ -69,6 +69,9 @@ class _WatchedRows(MemoryRows):
         verdicts = await super().commit(writes, floors)
         for write, verdict in zip(writes, verdicts, strict=True):
             self._storage.note_verdict(self._site, write, verdict)
+            if verdict.committed:
+                own = (v for v, loss in self.tables.losses.items() if loss.intent.key == write.revision.key)
+                self._storage.made_without.setdefault(write.revision.version, set(own))
         return verdicts
 
     def restore(self, tables: Tables) -> None:
@@ -181,6 +184,8 @@ class Storage:
         self.restored_at: list[float] = []
         self.ever_lost: set[Version] = set()
         """Each write that a site has set aside, though a restore may have taken its record."""
+        self.made_without: dict[Version, set[Version]] = {}
+        """For each write, those of its key that its site had set aside by then."""
         self.tombstones: set[tuple[Key, Version]] = set()
         self.applied_requests: set[bytes | None] = set()
         self.states_of: dict[Version, set[FindingState]] = {}
