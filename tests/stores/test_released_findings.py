@@ -9,6 +9,7 @@ import asyncpg
 import pytest
 from msgspec.structs import replace
 
+from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.findings import End
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.versions import pack
@@ -75,12 +76,16 @@ async def shards(stores_lab, kind):
     await admin.close()
 
 
+async def run_old(release, step, shards, releases):
+    arguments = step, release, shards[0].password.reveal(), *(shard.primary for shard in shards)
+    command = [sys.executable, "-c", OLD_CONTROLLER, *arguments]
+    return json.loads(await asyncio.to_thread(subprocess.check_output, command, env=releases(release)))
+
+
 @pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
 async def test_conflicts_stay_whole_and_in_sight_of_both_releases(shards, releases, release):
     async def old(step):
-        arguments = step, release, shards[0].password.reveal(), *(shard.primary for shard in shards)
-        command = [sys.executable, "-c", OLD_CONTROLLER, *arguments]
-        return json.loads(await asyncio.to_thread(subprocess.check_output, command, env=releases(release)))
+        return await run_old(release, step, shards, releases)
 
     names = [name for _, name in KEYS]
     assert {key_hash(key) % 2 for key in KEYS[4:]} | {key_hash(key) % 2 for key in KEYS[:4]} == {0, 1}
@@ -110,3 +115,15 @@ async def test_conflicts_stay_whole_and_in_sight_of_both_releases(shards, releas
             ("f", "restored"),
         ]
     await asyncio.gather(casebook.close(), *(store.close() for store in rows))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="A controller of 0.3.0 reads only the first shard.")
+async def test_a_controller_of_0_3_0_sees_what_upgraded_auditors_record(shards, releases):
+    await run_old("0.3.0", "store", shards, releases)
+    casebook = as_one([PostgresCasebook(shard) for shard in shards])
+    await casebook.install()
+    key = next(key for key in (("page", f"Late-{number}") for number in range(9)) if key_hash(key) % 2)
+    await casebook.record([Finding("f", key, pack(1, 99), "dangling", ("blobs",))])
+    await casebook.close()
+    _, names = await run_old("0.3.0", "look", shards, releases)
+    assert key[1] in names
