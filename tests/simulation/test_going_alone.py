@@ -4,10 +4,13 @@ import asyncio
 import contextlib
 import copy
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
+from steps import holds
 
 from siteswitch.guard.admission import Admission
+from siteswitch.network.calls import NotRunning
 from siteswitch.protocol.cases import Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.messages.keepers import Gossip
@@ -96,6 +99,26 @@ async def go_alone_after_missing_a_delete(world, clients, faults, operator):
 
 def test_a_site_that_may_have_missed_a_delete_does_not_go_on_alone():
     assert run_script(go_alone_after_missing_a_delete, Layout()).offences == []
+
+
+async def go_alone_behind_a_firewall_that_rejects(world, clients, faults, operator):
+    async def reject(node, *_):
+        raise NotRunning(node)
+
+    await write(clients)
+    await asyncio.sleep(1)
+    with pytest.MonkeyPatch.context() as patch, faults.isolated("west"):
+        patch.setattr(world.services["west-keeper-0"], "_network", SimpleNamespace(call=reject))
+        await write(clients, deleted=True)
+        with faults.stopped("east", "witness"):
+            await operator.order(Failover("west", confirm_down=("east", "witness")))
+            await asyncio.sleep(1)
+            return await found(clients, "west") in ("unavailable", "absent")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="A rejected connection looks like a stopped keeper.")
+def test_a_site_whose_connections_were_rejected_serves_no_key_that_the_others_deleted():
+    assert holds(go_alone_behind_a_firewall_that_rejects, Layout())
 
 
 class SeeBothStop:
