@@ -159,7 +159,7 @@ twelve connections locked rows, waited 2 s for the database to take its commit, 
 | Check before each transaction begins | It misses applications that call only `commit`. |
 | After one such refusal, a guard checks before it journals | Taken. A refused transaction then holds its locks only for its own statements, and a healthy site pays nothing. |
 
-An application that keeps those rows locked by itself can still hold the site up.
+An application that kept those rows locked by itself still held the site up, until [the first option was taken after all](bugs/locked-rows-hold-up-a-restored-writer.md).
 
 ## A migration while rows are on their way
 

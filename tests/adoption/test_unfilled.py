@@ -51,6 +51,31 @@ async def test_transactions_stop_waiting_with_their_locks_for_a_database_that_la
     assert len(await app.agree("notes")) == 1
 
 
+async def test_an_idle_transaction_does_not_keep_a_restored_writers_rows_out(app):
+    database, auditors = f"{app.writer}-rows-0", [node.name for node in app.lab.nodes(app.writer, "auditor")]
+    app.lab.snapshot(database)
+    await app.write("UPDATE notes SET words = 'since the backup'")
+    await app.agree("notes")
+    app.lab.kill(*auditors)
+    app.lab.restore(database)
+
+    async def write():
+        await app.write("UPDATE notes SET words = 'new' WHERE words = 'since the backup'")
+        return await app.rows(app.writer, "SELECT FROM notes WHERE words = 'new'")
+
+    async with app.connect() as idle:
+        await idle.execute("BEGIN; SELECT FROM notes FOR UPDATE")
+        app.lab.start(*auditors)
+
+        async def has_its_rows():
+            return await app.rows(app.writer, "SELECT FROM notes WHERE words = 'since the backup'")
+
+        await app.until(has_its_rows)
+        assert idle.is_closed()
+    await app.until(write)
+    await app.agree("notes")
+
+
 async def test_a_guard_that_has_served_notices_rows_of_a_table_that_is_not_adopted_at_its_site(app):
     """As after a restore from before the table was adopted. They may also be there before the schema is."""
     rows, key = PostgresRows(app.lab.config().places[app.standby].rows[0]), ("table:later", "1")

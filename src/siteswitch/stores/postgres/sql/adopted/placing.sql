@@ -236,7 +236,7 @@ BEGIN
     RETURN coalesce(enabling, '');
 END $$;
 
--- An application's transaction that holds a row here cannot commit unless this site writes, so after a moment it is
+-- An application's transaction that holds a row cannot commit unless this site writes and is whole, so otherwise it is
 -- ended. A schema change is waited for. If it wants a table that this transaction has, this one finds the deadlock first,
 -- and so is the one to be rolled back.
 CREATE FUNCTION place(of_kind text, names text[]) RETURNS void LANGUAGE plpgsql
@@ -276,7 +276,7 @@ BEGIN
             END IF;
             RETURN;
         EXCEPTION WHEN lock_not_available THEN
-            IF (SELECT writable FROM fence) THEN
+            IF (SELECT writable FROM fence) AND (SELECT rows FROM floors) > 0 THEN
                 RAISE;
             END IF;
             PERFORM pg_stat_clear_snapshot();
