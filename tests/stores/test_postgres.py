@@ -574,7 +574,8 @@ async def test_a_paused_node_hides_neither_the_primary_nor_its_revisions(make, e
     other.pause()
     rows = make.adapter(other.port, east.port, replica=url(other.port))
     written = revision()
-    await commit(rows, written)
+    await commit(east.rows, written)
+    assert await rows.fence(1, writable=True)
     for _ in range(500):  # A timeout for each would outlast the test.
         assert await rows.revisions([written.version]) == [written]
 
@@ -613,6 +614,13 @@ async def test_no_write_commits_while_fsync_is_off(east):
     assert list((await east.rows.heads([("page", "before"), ("page", "a")]))[1]) == [("page", "before")]
     await east.sql("ALTER SYSTEM RESET fsync", "SELECT pg_reload_conf()")
     assert (await until(lambda: commit(east.rows, revision())))[0].committed
+
+
+async def test_no_write_commits_without_a_synchronous_replica_if_another_node_can_take_over(make, east):
+    rows = make.adapter(east.port, Server(None).port)
+    for write in (commit(rows, revision()), rows.try_write()):
+        with pytest.raises(NotSent, match="no replica is synchronous"):
+            await write
 
 
 async def test_a_replica_that_patroni_runs_must_be_synchronous_behind_one_address_too(east):
