@@ -18,6 +18,7 @@ KEY = "page", "a"
 async def test_a_look_up_is_answered_whenever_it_comes_around_the_last_round(turns):
     site = SimpleNamespace(tasks=Tasks(), stores=SimpleNamespace(caches=[MemoryCache()]))
     lease = SimpleNamespace(holder=SimpleNamespace(floor=0, era=0, required={}, judge=None), readers=1, valid=True)
+    lease.cache_floor = 0
     node = _CacheNode(site, lease, Doubts(lease.holder, 1), 0, lambda *_: None)
     node._next_round_at = clock.now() + 60
     node.ask(ask := (SimpleNamespace(key=KEY, version=1), None))

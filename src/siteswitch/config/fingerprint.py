@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 
 from siteswitch.config.settings import Config
+from siteswitch.protocol.cache_lists import Role, claim_name
 
 Digests = dict[str, str]
 """By the part's key in the file."""
@@ -38,6 +39,12 @@ def local_settings(config: Config, *, controller: bool) -> Digests:
             parts[nodes_key(name, role)] = {node: at.address for node, at in nodes.items()}
         parts |= {f"places.{name}.{key}": getattr(place, key) for key in ("url", "rows", "content", "blobs", "cache")}
     return {key: _digest(part) for key, part in parts.items() if part}
+
+
+def cache_claim(config: Config, site: str, role: Role) -> str:
+    """The name by which a process claims its list of the site's cache nodes. Empty if there are none."""
+    cache = config.places[site].cache
+    return claim_name(role, _digest((cache.nodes, cache.database, cache.by_shard))) if cache else ""
 
 
 def nodes_key(place: str, role: str) -> str:

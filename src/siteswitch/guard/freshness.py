@@ -82,7 +82,8 @@ class _CacheNode:
         self._next_round_at, self._enough = 0.0, _FULL_ROUND
 
     def believes(self, mark: Version) -> bool:
-        self.trusted = mark >= self._holder.floor and mark >= self._holder.required.get(self._name, 0)
+        holder = self._holder
+        self.trusted = mark >= max(holder.floor, holder.required.get(self._name, 0), self._lease.cache_floor)
         return self.trusted
 
     def ask(self, ask: _Ask) -> None:

@@ -7,13 +7,16 @@ from collections.abc import Callable
 from functools import partial
 from hashlib import sha256
 
+from siteswitch.config.fingerprint import cache_claim
 from siteswitch.guard.errors import Unavailable
 from siteswitch.network.calls import Unreachable
+from siteswitch.protocol import cache_lists
 from siteswitch.protocol.journal import Entry
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.leases import Holder
 from siteswitch.protocol.messages.keepers import Ended, Renew
 from siteswitch.protocol.messages.relays import AwaitReaders
+from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import repeat
@@ -31,6 +34,7 @@ _ORPHANED_S = 1.0
 """With no word from any relay for this long, a guard asks the keepers, while it still has time to."""
 _REGAIN_S = 0.5
 _WILL_S = 1.0
+_CLAIM_S = 2.0
 
 
 class KeeperLink:
@@ -117,6 +121,11 @@ class Lease:
         self._lapsed_at = self._regain_by = 0.0
         self._newest: Version = 0
         self._advanced_at = clock.now()
+        self._cache_claim = cache_claim(site.config, site.name, "guards") if holder_name else ""
+        self.cache_floor: Version = 0
+        """No cache node is believed whose mark is below this."""
+        if self._cache_claim:
+            site.tasks.spawn(repeat("claiming the cache nodes", self._keep_claim, _CLAIM_S))
         if self._relays:
             site.tasks.spawn(repeat("asking a relay for the lease", self._ask_relay, 0))
             site.tasks.spawn(repeat("watching the relays", self._fall_back, 0.2))
@@ -163,6 +172,25 @@ class Lease:
                 await asyncio.sleep(_LISTEN_S)
         return await self._site.journal.await_cleared(version, voters, deadline - clock.now())
 
+    async def cover_other_caches(self, write: Version, timeout_s: float) -> None:
+        """Return once no reader believes a node of another list than this process's, which the write has left stale."""
+        if not self._cache_claim:
+            return
+        # Another's claim empties no node until all who hold leases have heard of it, and earlier writes have ended.
+        knows = await self.changed.until(lambda: self.valid or self.holder.seen >= write, _TIMEOUT_S)
+        if not knows or cache_lists.is_due(self.holder.required, self._cache_claim):
+            await self.await_readers(await self._claim(), timeout_s)
+
+    async def _keep_claim(self) -> None:
+        def is_due() -> bool:
+            return self.valid and cache_lists.is_due(self.holder.required, self._cache_claim)
+
+        if await self.changed.until(is_due, 3600):
+            await self._claim()
+
+    async def _claim(self) -> Version:
+        return await self._site.journal.amend(Distrust(self._site.name, self._cache_claim), lambda: self.holder.state)
+
     async def _leave_will(self, keeper: str) -> None:
         """So that no delete waits for this process if it is killed."""
         with contextlib.suppress(Unreachable):
@@ -171,6 +199,8 @@ class Lease:
     def _hear(self, news: Entry) -> None:
         if news.version > self._newest:
             self._newest, self._advanced_at = news.version, clock.now()
+        overruled = cache_lists.is_overruled(self.holder.required, self._cache_claim)
+        self.cache_floor = NEWER_THAN_ANY if overruled else cache_lists.changed_at(self.holder.required)
         self.on_deletes([delete.key for delete in news.deletes])
         self.changed.notify()
 

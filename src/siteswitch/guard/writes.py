@@ -271,7 +271,9 @@ class Writer:
         try:
             evictions = [self._evictions[index].submit((key, version)) for index in self._stores.cache_homes(key)]
             await together([*evictions, *([] if write.revision.deleted else [self._leave_trace(receipt.version)])])
-            if write.revision.deleted:
+            if not write.revision.deleted:
+                await self.lease.cover_other_caches(version, _CLEARED_S)
+            else:
                 if (state := self._holder.state) and state.alone:  # The delete may be known here alone.
                     raise OutcomeUnknown("This site writes alone, and confirms no delete until a second place is back.")
                 heard = self.lease.await_readers(max(version, state.opened if state else 0), _CLEARED_S)

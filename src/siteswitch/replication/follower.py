@@ -11,14 +11,16 @@ that is left there.
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import aclosing
 
 from msgspec.structs import replace
 
+from siteswitch.config.fingerprint import cache_claim
 from siteswitch.journal.client import Collected
 from siteswitch.journal.feed import PACE_S, Feed
-from siteswitch.protocol.journal import Intent, Lane
+from siteswitch.protocol import cache_lists
+from siteswitch.protocol.journal import Intent, Lane, State
 from siteswitch.protocol.ledger import Batch
 from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.messages.transfers import Left
@@ -273,6 +275,8 @@ async def _evict(site: Site, objects: list[ObjectId]) -> None:
     """One dead node must not hold up the others' evictions, so readers are told to pass it over until it is emptied."""
     failed: set[str] = set()
     await site.stores.evict(objects, failed)
+    if objects:
+        await _claim_caches(site, cache_lists.is_overruled)
     if failed:
         others = [cache for index, cache in enumerate(site.stores.caches) if cache_name(index) not in failed]
         answers = await asyncio.gather(*(cache.get([]) for cache in others), return_exceptions=True)
@@ -282,6 +286,13 @@ async def _evict(site: Site, objects: list[ObjectId]) -> None:
         await site.journal.await_cleared(max(versions), site.journal.state.voters, 5.0)
 
 
+async def _claim_caches(site: Site, is_needed: Callable[[Mapping[str, Version], str], bool]) -> None:
+    name = cache_claim(site.config, site.name, "auditors")
+    if is_needed(site.journal.state.sites[site.name].required, name):
+        version = await site.journal.amend(Distrust(site.name, name))
+        await site.journal.changed.until(lambda: site.journal.tip.last >= version, 1.0)
+
+
 async def run_cache_node(site: Site, index: int) -> None:
     """Keep one cache node's own mark moving: readers trust the node only while it has caught up with the deletes."""
     cache, journal = site.stores.caches[index], site.journal
@@ -289,11 +300,15 @@ async def run_cache_node(site: Site, index: int) -> None:
     def applied() -> Version:
         return journal.state.sites[site.name].marks.get("tombstones", 0)
 
+    def demanded(state: State | None) -> Version:
+        required = state.sites[site.name].required if state else {}
+        return max(required.get(cache_name(index), 0), cache_lists.changed_at(required))
+
     def void_before() -> Version:
-        required = journal.state.sites[site.name].required.get(cache_name(index), 0)
-        return max(required, journal.tip.start, *(below for _, below in journal.state.voids))
+        return max(demanded(journal.state), journal.tip.start, *(below for _, below in journal.state.voids))
 
     mark, _ = await cache.get([])
+    await _claim_caches(site, cache_lists.is_due)
     began = journal.tip.last
     if mark >= void_before():
         with contextlib.suppress(Collected):
@@ -301,8 +316,7 @@ async def run_cache_node(site: Site, index: int) -> None:
                 async for batch in batches:
                     # Evicting before the tombstone is in the database would let a reader put the old row back.
                     await journal.changed.until(lambda: applied() >= batch.read, 3600)  # noqa: B023
-                    required = batch.state.sites[site.name].required if batch.state else {}
-                    if mark < max(void_before(), required.get(cache_name(index), 0)) or applied() < batch.read:
+                    if mark < max(void_before(), demanded(batch.state)) or applied() < batch.read:
                         return
                     # A node that was out of the configuration has missed edits too.
                     objects = evictions_of(batch) + objects_of([i for i in batch.committed if i.version <= began])
@@ -311,4 +325,6 @@ async def run_cache_node(site: Site, index: int) -> None:
                         return
                     mark = max(mark, batch.through)
     elif (now_applied := applied()) >= void_before():
+        if (changed_at := cache_lists.changed_at(journal.state.sites[site.name].required)) > mark:
+            await journal.await_cleared(changed_at, journal.state.voters, 5.0)
         await cache.reset(now_applied)
