@@ -9,7 +9,10 @@ from contextlib import ExitStack, contextmanager, suppress
 import psycopg
 import pytest
 import tomli_w
+from msgspec.structs import replace
 
+from siteswitch.config import Secret
+from siteswitch.guard import connect_sync
 from siteswitch_lab import configs
 from siteswitch_lab.servers.cassandra import Cassandra
 from siteswitch_lab.servers.garage import Garage
@@ -194,20 +197,35 @@ def test_an_edited_file_that_the_nodes_have_not_loaded(lab, operator):
         assert operator.check() == ""
 
 
-def test_a_switch_whose_new_site_then_takes_no_files_goes_back_and_loses_nothing(lab, operator):
+def test_a_guard_that_nobody_asks_for_its_health_is_tried_too(lab, operator):
+    config = lab.config("west")
+    west = config.places["west"]
+    west = replace(west, blobs=replace(west.blobs, secret_key=Secret("wrong")))
+    with connect_sync(replace(config, places=config.places | {"west": west}), "west") as guard:
+        assert guard.wait_readable(30)
+        operator.until(lambda: "west blobs" in operator.check())
+        assert lab.run("switch", "--to", "west")[0] == 3
+
+
+@pytest.mark.parametrize(
+    ("fault", "cause"),
+    [(lambda lab: full_bucket(lab, "west"), "quota"), (lambda lab: dead(lab, "west-web-0", "west-web-1"), "No guard")],
+    ids=["bucket", "application"],
+)
+def test_a_switch_whose_new_site_then_takes_no_files_goes_back_and_loses_nothing(lab, operator, fault, cause):
     command = [sys.executable, "-m", "siteswitch", "-c", lab.config_path, "switch", "--to", "west", "--json", "--yes"]
     lab.stall("rows")
-    assert operator.http("east", "/pages/Before", "PUT", b'{"text": "before"}')[0] == 201
+    assert operator.http("east", f"/pages/Before-{cause[0]}", "PUT", b'{"text": "before"}')[0] == 201
     with subprocess.Popen(command, stdout=subprocess.PIPE) as switch:
         operator.until(lambda: (doing := lab.run("status")[1]["operation"]) and doing["steps"][-1]["name"] == "drain")
-        with full_bucket(lab, "west"):
+        with fault(lab):
             lab.unstall("rows")
             operator.until(lambda: lab.run("status")[1]["writer"] == "west")
             result = json.load(switch.stdout)
     assert (switch.returncode, result["outcome"], result["writer"]) == (4, "aborted", "east"), result["reason"]
-    assert "quota" in result["reason"]
-    assert operator.http("east", "/media/After", "PUT", b"bytes")[0] == 201
-    assert "before" in operator.http("east", "/pages/Before")[1]
+    assert cause in result["reason"]
+    assert operator.http("east", f"/media/After-{cause[0]}", "PUT", b"bytes")[0] == 201
+    assert "before" in operator.http("east", f"/pages/Before-{cause[0]}")[1]
 
 
 def test_a_failover_is_never_refused_and_says_what_the_new_site_cannot_do(lab, operator):

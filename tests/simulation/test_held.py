@@ -6,6 +6,7 @@ from collections import Counter
 from dataclasses import replace
 from functools import partial
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec import msgpack
@@ -657,8 +658,8 @@ async def fill_beside_a_store_that_comes_and_goes(world, clients, faults, operat
             raise StoreError("busy")
         return await get(object_)
 
-    content.get = after_twenty_seconds
-    await fill(world, "east-web-0", Share(0), 100)
+    with mock.patch.object(content, "get", after_twenty_seconds):
+        await fill(world, "east-web-0", Share(0), 100)
     assert held(world, "east") == set(PAGES)
 
 

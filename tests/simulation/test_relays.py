@@ -106,6 +106,7 @@ async def delete_each_page_then_switch(world, clients, faults, operator):
         "scribe",
         "cache",
         "content",
+        "blobs",
         "rows",
         "controller",
     }

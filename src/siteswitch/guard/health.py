@@ -1,7 +1,7 @@
 """Whether this process can serve, for load balancers and for its site's controllers.
 
 It tries its own cells' stores itself, with its own connections and credentials, so the answer needs no other node. It
-begins only once it is asked, since a process that is about to fork must not open the blob store.
+does so at each roll call, and all the time once it has been asked for its health.
 """
 
 import asyncio
@@ -150,8 +150,10 @@ class Health:
                 roll_call, theirs = await self._site.network.call(controller, call, 2 * CHECK_IN_S)
                 if 0 <= answered < roll_call:
                     await self._scribe.get(0)  # A switch is near, and must not wait for every guard to connect.
-                if self._watching and 0 <= answered < roll_call:
-                    await asyncio.gather(self._look("write", self._cells(), now=True), self._anew.get(0, _ROLL_CALL_S))
+                    looking = self._site.tasks.spawn(self._look("write", self._cells(), LIMIT_S + 1, now=True))
+                    await asyncio.gather(
+                        asyncio.wait([looking], timeout=2 * _ROLL_CALL_S), self._anew.get(0, _ROLL_CALL_S)
+                    )
                 answered = roll_call
                 await asyncio.sleep(0)
 

@@ -112,6 +112,10 @@ class Survey:
         answers.problems = _without_flaws(answers.problems, tables)
         return self._judge(of, answers)
 
+    async def failing_guards(self, of: str) -> list[Problem]:
+        """What keeps every one of the application's guards from writing, by a roll call."""
+        return [found for found in (await self._guards(of, "switch"))[0] if found.severity == "outage"]
+
     async def check(self) -> tuple[list[Problem], list[Process]]:
         """Everything that is wrong anywhere, looked for now, and every node and guard that is running."""
         config = self._site.config

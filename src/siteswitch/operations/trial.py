@@ -72,7 +72,7 @@ async def after_switch(
             return ended
         run.step(TRY)
         patience_s = max(_SETTLING_S, min(_FIRST_WRITE_S, left_s / 2))
-        if not (problems := await _first_writes(run, survey, operation.id, patience_s)):
+        if not (problems := await _first_writes(run, survey, operation.id, patience_s, ask_guards=True)):
             return ended
         operation.resume["failure"] = _failure(run, problems)
     failure, back = operation.resume.get("failure", ""), None
@@ -96,7 +96,7 @@ async def after_stuck_switch(run: Run, survey: Survey, switch: str) -> Ended | N
         problems = (await survey.try_site(run.site.name)).problems
     else:
         run.step(TRY)
-        problems = await _first_writes(run, survey, switch, _FIRST_WRITE_S)
+        problems = await _first_writes(run, survey, switch, _FIRST_WRITE_S, ask_guards=True)
     return _stuck(run, _failure(run, problems)) if problems else None
 
 
@@ -187,12 +187,19 @@ def _moved_by(run: Run, move: str) -> bool:
     return state.writer == run.site.name and state.operation == move
 
 
-async def _first_writes(run: Run, survey: Survey, move: str, patience_s: float) -> list[Problem]:
+async def _first_writes(
+    run: Run, survey: Survey, move: str, patience_s: float, *, ask_guards: bool = False
+) -> list[Problem]:
     """Why some cell has not taken a write of each kind in that time. Nothing, if a later move has come first."""
+
+    async def failures() -> list[Problem]:
+        found = (await survey.ask(run.site.name, "write")).problems
+        return found or (await survey.failing_guards(run.site.name) if ask_guards else [])
+
     problems = [readiness.unchecked(run.site.name, f"no write has ended in {patience_s:.0f} s")]
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(patience_s):
-            while (problems := (await survey.ask(run.site.name, "write")).problems) and _moved_by(run, move):
+            while (problems := await failures()) and _moved_by(run, move):
                 await asyncio.sleep(_AGAIN_S)
     if problems and _moved_by(run, move):
         # A write that hangs names no store, which the auditors' own trials do.
