@@ -14,8 +14,8 @@ from siteswitch_lab.judge.trial import RECOVERY_SECONDS, Trial
 from siteswitch_lab.lab import Lab
 
 _PERIOD_SECONDS = 0.1
-SHARE = 0.35
-"""With a third of this, a Cassandra that is still compiling its code fails the writes with no auditor running."""
+SHARE, LEAST_SHARE = 0.35, 0.12
+"""With the least, a Cassandra that is still compiling its code fails the writes with no auditor running."""
 BACKLOG_SECONDS = 20
 MOST_FAILED = 0.05
 
@@ -51,7 +51,12 @@ def starved(lab: Lab, name: str, share: float) -> Iterator[None]:
         hold_to(processors, nice=0)
 
 
-def starved_content(trial: Trial) -> None:
+def famished_content(trial: Trial) -> None:
+    """As `starved-content`, with 12% of a core in place of 35%. It is known to fail."""
+    starved_content(trial, LEAST_SHARE)
+
+
+def starved_content(trial: Trial, share: float = SHARE) -> None:
     """The writer's auditors come back to a backlog on a slow Cassandra. They finish, and writes go on meanwhile."""
     site, pages = trial.writer, {"file_share": 0, "delete_share": 0, "listing_share": 0, "zipf": 0}
     auditors = [node.name for node in trial.lab.nodes(site, "auditor")]
@@ -65,7 +70,7 @@ def starved_content(trial: Trial) -> None:
         time.sleep(BACKLOG_SECONDS)
     with trial.load(writes_per_second=10, **pages):
         time.sleep(10)  # For Cassandra to put that load away.
-        with starved(trial.lab, f"{site}-content-0", SHARE):
+        with starved(trial.lab, f"{site}-content-0", share):
             alone = trial.now()
             time.sleep(10)
             trial.fault("start", *auditors)
