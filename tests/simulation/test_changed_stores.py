@@ -4,7 +4,7 @@ import asyncio
 from functools import partial
 
 import pytest
-from steps import FILE, PAGE, until, write
+from steps import until
 from test_rival_orders import restart
 from test_vanished_bodies import many, written
 
@@ -38,27 +38,3 @@ async def change_the_bucket(order, copied, world, clients, faults, operator):
 def test_what_was_copied_to_the_old_bucket_does_not_count_for_the_new_one(order, copied):
     script = partial(change_the_bucket, order, copied)
     assert run_script(script, Layout(auditors=2, slices=2), 0).offences == []
-
-
-async def wipe_as_the_watermark_is_written(world, clients, faults, operator):
-    """The store then has the newest watermark, and none of the bodies beneath it."""
-    faults.loses_data = True
-    blobs = world.storage.sites["west"].bodies["blobs"]
-    version = await write(clients)
-    await until(lambda: blobs._beacons.get("-shard-1", 0) >= version)
-    set_beacon = blobs.set_beacon
-
-    async def wipe_first(mark, name=""):
-        if not blobs.wiped_at:
-            blobs.wipe()
-        await set_beacon(mark, name)
-
-    blobs.set_beacon = wipe_first
-    await write(clients, PAGE)
-    await until(lambda: blobs.wiped_at)
-    await asyncio.sleep(5)
-    assert (FILE, version) in blobs.objects
-
-
-def test_a_wipe_is_noticed_though_a_watermark_lands_just_after_it():
-    assert run_script(wipe_as_the_watermark_is_written, Layout()).offences == []

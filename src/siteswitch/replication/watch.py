@@ -268,9 +268,7 @@ class BodyWatch:
         if took_back := await self._took_back(record, found, start):
             self._echoed = self._echoed if found >= self._expected else 0
             self._expected, self._watched_in = found, record.life
-        if (
-            await self._named_anew(record, found, start, took_back) or took_back
-        ):  # At once, since the lanes wait for it.
+        if await self._named_anew(record, found, start) or took_back:  # At once, since the lanes wait for it.
             return
         if mark < start:  # A full copy moves no mark. A count that rises shows a store that goes back under it.
             mark = found + 1 if found < ORIGIN else 1
@@ -302,7 +300,7 @@ class BodyWatch:
                 await report_loss(self._site, self._cell, self._store)
             await bodies.set_beacon(numbers[-1], name)
 
-    async def _named_anew(self, record: Record, found: Version, start: Version, took_back: bool) -> bool:
+    async def _named_anew(self, record: Record, found: Version, start: Version) -> bool:
         """Makes the watermark speak for this store, and stops work that may be under way in another.
 
         Each process gives it a new token, since a copy of a bucket has the original's.
@@ -311,8 +309,6 @@ class BodyWatch:
         watched, own = await _tokens(cell, store)
         if self._named and watched == own != 0:
             return False
-        if self._named and not (own or took_back):  # It was emptied, and its watermark landed afterwards.
-            await report_loss(self._site, cell, store)
         await cell.bodies[store].set_beacon(token := random.randrange(1, 1 << 62), f"{_name(cell)}-token")
         await cell.rows.set_bookmark(f"token {store}", str(token))
         if changed := bool(watched and (watched != own or recorded_through(record.state(store, start)))):
