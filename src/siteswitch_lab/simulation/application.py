@@ -211,10 +211,11 @@ def offences(world: World) -> Iterator[str]:
     findings = [
         f for site in sites.values() for f in site.findings(each=True) if f.key[0] == KIND and f.finding in LOST
     ]
-    listed, voids, taken = newest_by_key(findings), {*state.voids, *world.storage.voids()}, world.storage.taken()
+    listed, voids = newest_by_key(findings), {*state.voids, *world.storage.voids()}
 
     def is_touched(version: Version) -> bool:
-        return version in taken or _is_unknowable(world, voids, version)
+        taken = any(site.rows[0].lost_to_a_restore(version) for site in sites.values())
+        return taken or _is_unknowable(world, voids, version)
 
     for name, site in sites.items():
         rows = site.rows[0]

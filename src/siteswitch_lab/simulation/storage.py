@@ -14,7 +14,7 @@ from siteswitch.protocol.holes import is_hole
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Head, Key, Result, Revision, Verdict, Write, key_hash
 from siteswitch.protocol.transactions import is_row
-from siteswitch.protocol.versions import Version, show
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version, show
 from siteswitch.stores.base import Floors, ObjectId
 from siteswitch.stores.casebooks import as_one
 from siteswitch.stores.connect import SiteStores
@@ -42,6 +42,7 @@ class _WatchedRows(MemoryRows):
         self.taken: set[Version] = set()
         """The writes that it held, kept or had set aside, and that a restore took."""
         self.restarted_at: list[float] = []
+        self._went_back_to: Version = NEWER_THAN_ANY
         self._ever_held: dict[Version, Key] = {}
 
     async def release(self, ends: Sequence[End]) -> None:
@@ -76,12 +77,18 @@ class _WatchedRows(MemoryRows):
 
     def restore(self, tables: Tables) -> None:
         self.taken |= self.lacking_in(tables)
+        self._went_back_to = min(self._went_back_to, *tables.marks["rows"])
         super().restore(tables)
         self._storage.note_restore()
 
     def restart(self) -> None:
         super().restart()
         self.restarted_at.append(self._storage.now)
+
+    def lost_to_a_restore(self, version: Version) -> bool:
+        """A restore took it, or it was lost here before the database had caught up again."""
+        missed = self._went_back_to < version <= self.tables.owed["rows"] and version not in self._ever_held
+        return version in self.taken or (missed and version in self.tables.losses)
 
     def lacking_in(self, backup: Tables) -> set[Version]:
         """A row that it has collected counts, unless the backup has that row's key at a later version."""
