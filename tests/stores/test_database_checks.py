@@ -12,12 +12,13 @@ from msgspec.structs import replace
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.cassandra import CassandraBodies
 from siteswitch.stores.postgres import PostgresRows
+from siteswitch.stores.postgres.database import Database
 from siteswitch_lab.binaries import fetch_other
 from siteswitch_lab.servers.cassandra import Cassandra
 
 
 @contextlib.asynccontextmanager
-async def pooler(shard, dropped):
+async def pooler(shard, dropped, delay_s=0):
     """Passes everything on but one startup parameter, as PgBouncer does with `ignore_startup_parameters`."""
     server_at = urlsplit(shard.primary)
 
@@ -27,6 +28,7 @@ async def pooler(shard, dropped):
                 sink.write(data)
 
     async def serve(reader, writer):
+        await asyncio.sleep(delay_s)
         [length] = struct.unpack("!I", await reader.readexactly(4))
         startup = await reader.readexactly(length - 4)
         words = startup[4:].split(b"\0")[:-2]
@@ -64,6 +66,15 @@ async def test_a_pooler_that_drops_synchronous_commit_is_named(stores_lab, kind)
     finally:
         await admin.execute(f"DROP DATABASE {kind} WITH (FORCE)")
         await admin.close()
+
+
+async def test_a_slow_connection_takes_nothing_from_the_time_of_its_first_call(stores_lab):
+    async with pooler(stores_lab.config().places["east"].rows[0], b"", delay_s=2) as far:
+        database = Database(far.primary, far.password, "public")
+        try:
+            assert await database.value("SELECT 1 FROM pg_sleep(4.1)", timeout_s=6) == 1
+        finally:
+            await database.close()
 
 
 async def test_a_table_that_expires_what_is_written_is_named(stores_lab, kind):

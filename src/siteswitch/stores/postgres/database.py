@@ -30,6 +30,7 @@ TIMEOUT_S = 5.0
 _CONNECTIONS = 6
 _AGAIN_S = 0.5
 _SLOW_S = 3.0
+_CONNECTING_S = 1.0
 _BLOCKERS = """
     WITH ours AS (SELECT pid FROM pg_stat_activity
                   WHERE application_name = 'siteswitch' AND datname = current_database()),
@@ -178,8 +179,12 @@ class Database:
             notices.append(notice)
 
         try:
-            async with asyncio.timeout(timeout_s), self._turns:
+            async with asyncio.timeout(timeout_s) as limit, self._turns:
+                began = clock.now()
                 connection = await self._acquire_vetted(vet)
+                # Over a long link, connecting would leave too little for the call, and each failure connects anew.
+                if (connecting_s := clock.now() - began) > _CONNECTING_S and not limit.expired():
+                    limit.reschedule((limit.when() or 0) + connecting_s)
                 connection.add_log_listener(listen)
                 try:
                     yield connection
