@@ -209,9 +209,12 @@ class Promises:
                 yield promise, f"after {operation.id}, {_told(newest)} is {state} at {order.to}, and not reported"
 
     def _was_knowable(self, attempt: Attempt, held: Inventory, site: str) -> bool:
-        """An incomplete report may omit only what the journal does not name, or what a restore took meanwhile."""
-        version, rows = attempt.version, self._world.storage.sites[site].shard(attempt.change.key)
-        return version > held.journal_start and not self._is_void(version) and version not in rows.taken
+        """An incomplete report may omit only what the journal does not name, or what a restore took meanwhile. That
+        may be the later write for whose sake this one was never copied."""
+        key, version = attempt.change.key, attempt.version
+        rows = self._world.storage.sites[site].shard(key)
+        taken = version in rows.taken or version < rows.newest_taken(key)
+        return version > held.journal_start and not self._is_void(version) and not taken
 
     def _verified(self, command: Command, held: Inventory) -> Offences:
         """The journal cannot tell of a body that a store has lost by itself. Comparing the stores must."""

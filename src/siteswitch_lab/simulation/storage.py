@@ -85,6 +85,9 @@ class _WatchedRows(MemoryRows):
         super().restart()
         self.restarted_at.append(self._storage.now)
 
+    def newest_taken(self, key: Key) -> Version:
+        return max((version for version in self.taken if self._ever_held.get(version) == key), default=0)
+
     def lost_to_a_restore(self, version: Version) -> bool:
         """A restore took it, or it was lost here before the database had caught up again."""
         missed = self._went_back_to < version <= self.tables.owed["rows"] and version not in self._ever_held
