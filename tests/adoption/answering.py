@@ -9,6 +9,7 @@ import json
 import sys
 import traceback
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 from django.conf import settings
 from django.contrib.sessions.models import Session
@@ -27,7 +28,7 @@ from wiki.models import Attachment, Page
 
 from siteswitch.django import guard, reading
 from siteswitch.django.storage import Storage
-from siteswitch.guard import OutcomeUnknown, Payload, Refused
+from siteswitch.guard import OutcomeUnknown, Payload, Refused, Unavailable
 
 POOL = ThreadPoolExecutor(1)
 LATER = {}
@@ -351,6 +352,28 @@ def a_failed_request_leaves_no_file():
     assert (ask(view), files.exists("orphan")) == (400, False)
     assert (ask(lambda request: files.save("orphan", ContentFile("text")) / 0), files.exists("orphan")) == (500, False)
     assert (ask(retries), read("retried")) == (200, "text")
+
+
+def a_failed_request_spares_a_file_that_another_has_found():
+    def view(request):
+        files.save("shared", ContentFile("bytes"))
+        assert files.exists("shared") and elsewhere(lambda: files.exists("shared") and not add("names it"))
+        raise KeyError
+
+    def alone(request):
+        assert files.exists(files.save("orphan", ContentFile("bytes")))
+        raise KeyError
+
+    assert (ask(view), titles(), read("shared")) == (500, ["names it"], "bytes")
+    assert (ask(alone), files.exists("orphan")) == (500, False)
+
+
+def a_job_that_has_committed_is_never_refused():
+    files.save("avatar", ContentFile("old"))
+    refuse = mock.patch.object(guard(), "put", side_effect=Unavailable("The blob store is away."))
+    with refuse, contextlib.suppress(OutcomeUnknown), transaction.atomic():
+        add("job"), files.delete("avatar"), files.save("avatar", ContentFile("new"))
+    assert (titles(), read("avatar")) == (["job"], "new")
 
 
 def each_storage_of_a_kind_has_its_own_urls():

@@ -11,12 +11,15 @@ import subprocess
 import sys
 import time
 from pathlib import Path
+from unittest.mock import Mock
 
 import asyncpg
 import boto3
 import pytest
 
 from siteswitch import guard
+from siteswitch.adoption import command as adoption
+from siteswitch.adoption import tables as adopted_tables
 from siteswitch_lab import configs
 from siteswitch_lab.waiting import wait_for
 
@@ -64,6 +67,13 @@ class App:
         if command in ("switch", "failover"):
             self.writer = result["writer"]
         return result
+
+    async def begin_adopting(self):
+        """As an `adopt` that is stopped once the tables are enforced, before it has copied a row."""
+        with pytest.MonkeyPatch.context() as patch, contextlib.suppress(InterruptedError):
+            patch.setattr(adopted_tables, "_copy", Mock(side_effect=InterruptedError))
+            async with adoption.open_job(guard.load_config(self.path), print) as job:
+                await adoption.adopt(job, overwrite_standby=False)
 
     def must_refuse(self, command, *arguments):
         result = self.lab.run(command, *arguments)[1]

@@ -10,6 +10,8 @@ from pathlib import Path
 
 import pytest
 
+from siteswitch import guard
+
 CASES = re.findall(r"^def ((?:[a-z]+_){3,}[a-z]+)\(\):", Path(__file__).with_name("answering.py").read_text(), re.M)
 TENANT = """CREATE SCHEMA tenant AUTHORIZATION wiki; SET ROLE wiki;
             CREATE TABLE tenant.wiki_page (LIKE public.wiki_page INCLUDING ALL)"""
@@ -230,8 +232,11 @@ LOST_FILE = """if True:
     print(files.size("repaired.txt"))"""
 
 
-async def test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_given_up(app, django_site, shell):
+async def test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_given_up(
+    app, django_site, shell, monkeypatch
+):
     writer, standby = app.writer, app.standby
+    monkeypatch.setattr(app, "path_of", lambda site: Path(django_site.environments[site]["SITESWITCH_CONFIG"]))
 
     async def arrived():
         return django_site.shell(standby, PORTRAIT, check=False) == "b'old'"
@@ -246,7 +251,17 @@ async def test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_giv
     django_site.shell(writer, REPLACE.format("new"))
     assert "Missing" in django_site.shell(standby, PORTRAIT, check=False)
     app.lab.kill(writer)
-    app.fail_over()
+    async with app.guard(standby) as opened, app.connect(standby) as slow:
+
+        async def is_being_promoted():
+            return (state := opened._lease.holder.state).writer == standby and not state.promoted
+
+        await slow.execute("BEGIN; LOCK siteswitch.losses IN SHARE MODE")
+        failing_over = asyncio.create_task(asyncio.to_thread(app.fail_over))
+        await app.until(is_being_promoted)
+        with pytest.raises(guard.Unavailable):
+            await opened.absence.settle(("media", "scan.txt"))
+    await failing_over
     assert "Missing" in django_site.shell(standby, PORTRAIT, check=False)
     assert django_site.shell(standby, DELETE_LOST) == "False"
     assert django_site.shell(standby, LOST_FILE) == "8"

@@ -3,6 +3,7 @@
 import asyncio
 import time
 import tomllib
+from dataclasses import replace
 
 import pytest
 import tomli_w
@@ -11,7 +12,7 @@ from siteswitch_lab import seed
 from siteswitch_lab.drills.base import NO_FAILOVER, findings, lose_writer, repair, switch_under_load
 from siteswitch_lab.judge import runs
 from siteswitch_lab.judge.trial import Adopted
-from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.judge.workload import Workload, key_at
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.plan import cores
 
@@ -61,10 +62,10 @@ Edit.objects.bulk_create(Edit(page=page, summary=page.text[:100]) for page in pa
             django_site.start(site)
             super().start(site)
 
-    def run(script, old_files=False, **options):
+    def run(script, old_files=False, workload=WORKLOAD, **options):
         lab, folder = WithDjango(app.lab.folder.path), tmp_path_factory.mktemp("runs")
         adopted = Adopted("wiki_page", old_files)
-        judged = runs.run(lab, script.__name__, script, WORKLOAD, folder, adopted=adopted, **options)
+        judged = runs.run(lab, script.__name__, script, workload, folder, adopted=adopted, **options)
         assert judged.verdict == "pass", [verdict for verdict in judged.verdicts if verdict.verdict != "pass"]
         return {name: count for verdict in judged.verdicts for name, count in verdict.evidence.items()}
 
@@ -96,13 +97,18 @@ async def test_planned(app, django_site, drill):
 
 async def test_emergency(app, drill):
     def emergency(trial):
-        failover = lose_writer(trial, 5, "rows", "blobs")
-        trial.premise("lost" in findings(trial, failover), "files that had not arrived")
+        trial.fault("stall", "blobs")
+        [put] = trial.send("PUT", [key_at("media", WORKLOAD.files.stop)])  # The load leaves this one alone.
+        head = f"SELECT FROM siteswitch.heads WHERE key = 'media\\000{put.key}'::bytea"
+        arrived = put.acknowledged and trial.wait_until(lambda: bool(asyncio.run(app.rows(trial.standby, head))))
+        trial.premise(arrived, "a file's row that arrived without its bytes")
+        failover = lose_writer(trial, 5, "rows", "blobs", files=WORKLOAD.files)
+        trial.premise({"lost", "dangling"} <= findings(trial, failover).keys(), "files that had not arrived")
         found = {line["finding"] for (kind, _), line in app.report().items() if kind != "media"}
         trial.expect(found <= {"maybe_lost"}, "no acknowledged row is lost")
         repair(trial)
         switch_under_load(trial)
 
-    await asyncio.to_thread(drill, emergency)
+    await asyncio.to_thread(drill, emergency, workload=replace(WORKLOAD, files=range(WORKLOAD.files.stop + 1)))
     await app.agree("wiki_page", "wiki_edit")
     app.must("adopt")

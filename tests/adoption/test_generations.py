@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from siteswitch import guard
+from siteswitch.adoption import command, removal
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -130,6 +131,40 @@ async def test_rows_that_the_harness_knows_nothing_of_are_left_for_the_operator(
     app.must("adopt", "--overwrite-standby")
     await serves(app, app.writer)
     assert await app.agree("app_drafts") == []
+
+
+async def test_a_writer_restored_during_a_first_copy_keeps_what_was_committed_since(app):
+    await app.everywhere("CREATE TABLE app_items (id int PRIMARY KEY, state text)")
+    await app.sql(app.writer, "INSERT INTO app_items SELECT generate_series(1, 3), 'old'")
+    app.lab.snapshot(database(app.writer))
+    await app.begin_adopting()
+    await app.write("UPDATE app_items SET state = 'new' WHERE id = 1; DELETE FROM app_items WHERE id = 2")
+    await app.until(lambda: app.rows(app.standby, "TABLE app_items"))
+    app.lab.restore(database(app.writer))
+
+    async def adopted():
+        return (await asyncio.to_thread(app.adopt))["outcome"] == "done"
+
+    await app.until(adopted, 240)
+    assert await app.agree("app_items") == ["(1,new)", "(3,old)"]
+
+
+async def test_a_removal_that_the_standby_has_not_finished_is_not_adopted_over(app, monkeypatch):
+    await app.everywhere("CREATE TABLE app_stale (id int PRIMARY KEY)")
+    await app.sql(app.writer, "INSERT INTO app_stale VALUES (1), (2)")
+    app.must("adopt")
+
+    async def only_at_the_writer(job, at, kinds, forget=removal._forget):
+        await forget(job, at, kinds if at is job.here else [])
+
+    monkeypatch.setattr(removal, "_forget", only_at_the_writer)
+    async with command.open_job(guard.load_config(app.path), print) as job:
+        await command.remove(job, ["app_stale"])
+    await app.sql(app.writer, "DELETE FROM app_stale WHERE id = 2")
+    assert "half removed" in app.must("adopt", "--overwrite-standby", outcome="refused")["problems"][0]
+    app.must("adopt", "--remove", "app_stale")
+    app.must("adopt", "--overwrite-standby")
+    assert await app.agree("app_stale") == ["(1)"]
 
 
 async def test_a_removal_waits_until_a_restored_writer_is_whole(app):

@@ -466,3 +466,18 @@ async def test_a_transaction_that_a_forced_failover_missed_becomes_conflicts_wit
     for card in ("9200", "9201"):
         app.must("conflicts", "resolve", "table:cards", card, "--keep", "stranded")
     assert [row for row in await app.agree("cards") if "moved" in row] == ["(9201,,moved)"]
+
+
+async def test_an_undecided_transaction_is_undone_whole_during_a_table_s_first_copy(app):
+    await app.everywhere("CREATE TABLE payments (id int PRIMARY KEY, state text)")
+    await app.sql(app.writer, "INSERT INTO payments VALUES (1, 'due'), (2, 'due')")
+    app.configure('\n[adopt]\ntables = ["accounts", "cards", "payments"]\n')
+    before = await app.rows(app.writer, "TABLE accounts ORDER BY id")
+    await app.begin_adopting()
+    first = f"UPDATE payments SET state = 'paid' WHERE id = 1; DELETE FROM payments WHERE id = 2; {transfer(80, 81)}"
+    await leave_two_undecided(app, first, "INSERT INTO payments VALUES (3, 'paid')", outcome="needs_attention")
+    bring_it_back(app)
+    app.switch()
+    app.must("adopt")
+    assert await app.agree("payments") == ["(1,due)", "(2,due)"]
+    assert await app.rows(app.writer, "TABLE accounts ORDER BY id") == before

@@ -134,6 +134,21 @@ async def test_the_three_steps_work_for_a_new_primary_key(app):
     await app.write("INSERT INTO app_surrogate VALUES (3000, 'Ed')")
 
 
+async def test_a_failover_as_a_primary_key_changes_brings_no_deleted_row_back(app):
+    change = "ALTER TABLE app_shifted DROP CONSTRAINT app_shifted_pkey, ADD PRIMARY KEY (name)"
+    await app.write(change, "DELETE FROM app_shifted WHERE name = 'Ann'")
+    app.fail_over("needs_attention")
+    async with app.guard() as writer:
+        with pytest.raises(guard.Unavailable, match="app_shifted"):
+            await writer.expect_read()
+    app.rejoin()
+    await app.sql(app.writer, change)
+    assert "Switch back" in app.must("adopt", outcome="refused")["problems"][0]
+    app.switch()
+    app.must("adopt")
+    assert [row.split(",")[1] for row in await app.agree("app_shifted")] == ["Cy)", "Di)"]
+
+
 @pytest.mark.parametrize("changed", ["writer", "standby"])
 async def test_a_failover_s_report_names_a_table_that_has_changed_at_either_site(app, changed):
     """No auditor is at work to notice, so the commit must tell the journal."""

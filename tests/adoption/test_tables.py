@@ -107,8 +107,14 @@ async def test_a_stopped_first_copy_is_never_caught_up_and_resumes_under_writes(
         await app.until(lambda: app.rows("east", "SELECT FROM siteswitch.heads WHERE key >= 'table:users' LIMIT 1"))
         first.kill()
     app.lab.unstall("rows")
-    await asyncio.sleep(5)
-    status = await asyncio.to_thread(app.must, "status")
+
+    async def all_that_was_copied_has_arrived():
+        count = "SELECT count(*) FROM siteswitch.heads WHERE key >= 'table:users'"
+        arrived = await app.rows("west", count) == await app.rows("east", count)
+        status = await asyncio.to_thread(app.must, "status")
+        return arrived and "first copy" in (status["sites"]["west"]["note"] or "") and status
+
+    status = await app.until(all_that_was_copied_has_arrived)
     assert status["at_risk_keys"] is None
     assert status["sites"]["west"]["stores"]["rows"]["behind_keys"] is None
     assert "first copy" in status["sites"]["west"]["note"]

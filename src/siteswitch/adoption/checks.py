@@ -1,8 +1,13 @@
 """Which tables the configuration names, and whether they can be adopted."""
 
 from siteswitch.adoption.job import Job, Refusal, patiently
-from siteswitch.protocol.layouts import Table, differences, obstacles
+from siteswitch.protocol.layouts import Adopted, Table, differences, obstacles
 from siteswitch.protocol.transactions import TABLE, table_of
+
+
+def _was_receiving(standby: Adopted) -> bool:
+    """Its first copy has ended, or it has not and the other site is the source."""
+    return standby.is_complete or (standby.enforced and not standby.whole)
 
 
 async def chosen_tables(job: Job, *, both: bool) -> dict[str, dict[str, Table]]:
@@ -22,8 +27,8 @@ async def chosen_tables(job: Job, *, both: bool) -> dict[str, dict[str, Table]]:
         if kind.startswith(TABLE):
             if (name := table_of(kind)) in ours.tables and ours.tables[name].oid == adopted.oid:
                 names.add(name)
-            elif adopted.oid is None and kind in theirs and theirs[kind].is_complete and not adopted.whole:
-                if name in ours.tables:  # The writer was restored to before its adoption, and is to receive it.
+            elif adopted.oid is None and kind in theirs and _was_receiving(theirs[kind]) and not adopted.whole:
+                if name in ours.tables:  # The writer was restored to before its adoption, and is to take it up again.
                     names.add(name)
                 else:
                     problems.append(f"{site.name} has no table {name}. Run the application's migrations there.")
@@ -33,6 +38,8 @@ async def chosen_tables(job: Job, *, both: bool) -> dict[str, dict[str, Table]]:
             else:
                 problems.append(f"{name} was dropped, renamed or half removed. Run `adopt --remove {name}`.")
     for name in sorted(names):
+        if (left := theirs.get(TABLE + name)) and left.oid is None and left.whole and TABLE + name not in ours.adopted:
+            problems.append(f"{name} is half removed at {site.peer_name}. Run `adopt --remove {name}`.")
         problems += [*obstacles(ours.tables[name], names, ours.released), *differences(name, layouts)]
     if problems:
         raise Refusal(*problems)

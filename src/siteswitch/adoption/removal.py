@@ -4,7 +4,6 @@ from functools import partial
 
 from siteswitch.adoption.job import LOCK_S, Job, Refusal, patiently
 from siteswitch.protocol.transactions import TABLE, table_of
-from siteswitch.runtime.tasks import together
 from siteswitch.stores.postgres.tables import Tables
 
 _PAGE = 1_000
@@ -42,7 +41,8 @@ async def let_go(job: Job, kinds: list[str]) -> None:
     for at in sites.values():
         await patiently(partial(at.note_releases, releases))
     await job.publish(raised=bool(releases))
-    await together(_forget(job, at, kinds) for at in sites.values())
+    for at in sites.values():  # The writer last, so that it never looks as if a stopped removal had ended.
+        await _forget(job, at, kinds)
 
 
 async def _forget(job: Job, at: Tables, kinds: list[str]) -> None:

@@ -86,6 +86,11 @@ async def plan(job: Job, *, overwrite_standby: bool) -> Plan:
         raise Refusal("Lost writes are still open, and could become conflicts. Run `reconcile` first.")
     if half := [name for name in from_writer if known(writer, name, "enforced") and not known(writer, name, "whole")]:
         raise Refusal(f"{writer} began to write before it had a copy of {half[0]}. Switch back to {standby} first.")
+    for name in chosen[writer].keys() - from_writer:
+        if known(writer, name, "copied"):
+            raise Refusal(
+                f"{writer} began to write as the primary key of {name} changed. Switch back to {standby} first."
+            )
     begins_any = not all(any(known(site, name, "is_complete") for site in adopted) for name in chosen[writer])
     return Plan(chosen, from_writer, from_writer if overwrite_standby else set(), begins_any)
 

@@ -7,7 +7,7 @@ includes a session that is saved there.
 import secrets
 import threading
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from typing import Any
 
 import redis
@@ -18,7 +18,7 @@ from django.http import HttpRequest
 from siteswitch.django.outcome import Outcome
 from siteswitch.django.postgresql.base import DatabaseWrapper
 from siteswitch.django.scope import guard
-from siteswitch.guard import GuardError, Unavailable
+from siteswitch.guard import GuardError, Key, Unavailable
 
 _SAFE_METHODS = ("GET", "HEAD", "OPTIONS", "TRACE")
 _OUTAGES = (OperationalError, redis.ConnectionError, redis.TimeoutError)
@@ -35,7 +35,8 @@ class RequestTransaction:
         """Something raised after the view had returned."""
         self.dropped = False
         """That has undone writes which the view took for done."""
-        self._returned, self._thread, self._sequel = False, threading.current_thread(), ""
+        self._returned, self._thread, self._saves = False, threading.current_thread(), False
+        self.name = secrets.token_hex(8)
         self._connections = [
             one for one in connections.all() if isinstance(one, DatabaseWrapper) and one.settings_dict["AUTOCOMMIT"]
         ]
@@ -97,12 +98,14 @@ class RequestTransaction:
         for connection in self._connections:
             connection.release()
 
-    def hold_off_switch(self) -> None:
-        """Before a file is saved, so that it can still be removed if a planned switch refuses the commit."""
-        if not self._sequel and not self.outcome.took_effect:
-            name = secrets.token_hex(8)
-            guard().run(lambda opened: opened.transactions.begin_sequel(name))
-            self._sequel = name
+    def expect_file(self, key: Key) -> None:
+        """Before a file is saved, which goes again if the request fails. A planned switch must wait for that, and
+        whoever finds the file meanwhile must know."""
+        if not self.outcome.took_effect:
+            if not self._saves:
+                guard().run(lambda opened: opened.transactions.begin_sequel(self.name))
+                self._saves = True
+            guard().run(lambda opened: opened.absence.note_unsettled(key, self.name))
 
     def close(self) -> None:
         try:
@@ -110,5 +113,7 @@ class RequestTransaction:
         finally:
             for connection in self._connections:
                 connection.holds = False
-            if self._sequel:
-                guard().end_sequel(self._sequel)
+            if self._saves:
+                guard().end_sequel(self.name)
+                with suppress(GuardError):  # Whoever finds its files then only stores them again.
+                    guard().run(lambda opened: opened.absence.forget_unsettled(self.name))

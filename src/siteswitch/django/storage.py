@@ -34,6 +34,7 @@ from siteswitch.guard import (
     OutcomeUnknown,
     Overtaken,
     Payload,
+    Refused,
     SyncGuard,
     Unavailable,
 )
@@ -73,6 +74,14 @@ def _remove(delete: Callable[..., object], kind: str, name: str, version: Versio
         delete(kind, name, condition=Condition(one_of=(version,)) if version else None)
 
 
+def _put_unseen(key: Key, body: Payload | None, condition: Condition | None = None) -> None:
+    """A put that changes nothing which the application reads, and so does not count as its request's write."""
+    try:
+        SyncGuard.put(guard(), *key, body=body, condition=condition)
+    except OutcomeUnknown as error:
+        raise Unavailable("The file could not be stored.") from error
+
+
 def _replacements(key: Key) -> list[Replacement]:
     return guard().run(lambda opened: opened.absence.replacements(key))
 
@@ -106,18 +115,15 @@ class _Change(Effect):
     def prepare(self, connection: HoldingWrapper) -> None:
         if self.body is not None and connection.takes_notes():
             self.staged = f".siteswitch-{secrets.token_hex(16)}"
-            current().writing(self._stage)
+            current().writing(partial(_put_unseen, (self.key[0], self.staged), self.body))
             connection.note(self.key, {"over": self.version, "staged": self.staged})
-
-    def _stage(self) -> None:
-        try:
-            SyncGuard.put(guard(), self.key[0], self.staged, body=self.body)
-        except OutcomeUnknown as error:
-            raise Unavailable("The file could not be stored.") from error
 
     def settle(self, fate: Fate) -> None:
         if fate == Fate.COMMITTED:
-            self.carry_out()
+            try:
+                self.carry_out()
+            except Refused as error:
+                raise OutcomeUnknown(f"The transaction was committed, but a file's change was not. {error}") from error
         if self.staged and fate != Fate.UNKNOWN:
             with contextlib.suppress(GuardError):  # Nothing reads it any more, and it goes with the file.
                 SyncGuard.delete(guard(), self.key[0], self.staged)
@@ -167,7 +173,7 @@ class Storage(storage.Storage):
         A model's field, which gives a `max_length`, keeps whatever name it gets. So it never takes that of a file whose
         delete is waiting: its row would name the old bytes from the commit until they were replaced.
         """
-        if not super().is_name_available(name, max_length):
+        if (max_length and len(name) > max_length) or self._is_taken(name):
             return False
         return max_length is None if self._change(name) else not self._was_ever_lost(name)
 
@@ -201,9 +207,9 @@ class Storage(storage.Storage):
             connection.effects.append(_Change(change.key, change.version, change.earlier, body))
             return name
         scope = current()
-        if scope.request:
-            scope.writing(scope.request.hold_off_switch)
         while True:
+            if scope.request:
+                scope.writing(partial(scope.request.expect_file, (self.kind, name)))
             put = partial(SyncGuard.put, guard(), self.kind, name, body=body, condition=_ABSENT)
             try:
                 version = scope.writing(put).version
@@ -229,6 +235,24 @@ class Storage(storage.Storage):
                 connection.effects.append(change)
 
     def exists(self, name: str) -> bool:
+        """The caller may go on to name the file in a row. So if another request has just saved it, and may yet fail and
+        remove that version, this stores it again."""
+        while self._is_taken(name):
+            if self._change(name):
+                return True
+            if not self._is_unsettled(name):
+                return self._is_taken(name)  # That request may have ended just now.
+            with contextlib.suppress(NotFound, ConditionFailed, Overtaken):
+                found = guard().get(self.kind, name)
+                _put_unseen((self.kind, name), found.body, Condition(one_of=(found.version,)))
+                return True
+        return False
+
+    def _is_unsettled(self, name: str) -> bool:
+        own = request.name if (request := current().request) else ""
+        return guard().writable() and guard().run(lambda opened: opened.absence.is_unsettled((self.kind, name), own))
+
+    def _is_taken(self, name: str) -> bool:
         try:
             self.size(name)
         except FileNotFoundError:

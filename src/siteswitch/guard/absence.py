@@ -43,16 +43,40 @@ class Absence:
         with asking_the_database():
             return await replacements(tables, key) if (tables := self._stores.tables(key)) else []
 
+    async def note_unsettled(self, key: Key, request: str) -> None:
+        """The request is about to save the key, and may remove it again until it calls `forget_unsettled`."""
+        from siteswitch.stores.postgres import absence
+
+        with asking_the_database():
+            if tables := self._stores.tables():
+                await absence.note_unsettled(tables, key, request)
+
+    async def forget_unsettled(self, request: str) -> None:
+        from siteswitch.stores.postgres import absence
+
+        with asking_the_database():
+            if tables := self._stores.tables():
+                await absence.forget_unsettled(tables, request)
+
+    async def is_unsettled(self, key: Key, own_request: str) -> bool:
+        from siteswitch.stores.postgres import absence
+
+        with asking_the_database():
+            return (tables := self._stores.tables()) is not None and await absence.is_unsettled(
+                tables, key, own_request
+            )
+
     async def settle(self, key: Key, *, staged: bool = False) -> None:
         """For a key that a read did not find. Once this returns, the next read's "not found" can be believed.
 
         A `staged` file is deleted once another has its bytes, so for that it awaits all that came before the delete.
         """
-        if await self.is_lost(key):
-            raise Missing("The file was lost in a failover, and has not been repaired yet.")
-        if (state := self._lease.holder.state) and state.writer != self._site.name:
+        state, shard = self._lease.holder.state, self._stores.shard_index(key)
+        if not (state and state.writer == self._site.name and state.is_promoted(shard)):  # Losses come with promotion.
             with asking_the_database():
                 await self._catch_up(key, await self._deleted_at(key) if staged else 0)
+        if await self.is_lost(key):
+            raise Missing("The file was lost in a failover, and has not been repaired yet.")
 
     async def _deleted_at(self, key: Key) -> Version:
         heard = [delete.version for delete, _ in self._lease.holder.remembered() if delete.key == key]

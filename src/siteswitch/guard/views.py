@@ -46,7 +46,8 @@ class Viewer:
         site, holder, tables = self._site, self._holder, self._site.stores.tables()
         state, floors = holder.state, Floors(holder.floor, holder.rows_floor(0))
         assert state and tables
-        if state.writer != site.name and (rekeyed := [kind for kind, new in state.adoptions.changed.items() if new]):
+        writes = state.writer == site.name and state.is_promoted(0)
+        if not writes and (rekeyed := [kind for kind, new in state.adoptions.changed.items() if new]):
             raise Unavailable(f"The primary key of {table_of(rekeyed[0])} has changed. Run `siteswitch adopt`.")
         # A transaction's delete is acknowledged only once every holder knows its fate. A lone one may be sooner.
         deletes = [

@@ -17,7 +17,7 @@ from siteswitch.protocol.messages.scribes import Decide
 from siteswitch.protocol.promotion import decide_outcomes
 from siteswitch.protocol.versions import Version
 from siteswitch.replication import watch
-from siteswitch.replication.adoptions import expect_generation
+from siteswitch.replication.adoptions import distrust_rekeyed, expect_generation
 from siteswitch.replication.rows import missing_rows
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
 from siteswitch.replication.transactions import apply_transactions
@@ -53,6 +53,8 @@ class Promotion:
         record, start = await watch.admit(site, cell), site.journal.tip.start
         if not cell.index:
             await expect_generation(site.stores, state)
+            if not (state.failover and state.failover.stayed):
+                await distrust_rekeyed(site.stores, state)
         marks = {lane: min(slices) for lane, slices in record.marks.items()}
         self._arrived = marks["rows"]
         if marks["cache"] < start:

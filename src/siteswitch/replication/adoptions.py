@@ -24,11 +24,19 @@ async def expect_generation(stores: Stores, state: State) -> None:
         await tables.expect_generation(state.adoptions.generation)
 
 
+async def distrust_rekeyed(stores: Stores, state: State) -> None:
+    """Call it before a failover promotes the standby."""
+    if (tables := stores.tables()) and await tables.is_upgraded():
+        await tables.call("distrust_rekeyed", [kind for kind, rekeyed in state.adoptions.changed.items() if rekeyed])
+
+
 async def announce(site: Site, tables: Tables) -> None:
     """Makes the journal say what the writer's database does. A failover's report still needs what it said before."""
     state = site.journal.state
     changed, generation = await tables.changed(), await tables.generation()
     known = state.adoptions
+    if state.promoted and (rekeyed := [kind for kind, new in changed.items() if new]):
+        await tables.call("note_lead", rekeyed)
     verified = [] if state.failover else [kind for kind in known.changed if kind not in changed]
     if generation > known.generation or verified or known.news(changed):
         await site.journal.amend(NoteTables(site.name, generation, changed, verified))

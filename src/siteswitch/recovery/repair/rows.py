@@ -38,13 +38,30 @@ async def repair_rows(means: Means, findings: list[Finding]) -> Repaired:
     voids = await site.stores.rows[0].voids()
     doubted = max((below for _, below in voids), default=0)
     losses = await site.stores.lost((f.key, f.version) for f in findings if f.is_loss and f.version > doubted)
-    dropped = {loss.intent.version for loss in losses if is_left_out(loss) and loss.intent.key[0] not in unfilled}
+    kept = await _beyond_undoing(means, unfilled)
+    dropped = {loss.intent.version for loss in losses if is_left_out(loss) and loss.intent.key[0] not in kept}
     ended = [end(f, Ending("removed", LEFT_OUT)) for f in findings if f.version in dropped]
     others = [finding for finding in findings if finding.version not in dropped]
     ended = ended if means.peer or means.give_up else []
     await site.stores.casebook.record(ended)  # The writes beneath them wait for that.
     repaired = await repair_page(means, partial(_settle, means, unfilled, voids), partial(_unplaced, means), others)
     return Repaired(ended + repaired.ended)
+
+
+async def _beyond_undoing(means: Means, unfilled: frozenset[str]) -> frozenset[str]:
+    """The unfilled tables in which the old site may not have had a row's earlier form to go back to.
+
+    It has them in `befores`, unless an earlier release began the first copy, or else in revisions once that has ended.
+    """
+    own, theirs = means.site.stores.tables(), means.peer and means.peer.tables()
+    if not (unfilled and own and theirs and await theirs.is_upgraded()):
+        return unfilled
+    here, there = await own.adopted(), await theirs.adopted()
+    return frozenset(
+        kind
+        for kind in unfilled
+        if kind not in there or (there[kind].copied and not (kind in here and here[kind].copied))
+    )
 
 
 async def _settle(

@@ -314,7 +314,8 @@ class Tables:
         return {kind: Description(text, rekeyed, bool(unwatched)) for kind, text, rekeyed, unwatched in rows}
 
     async def mark_verified(self, kind: str, description: Description) -> None:
-        await self.database.fetch(f"UPDATE {_SCHEMA}.adopted SET verified = $2 WHERE kind = $1", kind, description.text)
+        sql = f"UPDATE {_SCHEMA}.adopted SET verified = $2, leads = false WHERE kind = $1"
+        await self.database.fetch(sql, kind, description.text)
 
     async def note_standby(self) -> None:
         """No transaction that is open now may commit a change."""
@@ -379,7 +380,9 @@ class Tables:
         await self.database.fetch(f"{change} WHERE kind = $1", kind)
 
     async def mark_whole(self, kind: str) -> None:
-        await self.database.fetch(f"UPDATE {_SCHEMA}.adopted SET whole = true, copied = true WHERE kind = $1", kind)
+        sql = f"""WITH spent AS (DELETE FROM {_SCHEMA}.befores WHERE kind = $1)
+                  UPDATE {_SCHEMA}.adopted SET whole = true, copied = true WHERE kind = $1"""
+        await self.database.fetch(sql, kind, timeout_s=6 * TIMEOUT_S)
 
     async def has_rows(self, oid: int) -> bool:
         name = await self.database.value("SELECT $1::oid::regclass::text", oid)

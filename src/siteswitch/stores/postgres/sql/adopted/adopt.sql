@@ -70,6 +70,11 @@ BEGIN
         DELETE FROM adopted WHERE kind = of_kind;
         DELETE FROM bypasses WHERE kind = of_kind;
         INSERT INTO pending VALUES ('removed', of_kind);  -- Nobody saw what was deleted before.
+        IF source THEN  -- A database that was restored during its first copy has got back revisions newer than its rows.
+            INSERT INTO pending SELECT 'arrived', of_kind, name_in(key) FROM heads
+            WHERE key > key_of(of_kind, '') AND key < convert_to(of_kind, 'UTF8') || '\x01'::bytea
+              AND version > coalesce((SELECT value::bigint FROM bookmarks WHERE name = 'released ' || of_kind), 0);
+        END IF;
         PERFORM watch();
     ELSIF NOT enforce OR EXISTS (SELECT FROM unwatched WHERE kind = of_kind) THEN
         PERFORM set_triggers(of, of_kind, enforce);

@@ -47,6 +47,16 @@ BEGIN
             CASE WHEN TG_OP <> 'DELETE' THEN format('SELECT ''changed'', $1, %s FROM new_rows t', naming) END)
         USING TG_ARGV[0];
         GET DIAGNOSTICS noted := ROW_COUNT;
+        IF (SELECT whole AND NOT copied FROM adopted WHERE kind = TG_ARGV[0]) THEN
+            IF TG_OP <> 'INSERT' THEN
+                EXECUTE format('INSERT INTO befores SELECT $1, %s, %s FROM old_rows t ON CONFLICT DO NOTHING',
+                               naming, image_sql(TG_RELID)) USING TG_ARGV[0];
+            END IF;
+            IF TG_OP <> 'DELETE' THEN
+                EXECUTE format('INSERT INTO befores SELECT $1, %s FROM new_rows t ON CONFLICT DO NOTHING', naming)
+                USING TG_ARGV[0];
+            END IF;
+        END IF;
     END IF;
     IF noted > 0 THEN
         PERFORM watch();

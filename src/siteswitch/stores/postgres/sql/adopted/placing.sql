@@ -258,6 +258,12 @@ BEGIN
             WITH tried AS (DELETE FROM unplaced u USING unnest(names) n WHERE (u.kind, u.name) = (of_kind, n) RETURNING u.*)
             SELECT array_agg(state ORDER BY name) INTO states_before FROM tried;
             images := ARRAY(SELECT (SELECT head_image(of_kind, name)) FROM unnest(names) name);
+            IF (SELECT whole AND NOT copied FROM adopted WHERE kind = of_kind) THEN
+                images := ARRAY(
+                    SELECT CASE WHEN head_version(of_kind, r.name) IS NOT NULL THEN r.image
+                           ELSE (SELECT b.image FROM befores b WHERE (b.kind, b.name) = (of_kind, r.name)) END
+                    FROM unnest(names, images) r (name, image));
+            END IF;
             afresh := CASE WHEN EXISTS (SELECT FROM stranded) THEN outgrown(of_kind, names, images) END;
             IF afresh <> '{}' THEN
                 PERFORM fit(of_kind, afresh, array_fill(NULL::jsonb, ARRAY[cardinality(afresh)]));

@@ -16,6 +16,7 @@ BEGIN
         PERFORM nextval(s.sequence);  -- The next number was the other site's, which may have used it.
     END LOOP;
     UPDATE adopted SET relation = NULL, enforced = false WHERE kind = of_kind;
+    DELETE FROM befores WHERE kind = of_kind;
     INSERT INTO released VALUES (of_kind) ON CONFLICT DO NOTHING;
 END $$;
 

@@ -19,8 +19,14 @@ CREATE TABLE adopted (
     -- The table's `description` when `adopt` last compared it. It is null for a moment after an upgrade.
     verified jsonb,
     -- The first copy has been audited at both sites, so the heads have every row.
-    copied boolean NOT NULL DEFAULT false
+    copied boolean NOT NULL DEFAULT false,
+    -- Its primary key was changed while this site wrote, so until `adopt` only this site's table has every change.
+    leads boolean NOT NULL DEFAULT false
 );
+
+-- Until the first copy has ended, a row may have no revision to go back to when a failover undoes a transaction. So this
+-- has what each row was before the first one changed it, or null if it was not there.
+CREATE TABLE befores (kind text, name text, image jsonb, PRIMARY KEY (kind, name));
 
 -- The `adopt.tables` that `adopt` was last run with, since the nodes' own files need not have them.
 CREATE TABLE patterns (pattern text PRIMARY KEY);

@@ -82,6 +82,19 @@ BEGIN
     END LOOP;
 END $$;
 
+-- The writer calls this before it tells the journal of a new primary key.
+CREATE FUNCTION note_lead(kinds text[]) RETURNS void LANGUAGE sql WITH SETTINGS AS $$
+    UPDATE adopted SET leads = true WHERE kind IN (
+        SELECT kind FROM adopted WHERE kind = ANY (kinds) AND whole AND NOT leads FOR NO KEY UPDATE SKIP LOCKED)
+$$;
+
+-- Before a failover promotes this site. While the sites' keys differ, a delete finds no row here, and `adopt` deletes the
+-- old names before it copies the new. So such a table is no copy of the writer's.
+CREATE FUNCTION distrust_rekeyed(at_the_writer text[]) RETURNS void LANGUAGE sql WITH SETTINGS AS $$
+    UPDATE adopted SET whole = false WHERE NOT leads AND kind IN (
+        SELECT kind FROM changes WHERE rekeyed OR kind = ANY (at_the_writer))
+$$;
+
 -- The guard calls this in each transaction that has written. Its locks say which tables and sequences it has touched.
 -- Returns why it must not commit, if so, and `rekeyed` for each of those tables that has changed.
 CREATE FUNCTION vet_commit(OUT refusal text, OUT unverified text) LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
@@ -113,6 +126,7 @@ BEGIN
         AND refclassid = 'pg_class'::regclass AND deptype IN ('a', 'i'));
     SELECT coalesce(jsonb_object_agg(kind, rekeyed), '{}') INTO unverified FROM changes
     WHERE relation = ANY (written || altered) AND changed;
+    PERFORM note_lead(ARRAY[key]) FROM jsonb_each(unverified::jsonb), fence WHERE value = 'true' AND writable;
 END $$;
 
 -- Guards of 0.4.0 call this until they are upgraded.

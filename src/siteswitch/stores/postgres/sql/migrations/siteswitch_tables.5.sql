@@ -1,5 +1,7 @@
-ALTER TABLE adopted ADD verified jsonb, ADD copied boolean NOT NULL DEFAULT true;
-ALTER TABLE adopted ALTER copied SET DEFAULT false;
+ALTER TABLE adopted ADD verified jsonb, ADD copied boolean NOT NULL DEFAULT false,
+    ADD leads boolean NOT NULL DEFAULT false;
+UPDATE adopted SET copied = whole;
+CREATE TABLE befores (kind text, name text, image jsonb, PRIMARY KEY (kind, name));
 ALTER SEQUENCE undone_at RENAME TO trailed_at;
 ALTER SEQUENCE trailed_at SET UNLOGGED;
 CREATE TABLE placings AS SELECT 0::bigint AS count;
