@@ -6,7 +6,7 @@
 
 **Cause.** Any keeper that answered was counted.
 
-**Fix.** A keeper counts only if it is not known to have lost anything.
+**Fix.** A keeper counts only once it votes.
 
 **Cost.** None.
 

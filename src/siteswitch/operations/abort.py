@@ -34,7 +34,7 @@ async def abort(run: Run) -> Ended:
     )
     happened = " ".join(
         [
-            *(f"Switch {id_} has fenced, and will finish or abort by itself." for id_ in fenced),
+            *(f"Switch {id_} has fenced or asked the writer to, and will finish or abort by itself." for id_ in fenced),
             *(f"No scribe has said that switch {id_} will stop, so it may go on." for id_ in unknown),
             *(f"Switch {id_} is being aborted, before any fence." for id_ in ended),
         ]

@@ -23,7 +23,7 @@ from siteswitch.protocol.journal import DURABLE, STORES, Intent, Lane, State, St
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.transfers import Copied, Left
 from siteswitch.protocol.readiness import Verdict, sentences, writes_afar, writes_at
-from siteswitch.protocol.tips import newest, remembering
+from siteswitch.protocol.tips import newest, voting
 from siteswitch.protocol.transactions import rows_of
 from siteswitch.protocol.versions import Version, sequence_of
 from siteswitch.replication import watch
@@ -195,7 +195,7 @@ class Observer:
         """Only who writes and who answers, for a caller that seeks the writer."""
         journal = self._journal
         await journal.refresh_nearest()
-        status = Status(None, None, None, None, None, {}, quorum.holding(journal.places, remembering(journal.tips)))
+        status = Status(None, None, None, None, None, {}, quorum.holding(journal.places, voting(journal.tips)))
         status.sites = {name: SiteStatus("unreachable", {}) for name in self._site.config.sites}
         if any(tip.state for tip in journal.tips.values()):
             status.epoch, status.writer = journal.state.epoch, journal.state.writer
@@ -207,7 +207,7 @@ class Observer:
         await journal.refresh_nearest()
         ledger, reading = self._ledger, site.tasks.spawn(self._latest())
         judging = site.tasks.spawn(together(map(self.survey.verdict, site.config.sites)))
-        status = Status(None, None, None, None, None, {}, quorum.holding(journal.places, remembering(journal.tips)))
+        status = Status(None, None, None, None, None, {}, quorum.holding(journal.places, voting(journal.tips)))
         with contextlib.suppress(*FAULTS):
             # A database that is only slow is waited for, until it counts as silent.
             async with asyncio.timeout(max(0.25, self._own_marks[0] + _SILENT_S - clock.now())):

@@ -1,0 +1,15 @@
+# A switch whose new site loses its database cannot go back (no fix is possible)
+
+**Found by.** A review of the project's own records.
+
+**How it showed.** On a lab, west's database was frozen just after west took over. The switch ended `needs_attention` 38 s later, and named `failover --to east`. That took 1.6 s, and east then took writes.
+
+**Cause.** Going back is a planned switch, which must fence the new site's databases and fetch what they committed.
+
+**Fix.** None can keep both halves of the promise. Suppose that west has acknowledged one write, and its database then falls silent for good before the row has crossed. Whoever opens east's writes loses that write, and whoever waits passes 60 s. Until the write's fate is in the journal, east cannot even tell this from a run in which it never committed. Only a failover may lose a write, and only an operator orders one.
+
+Going back when the new epoch has no intent at all would need the journal to be sealed first, which is a failover's first step, and under load there always is one. We did not build it.
+
+**Cost.** Writes to that shard are down until the database is back or the operator fails over.
+
+**Test.** `lose_a_database`, in tests/simulation/test_first_writes.py, holds the command to 60 s and to naming the failover.
