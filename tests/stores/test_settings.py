@@ -28,6 +28,13 @@ async def test_a_url_may_have_the_options_that_only_libpq_knows(shard):
     await database.close()
 
 
+async def test_the_application_s_list_of_ports_does_not_keep_its_guard_out(shard, monkeypatch):
+    monkeypatch.setenv("PGPORT", "5432,5432")
+    database = Database(shard.primary, shard.password, "public")
+    assert await database.value("SELECT 1") == 1
+    await database.close()
+
+
 async def test_the_servers_own_time_limits_cut_no_call_and_no_idle_connection(shard, kind):
     admin = await asyncpg.connect(shard.primary, password=shard.password.reveal())
     await admin.execute(f"CREATE DATABASE {kind}")

@@ -276,6 +276,7 @@ class Database:
         replaceable = {"siteswitch.replaceable": "on"} if len(self.urls) > 1 else {}
         return await asyncpg.connect(
             f"{base}?{known}",
+            port=urlsplit(base).port,  # Or it would first try to match the application's `PGPORT` to the host.
             password=self.password.reveal(),
             target_session_attrs=self._role,
             server_settings={**_SETTINGS, **replaceable, "search_path": self._schema},
