@@ -9,6 +9,6 @@
 **Fix.** Connections read into one shared buffer, which shrinks to 4 KiB once a turn has read 16 MiB. The same burst then took 47 MiB, and the 800 uploads 98 where they had taken 179 (one run each).
 Counting those bytes against the lobby would have dropped clients that were moving. Pausing every connection would have let the first few starve the rest.
 
-**Cost.** Two more Python calls for each read from a socket. With TLS, the event loop's own buffer of encrypted bytes comes before this one, and was not measured.
+**Cost.** Two more Python calls for each read from a socket. TLS has [buffers of its own](slow-clients-over-tls.md).
 
 **Test.** `test_uploads_that_all_arrive_while_the_process_is_busy` in tests/lorewiki/test_memory.py.

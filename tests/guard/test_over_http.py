@@ -4,9 +4,11 @@ import http.client
 import json
 import os
 import shutil
+import ssl
 import subprocess
 import sys
-from contextlib import ExitStack, closing
+import time
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -147,13 +149,50 @@ def test_a_listing_has_each_key_once_and_at_neither_site_a_deleted_one(ask, modu
     assert [ask("GET", "/v1/media", token="")[0], ask("DELETE", "/v1/media")[0]] == [401, 405]
 
 
-def test_half_sent_rows_take_little_memory_and_can_be_finished(served, ask):
-    def peak_mib():
-        return int(Path(f"/proc/{served.pid}/status").read_text().partition("VmHWM:")[2].split()[0]) >> 10
+def peak_mib(served):
+    return int(Path(f"/proc/{served.pid}/status").read_text().partition("VmHWM:")[2].split()[0]) >> 10
 
+
+def secure_connection(lab, served):
+    tls = ssl.create_default_context(cafile=lab.folder.ca_file)
+    return closing(http.client.HTTPSConnection(urlsplit(served.url).netloc, context=tls))
+
+
+def test_uploads_that_stall_over_tls_stay_within_the_limit(module_lab):
+    headers = {"Authorization": f"Bearer {TOKEN}", "Content-Length": 900_000}
+    with http_guard(module_lab, "east") as served, ExitStack() as stack:
+        Path(f"/proc/{served.pid}/clear_refs").write_text("5")
+        before = peak_mib(served)
+        for _ in range(800):
+            with suppress(OSError):  # One that is refused may be cut off.
+                stack.enter_context(secure_connection(module_lab, served)).request(
+                    "PUT", "/v1/media/Half", bytes(400 << 10), headers
+                )
+        assert peak_mib(served) - before < 288
+
+
+def test_a_slow_download_over_tls_outlasts_the_closing_of_its_connection(module_lab, ask):
+    """The sizes are about what the kernel buffers, so that one's last bytes wait in the server as it closes."""
+    headers = {"Authorization": f"Bearer {TOKEN}", "Connection": "close"}
+    sizes = range(3_400_000, 5_000_001, 200_000)
+    for size in sizes:
+        assert ask("PUT", f"/v1/media/Sized-{size}", bytes(size))[0] == 201
+    with http_guard(module_lab, "east") as served, ExitStack() as stack:
+        responses = []
+        for size in sizes:
+            connection = stack.enter_context(secure_connection(module_lab, served))
+            connection.request("GET", f"/v1/media/Sized-{size}", headers=headers)
+            responses.append(connection.getresponse())
+        for _ in range(35):  # The event loop's own limit is 30 s.
+            assert all(len(response.read(16_384)) == 16_384 for response in responses)
+            time.sleep(1)
+        assert [35 * 16_384 + len(response.read()) for response in responses] == list(sizes)
+
+
+def test_half_sent_rows_take_little_memory_and_can_be_finished(served, ask):
     data, body = os.urandom(4 << 20), os.urandom(1_500_000)
     Path(f"/proc/{served.pid}/clear_refs").write_text("5")
-    before = peak_mib()
+    before = peak_mib(served)
     with ExitStack() as stack:
         for _ in range(150):
             client = stack.enter_context(closing(http.client.HTTPConnection(urlsplit(served.url).netloc)))
@@ -161,7 +200,7 @@ def test_half_sent_rows_take_little_memory_and_can_be_finished(served, ask):
             client.request("PUT", "/v1/page/Slow", data, headers)
         client.send(body)
         assert client.getresponse().status == 201
-        assert peak_mib() - before < 288
+        assert peak_mib(served) - before < 288
     assert ask("GET", "/v1/page/Slow")[2] == data + body
 
 

@@ -42,6 +42,8 @@ _CROWDED_STALL_S = 15
 """How long a client may stand still while others are being refused for want of room."""
 _REQUEST_BYTES = 32 << 10
 """What a connection and its request take besides the bytes that came."""
+_TLS_READ_BYTES = 272 << 10
+"""TLS keeps two buffers for what comes on a connection, and neither shrinks. Each grows to about this size."""
 
 _OUTCOMES = {200: "ok", 304: "ok", 404: "declined", 503: "unavailable"}
 _Read = asyncio.Future[Copy[Finished]]
@@ -54,6 +56,20 @@ def _refusal(kind: type[GuardError], why: str, site_header: str, site: str) -> t
     body = cast(bytes, response.body)
     headers = {**response.headers, site_header: site, "Content-Length": str(len(body))}
     return response.status, "".join(f"{name}: {value}\r\n" for name, value in headers.items()).encode() + b"\r\n" + body
+
+
+class _Gone(asyncio.Transport):
+    def is_closing(self) -> bool:
+        return True
+
+    def is_reading(self) -> bool:
+        return False
+
+    def get_write_buffer_size(self) -> int:
+        return 0
+
+    def abort(self) -> None:
+        pass
 
 
 class Connections:
@@ -126,6 +142,9 @@ class Connection(Metered):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self._is_tls, self._received = bool(transport.get_extra_info("sslcontext")), 0
+        if self._is_tls:
+            self._transport.set_write_buffer_limits(ALWAYS_SENT_BYTES)
         self._shared.open.add(self)
         self._ordinary.connection_made(transport)
         self._delay_acknowledgements()
@@ -134,6 +153,7 @@ class Connection(Metered):
         self._shared.open.discard(self)
         self._shared.room.claim(self, 0, 0)
         self._checking = self._follower = None
+        self._transport = _Gone()  # Its buffers would wait for the collector, since this object is in a cycle.
         self._ordinary.connection_lost(exc)
 
     def data_received(self, data: bytes) -> None:
@@ -236,6 +256,7 @@ class Connection(Metered):
                 self._follower.feed_data(data)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade):
             self._follower = None
+        self._received += len(data)
         self._queued += len(data) if self._has_queue() else 0
         self._ordinary.data_received(data)
         self.take_stock()
@@ -293,13 +314,17 @@ class Connection(Metered):
         self._queued *= self._has_queue() and not self._ended
         # aiohttp keeps each header as bytes and as text, and stops reading when it has a queue.
         waiting = 2 * min(self._queued, CHUNK_BYTES) + _REQUEST_BYTES * bool(self._queued or self._ended)
-        admitted = max(self._unsent, self._reserved) + 2 * ordinary.head_bytes + ordinary.untaken_bytes
+        sending, receiving = max(self._unsent, self._reserved), _REQUEST_BYTES * ordinary.awaits_body
+        if self._is_tls:
+            buffers = 2 * min(self._received, _TLS_READ_BYTES)
+            sending, receiving, waiting = 2 * sending, receiving and receiving + buffers, waiting and waiting + buffers
         if self in self._shared.open:
-            self._shared.room.claim(self, admitted + _REQUEST_BYTES * ordinary.awaits_body, waiting)
+            admitted = sending + receiving + 2 * ordinary.head_bytes + ordinary.untaken_bytes
+            self._shared.room.claim(self, admitted, waiting)
 
     def tick(self) -> None:
         """A request's own handler watches over its body. This watches over its head, and over the response."""
-        owed = self._transport.get_write_buffer_size()
+        owed = self._transport.get_write_buffer_size() + self._transport.is_closing()  # TLS waits for a last word.
         untaken, self._untaken = self._untaken, owed and owed + self._bytes_in_kernel()
         self._still_s = 0 if untaken != self._untaken else self._still_s + TICK_S
         if self._shared.room.is_full and (owed or self._ordinary.awaits_body):

@@ -39,6 +39,8 @@ class Ordinary(web.RequestHandler):
         self.head_bytes = 0
         self._content: StreamReader | None = None
         self._newest: StreamReader | None = None
+        self._refused: StreamReader | None = None
+        """The rest of an upload that has had its answer, which aiohttp reads and drops."""
         self._taken = 0
 
     @property
@@ -84,7 +86,9 @@ class Ordinary(web.RequestHandler):
         """It is in a cycle with its connection, so what it holds would wait for the collector."""
         super().connection_lost(exc)
         self._messages.clear()
-        self.read = self._content = self._newest = None
+        if self._refused is not None:
+            self._refused.feed_eof()  # Or aiohttp would keep the connection until it had lingered to the end.
+        self.read = self._content = self._newest = self._refused = None
 
     def handle_error(
         self, request: web.BaseRequest, status: int = 500, exc: BaseException | None = None, message: str | None = None
@@ -107,6 +111,7 @@ class Ordinary(web.RequestHandler):
             self.force_close()
         else:
             request.content.read_nowait()
+            self._refused = None if request.content.is_eof() else request.content
         self.head_bytes, self._content = 0, None
         self._connection.sent(keeps_alive=bool(resp.keep_alive))
         return result

@@ -11,6 +11,7 @@ import time
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
+from typing import Any
 
 import prometheus_client
 import uvloop
@@ -212,13 +213,15 @@ async def _collect_garbage(guard: Guard) -> None:
 @asynccontextmanager
 async def _listen(front: Front, address: str, tls: ssl.SSLContext | None) -> AsyncIterator[None]:
     loop, connections, tasks = asyncio.get_running_loop(), Connections(front), Tasks()
+    # A closing connection may still have a slow reader. One that stands still is dropped like any other.
+    secured: dict[str, Any] = {"ssl": tls, "ssl_shutdown_timeout": 1e6} if tls else {}
 
     async def serve(accepted: socket.socket) -> None:
         with suppress(OSError):
-            await loop.connect_accepted_socket(connections, accepted, ssl=tls)
+            await loop.connect_accepted_socket(connections, accepted, **secured)
 
     try:
-        listener = await loop.create_server(connections, *split_address(address), ssl=tls, backlog=4096)
+        listener = await loop.create_server(connections, *split_address(address), backlog=4096, **secured)
     except OSError as error:
         raise ConfigError(f"Cannot listen on {address}: {error.strerror}.") from error
     copies = [socket.fromfd(own.fileno(), own.family, own.type) for own in listener.sockets]
