@@ -19,7 +19,7 @@ demo: $(INSTALLED) ## Move a live site, lose it, and repair it, on a lab of its 
 	$(BIN)/siteswitch demo
 
 test: $(INSTALLED) ## Run the tests; TESTS=PATH picks some, WORKERS=N sets how many files run at once
-	$(BIN)/pytest -n $(WORKERS) --dist loadfile -m "not long" $(TESTS)
+	$(BIN)/pytest -n $(WORKERS) --dist loadfile --no-loadscope-reorder -m "not long" $(TESTS)
 
 # Many drills start an `ha` lab, which takes three times as much as the others.
 drills: $(INSTALLED) ## Run the long fault drills, which `make test` leaves out

@@ -76,3 +76,17 @@ def _environment_of(commit, tmp_path_factory):
     folder = tmp_path_factory.mktemp("released")
     subprocess.run(["tar", "-x", "-C", folder], input=archive.stdout, check=True)
     return os.environ | {"PYTHONPATH": str(folder / "src")}
+
+
+SLOW_FOLDERS = ("packaging", "drills", "adoption")
+FOLDERS_WITHOUT_LABS = ("simulation", "protocol", "judge", "fuzz", "model")
+
+
+def pytest_collection_modifyitems(items):
+    """The slow files start first and the quick ones last, so that the workers end together."""
+
+    def turn(item):
+        folder = item.path.parent.name
+        return (folder in FOLDERS_WITHOUT_LABS) - (folder in SLOW_FOLDERS)
+
+    items.sort(key=turn)
