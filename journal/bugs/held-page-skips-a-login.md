@@ -2,7 +2,7 @@
 
 **Found by.** A review of the project's own records.
 
-**How it showed.** A `Front` that asked for a cookie in `answer` gave a plain GET of a held page 200 without one. The same request in two pieces got 401.
+**How it showed.** A `Front` that asked for a cookie in `answer` gave a plain GET of a held page 200 without one.
 
 **Cause.** The quick way never calls `answer`. Lorewiki has no logins and the guard over HTTP holds no responses, so neither was affected.
 
