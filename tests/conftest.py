@@ -78,15 +78,15 @@ def _environment_of(commit, tmp_path_factory):
     return os.environ | {"PYTHONPATH": str(folder / "src")}
 
 
-SLOW_FOLDERS = ("packaging", "drills", "adoption")
-FOLDERS_WITHOUT_LABS = ("simulation", "protocol", "judge", "fuzz", "model")
+SLOW = ("packaging", "drills", "model", "test_seeds", "test_vanished_bodies", "adoption", "lab")
+WITHOUT_LABS = ("simulation", "protocol", "judge", "fuzz")
 
 
 def pytest_collection_modifyitems(items):
-    """The slow files start first and the quick ones last, so that the workers end together."""
+    """The slow files and folders start first and the quick ones last, so that the workers end together."""
 
     def turn(item):
-        folder = item.path.parent.name
-        return (folder in FOLDERS_WITHOUT_LABS) - (folder in SLOW_FOLDERS)
+        names = {item.path.parent.name, item.path.stem}
+        return 0 if names.intersection(SLOW) else 2 if names.intersection(WITHOUT_LABS) else 1
 
     items.sort(key=turn)
