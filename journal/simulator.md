@@ -204,3 +204,18 @@ Later runs followed the source as it changed.
 | `0a0b656` | 300 from 10,500,000 | 200 from 10,600,000 | 10600044 and 10600081 list one loss both as damage and in a failover's report. That probably comes from letting a restored writer list its losses while the old site is fenced; it is not mended. 10600120, like 10100028. 10500193 lists a replaced row as `maybe_lost`, and was not traced. |
 
 Plain seeds almost never tell both sites to go on. Steering 110 of them through that found [four faults in twenty minutes](going-alone.md#both-sites-are-told-to-go-on). It is not yet a detour, since three such seeds still fail.
+
+## The third run
+
+Two runs of 2,000 seeds were begun at `da50c3d`. The machine's load was 40 to 200 on 32 cores, and no run came near its end. Each was stopped so that the next could use the fixes.
+The first two printed only failures, so their counts are lower bounds.
+
+| Commit | Ordinary | With `--lose-data` | Failed |
+| --- | --- | --- | --- |
+| `da50c3d` | At least 173 from 810000000 | At least 155 from 810010000 | 810000032, [a sound database distrusted](bugs/sound-database-distrusted-after-a-switch.md). 810000045 and 810000122, a lost put that waited beneath one that nobody could vouch for. 810000101, [a rejoin that could never end](bugs/wiped-writer-and-lone-site-wait-for-each-other.md). 810000172, [a line that stayed open](bugs/line-of-a-voided-failover-stayed-open.md). 810010154, [a revived loss](bugs/full-copy-revived-an-ended-loss.md). |
+| Near `a3fc1a2`, with [stricter rules](strict-checks.md#excusing-only-what-a-fault-touches) | | 25 from 810020000 | |
+| Just before `485c69e` | 195 from 810040000 | 200 from 810030000 | 810040014, [a wipe hidden by its watermark](bugs/store-goes-back-under-its-watermark.md). 810030095: the rule took a row that had gone with the only whole rows to have arrived. |
+| `3b99208` | 123 from 810050000 | 74 from 810060000 | 810050021: the rule did not count the transactions that a wiped standby missed as lost to its restore. They were listed, in an incomplete report. |
+| `b4d3425` | 83 from 810070000 | 81 from 810080000 | 810080031: the rule held an incomplete report to a put whose delete a restore had taken. |
+
+The three rules were ones that had just been made stricter, and each is still stricter than at `da50c3d`.

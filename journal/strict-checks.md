@@ -54,3 +54,24 @@ Moved: nothing excuses losing what the new site had shown as the standby; a page
 finding; damage has a cause; a conflict has a rival; nothing is given up on nobody's word; `counts` counts the lines; a dry run moves nothing; a shorter `--max-pause-s` binds.
 
 Not moved: the rules on adopted tables, Django, old buckets, `status`, `lagging`, `abort` and `conflicts resolve`. They need clients and episodes that only that check has.
+
+## Excusing only what a fault touches
+
+Several of the simulator's rules still went off for a whole seed. The in-memory rows now note which writes each restore took, so a rule can excuse just those.
+
+| It excused | It now excuses |
+| --- | --- |
+| Moves, omissions, false alarms, freshness, conditions and progress, once the only whole rows had been restored | Progress, and the losses whose record was in those rows, and only if the rows end up older than the journal |
+| Any listed loss and any conflict of a transaction, after any restore or void range | A row that a restore took or made a site miss, or whose outcome lies in a void range |
+| Every omission from an incomplete report | What the journal does not name, or a restore took from the new site |
+| A `damage` line for a write that was never set aside | Nothing. The excuse hid [a bug](bugs/lost-before-the-journal-said-so.md). |
+| A switch's pause, while links or stores failed at random anywhere, or a spare scribe was down | The time in which a message or database call of the writing site was in fact lost or held up, or the scribe in office was down |
+| A body missing after a move, if any fault had taken it | The same, unless the store was wiped before the move. A loss that leaves no sign can be found only by comparing the stores. |
+| A transaction's values at a keeper, for 90 s after the last switch | 1 s |
+
+Only one of 200 seeds with `--lose-data` restored the only whole rows, so the first excuse had hardly been tried. We forced that in 88 storms, of which 78 got there, with no excuse at all.
+Five failed: one by [a loss hidden behind a mended body](bugs/loss-hidden-by-a-mended-body.md), and two by mistakes in the new rules. Two passed after that fix, which shifts a seed, and were not traced further.
+The sequence `restore_the_only_rows` now plays it in some seeds.
+
+Two rules were wrong, and each now allows one case. A transaction that never committed must be listed even if a later one changed its row.
+And a voided failover's line was true when it was written, though a restore has since taken the record of its loss.
