@@ -70,6 +70,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [slow-clients](slow-clients.md) | How the web front bounds what slow clients take |
 | [originals](originals.md) | A file copied from an adopted bucket is marked, and stands for the time before every write. |
 | [cache-sources](cache-sources.md) | The Django cache believes only queries in which it knows every word. |
+| [cache-lists](cache-lists.md) | Each process claims its list of cache nodes in the journal, so that a change to the list serves nothing stale. |
 | [adoption](adoption.md) | Each row of an application's own table becomes a key. |
 | [whole-transactions](whole-transactions.md) | Each transaction of adopted tables travels whole and sealed in the journal, and none is replayed. |
 | [reaching-controllers](reaching-controllers.md) | A command races TLS handshakes, so a frozen controller is sent no order. |
