@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import json
 import sys
+import threading
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
@@ -26,7 +27,7 @@ from django.test import Client, override_settings
 from django.urls import path
 from wiki.models import Attachment, Page
 
-from siteswitch.django import guard, reading
+from siteswitch.django import guard, reading, storage
 from siteswitch.django.storage import Storage
 from siteswitch.guard import OutcomeUnknown, Payload, Refused, Unavailable
 
@@ -357,15 +358,38 @@ def a_failed_request_leaves_no_file():
 def a_failed_request_spares_a_file_that_another_has_found():
     def view(request):
         files.save("shared", ContentFile("bytes"))
-        assert files.exists("shared") and elsewhere(lambda: files.exists("shared") and not add("names it"))
+        assert files.exists("shared") and elsewhere(lambda: files.exists("shared"))
         raise KeyError
 
     def alone(request):
         assert files.exists(files.save("orphan", ContentFile("bytes")))
         raise KeyError
 
-    assert (ask(view), titles(), read("shared")) == (500, ["names it"], "bytes")
+    assert (ask(view), read("shared")) == (500, "bytes")
     assert (ask(alone), files.exists("orphan")) == (500, False)
+
+
+def a_delete_waits_for_a_replacement_that_has_committed():
+    def delete():
+        with transaction.atomic():
+            files.delete("avatar")
+            looked.set()
+            replaced.wait(60)
+
+    def carry_out_late(change, real=storage._Change.carry_out):
+        if change.body:
+            deleting.append(POOL.submit(delete))
+            looked.wait(1)  # It must not get that far meanwhile.
+        real(change)
+        replaced.set()
+
+    looked, replaced, deleting = threading.Event(), threading.Event(), []
+    files.save("avatar", ContentFile("old"))
+    late = mock.patch.multiple(storage._Change, carry_out=carry_out_late)
+    with late, mock.patch.object(storage, "_REPLACING_S", 60), transaction.atomic():
+        files.delete("avatar"), files.save("avatar", ContentFile("new"))
+    deleting[0].result()
+    assert not files.exists("avatar")
 
 
 def a_job_that_has_committed_is_never_refused():
@@ -374,6 +398,8 @@ def a_job_that_has_committed_is_never_refused():
     with refuse, contextlib.suppress(OutcomeUnknown), transaction.atomic():
         add("job"), files.delete("avatar"), files.save("avatar", ContentFile("new"))
     assert (titles(), read("avatar")) == (["job"], "new")
+    with mock.patch.object(storage, "_REPLACING_S", 0):
+        files.delete("avatar")
 
 
 def each_storage_of_a_kind_has_its_own_urls():

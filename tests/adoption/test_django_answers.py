@@ -71,8 +71,9 @@ REPLACED_AGAIN = """if True:
     from django.core.files.base import ContentFile
     from django.core.files.storage import default_storage as files
     from django.db import transaction
-    from siteswitch.django import guard
+    from siteswitch.django import guard, storage
 
+    storage._REPLACING_S = 0
     with transaction.atomic():
         files.delete("dying.txt")
         Page.objects.filter(title="Dying").update(text=files.save("dying.txt", ContentFile(b"newer")))

@@ -24,6 +24,7 @@ _TARGET = re.compile(
         \s+(?:ONLY\s+|TABLE\s+)?((?:"[^"]+"|\w+)(?:\.(?:"[^"]+"|\w+))?)""",
     re.IGNORECASE | re.VERBOSE,
 )
+_NOT_CODE = re.compile(r"'[^']*'|--[^\n]*|/\*.*?\*/", re.DOTALL)
 _ALL_ADOPTED = """SELECT NOT EXISTS (SELECT FROM unnest(%s::text[]) name WHERE NOT EXISTS (
                       SELECT FROM pg_trigger WHERE tgrelid = to_regclass(name) AND tgname = 'siteswitch_insert'))"""
 
@@ -94,6 +95,7 @@ def _lead(on_rows_only: Callable[[], None], run: Callable[..., None], label: str
 
     def watch(execute: Callable[..., Any], sql: Any, *rest: Any) -> Any:
         text = sql if isinstance(sql, str) else sql.as_string(connection.connection)
+        text = _NOT_CODE.sub(" ", text)
         targets.update(_TARGET.findall(text))
         definitions.extend(_DEFINITION.findall(text))
         return execute(sql, *rest)

@@ -6,6 +6,7 @@ import math
 import mimetypes
 import secrets
 import tempfile
+import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
@@ -47,6 +48,7 @@ T = TypeVar("T")
 
 _ABSENT = Condition(exists=False)
 _URL_SECONDS = 3600
+_REPLACING_S = 10.0
 
 
 def _spool(chunks: Iterable[bytes]) -> Any:
@@ -87,7 +89,16 @@ def _replacements(key: Key) -> list[Replacement]:
 
 
 def _left_staged(key: Key) -> list[str]:
-    return [one.staged for one in _replacements(key) if not one.discarded]
+    """Waits for a replacement that has committed, which would otherwise put its bytes after the caller's change.
+
+    One that takes longer has lost its process.
+    """
+    deadline = time.monotonic() + _REPLACING_S
+    while (noted := _replacements(key)) and noted[0].stands_in and not noted[0].discarded:
+        if time.monotonic() > deadline:
+            break
+        time.sleep(0.05)
+    return [one.staged for one in noted if not one.discarded]
 
 
 @dataclass
@@ -148,10 +159,17 @@ class Storage(storage.Storage):
 
     def _read(self, read: Callable[[str, str], T], name: str) -> T:
         current().read(self.kind)
-        if (noted := _replacements((self.kind, name))) and noted[0].stands_in:
-            with contextlib.suppress(FileNotFoundError):  # It goes once the key has been written.
-                return self._read_key(read, noted[0].staged, staged=True)
-        return self._read_key(read, name)
+        noted = _replacements((self.kind, name))
+        while True:
+            if noted and noted[0].stands_in:
+                with contextlib.suppress(FileNotFoundError):  # It goes once the key has been written.
+                    return self._read_key(read, noted[0].staged, staged=True)
+            try:
+                return self._read_key(read, name)
+            except FileNotFoundError:
+                before, noted = noted, _replacements((self.kind, name))
+                if noted[:1] == before[:1]:  # Or else a replacement has deleted it meanwhile.
+                    raise
 
     def _read_key(self, read: Callable[[str, str], T], name: str, *, staged: bool = False) -> T:
         try:
@@ -230,7 +248,8 @@ class Storage(storage.Storage):
             connection.effects.append(_Change(change.key, change.version, change.earlier))
         else:
             look = partial(guard().run, lambda opened: opened.version_to_change(self.kind, name))
-            change = _Change((self.kind, name), current().writing(look), _left_staged((self.kind, name)))
+            earlier = _left_staged((self.kind, name))
+            change = _Change((self.kind, name), current().writing(look), earlier)
             if change.version or change.earlier or self._was_ever_lost(name):
                 connection.effects.append(change)
 

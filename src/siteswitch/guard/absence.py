@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 from siteswitch.guard.errors import Missing, asking_the_database
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.reads import Reader
+from siteswitch.protocol.journal import Lane
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
@@ -74,7 +75,9 @@ class Absence:
         state, shard = self._lease.holder.state, self._stores.shard_index(key)
         if not (state and state.writer == self._site.name and state.is_promoted(shard)):  # Losses come with promotion.
             with asking_the_database():
-                await self._catch_up(key, await self._deleted_at(key) if staged else 0)
+                deleted_at = await self._deleted_at(key)
+                await self._await_mark(key, "tombstones", deleted_at)  # An earlier transaction may have replaced it.
+                await self._catch_up(key, deleted_at if staged else 0)
         if await self.is_lost(key):
             raise Missing("The file was lost in a failover, and has not been repaired yet.")
 
@@ -89,11 +92,13 @@ class Absence:
         if not (tables := self._stores.tables()):
             return
         mark = (await self._stores.marks([key]))["rows"]
-        needed, deadline = max(at_least, await absence.newest_transaction(tables, mark)), clock.now() + _ARRIVAL_S
-        while mark < needed:
+        await self._await_mark(key, "rows", max(at_least, await absence.newest_transaction(tables, mark)))
+
+    async def _await_mark(self, key: Key, lane: Lane, needed: Version) -> None:
+        deadline = clock.now() + _ARRIVAL_S
+        while (await self._stores.marks([key]))[lane] < needed:
             if clock.now() > deadline:  # For a while no read waits, since each would tie up a thread.
                 self._lagging_until = clock.now() + 2 * _ARRIVAL_S
             if clock.now() < self._lagging_until:
                 raise Missing("The file may be yet to arrive at this site.")
             await asyncio.sleep(_AGAIN_S)
-            mark = (await self._stores.marks([key]))["rows"]
