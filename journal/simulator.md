@@ -217,5 +217,9 @@ The first two printed only failures, so their counts are lower bounds.
 | Just before `485c69e` | 195 from 810040000 | 200 from 810030000 | 810040014, [a wipe hidden by its watermark](bugs/store-goes-back-under-its-watermark.md). 810030095: the rule took a row that had gone with the only whole rows to have arrived. |
 | `3b99208` | 123 from 810050000 | 74 from 810060000 | 810050021: the rule did not count the transactions that a wiped standby missed as lost to its restore. They were listed, in an incomplete report. |
 | `b4d3425` | 83 from 810070000 | 81 from 810080000 | 810080031: the rule held an incomplete report to a put whose delete a restore had taken. |
+| `8e2adab` | 83 from 810090000 | 84 from 810100000 | 810100069, [a loss listed twice](bugs/loss-listed-again-after-a-restore.md) |
 
 The three rules were ones that had just been made stricter, and each is still stricter than at `da50c3d`.
+
+Seed 27 at `485c69e` served a page whose link named a put that had never committed, 1.3 s after the rejoin had closed that put's line. Such a key does not exist, and may be listed.
+The rule was older than links to lost creations, and now holds until the line has ended.

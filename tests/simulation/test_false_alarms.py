@@ -11,6 +11,7 @@ from steps import FILE, PAGE, refuse, until, write
 from siteswitch.protocol.cases import Failover, Rejoin, Switch
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.messages.scribes import Lose
+from siteswitch.replication.rows import settle_absent_rows
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.sequences import Stage
@@ -170,3 +171,18 @@ async def restore_a_site_whose_failover_was_overruled(world, clients, faults, op
 
 def test_a_line_of_an_overruled_failover_ends_though_its_site_was_restored():
     assert run_script(restore_a_site_whose_failover_was_overruled, Layout(witness=False)).offences == []
+
+
+async def come_upon_a_reported_loss_again(world, clients, faults, operator):
+    """A restore has taken the record of the loss, while its finding is still there, or has come back from east."""
+    stage, [rows] = Stage(world, clients, faults, operator), world.storage.sites["west"].rows
+    version = (await stage.strand(PAGE)).version
+    await asyncio.sleep(1)
+    intent, site = rows.tables.losses.pop(version).intent, world.services["west-auditor-0"]._site
+    await world.ask("west-auditor-0", settle_absent_rows(site, site.stores.cells[0], [intent], with_peer=False), 10)
+    assert version in rows.tables.losses
+    assert [line.operation for line in world.storage.sites["west"].findings(each=True)] == ["op1"]
+
+
+def test_a_loss_that_a_failover_has_listed_is_not_listed_again_as_damage():
+    assert run_script(come_upon_a_reported_loss_again, Layout()).offences == []

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from functools import partial
 
-from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.cases import DAMAGE, Finding
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.transactions import is_row
@@ -61,6 +61,9 @@ async def _record_lost(site: Site, peer: Stores | None, gone: list[Intent]) -> N
     """
     earlier = await together(stores.lost(objects_of(gone)) for stores in (site.stores, peer) if stores)
     known = {loss.intent.version for part in earlier for loss in part}
+    # A restore may have taken that record, and the finding have come back before it.
+    listed = await site.stores.findings_of(list({intent.key: None for intent in gone}))
+    known |= {line.version for line in listed if line.is_loss and line.operation != DAMAGE}
     pending = site.journal.state.failover
     # A report that is still being written may come upon the loss too.
     reported_below = pending.opened if pending else 0

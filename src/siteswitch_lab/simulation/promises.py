@@ -334,7 +334,9 @@ class Promises:
             for link in self._committed[page.found.version].revision.links:
                 # A write of the page's own epoch may be still under way. It cannot have been lost yet.
                 lost = link.version in self._lost and not self._is_under_way(link.version, page.found.version, read)
-                if lost and not self._is_at_least(read, link.version):
+                # Once its creation has been written off, the key is one that does not exist, and may be listed.
+                dead = not read.found and self._world.storage.written_off_at.get(link.version, math.inf) <= page.end
+                if lost and not dead and not self._is_at_least(read, link.version):
                     yield "no_wrong_data", f"{_seen(page)}, listing {show(link.version)}, but then {_seen(read)}"
         if floor and not self._is_at_least(read, floor):
             yield "fresh_reads", f"{_seen(read)}, though {show(floor)} had been acknowledged"
