@@ -174,11 +174,15 @@ def add_migration(django_site, tmp_path, monkeypatch):
 async def test_a_step_that_fails_at_the_standby_is_not_passed_over_unless_it_only_changes_rows(
     app, django_site, shell, add_migration
 ):
-    add_migration('pages.create(title="Seeded"); editor.execute("CREATE TABLE scratch ()")')
+    add_migration(
+        'pages.create(title="Seeded"); editor.execute("CREATE TABLE scratch ()")',
+        """migrations.RunSQL("INSERT INTO wiki_page VALUES ('Help', 'Please update your profile.')"), """,
+    )
     django_site.manage(app.writer, "migrate")
     await app.agree("wiki_page")
     said = django_site.manage(app.standby, "migrate", check=False)
     assert "IntegrityError" in said and "... OK" not in said
+    assert said.count("stand in for a step") == 1
 
 
 async def test_a_failover_between_the_two_runs_of_a_migration_changes_no_row_twice(
@@ -242,7 +246,14 @@ async def test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_giv
     async def arrived():
         return django_site.shell(standby, PORTRAIT, check=False) == "b'old'"
 
-    django_site.shell(writer, REPLACE.format("old"))
+    django_site.shell(writer, REPLACE.format("first"))
+    auditors = [node.name for node in app.lab.nodes(standby, "auditor")]
+    app.lab.pause(*auditors)
+    try:  # The standby hears of the replacement's delete, and not of its transaction.
+        django_site.shell(writer, REPLACE.format("old"))
+        assert "Missing" in django_site.shell(standby, PORTRAIT, check=False)
+    finally:
+        app.lab.resume(*auditors)
     await app.until(arrived)
     app.lab.stall("rows")
     save = (
