@@ -10,5 +10,5 @@
 
 **Cost.** A file that has just been deleted answers 503 at the standby, not 404, while its auditors are more than 1.5 s behind the journal.
 
-**Test.** In `tests/adoption/test_django_answers.py`, `test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_given_up` and
-`test_a_step_that_fails_at_the_standby_is_not_passed_over_unless_it_only_changes_rows`.
+**Test.** For the strings, `tests/adoption/test_django_answers.py::test_a_step_that_fails_at_the_standby_is_not_passed_over_unless_it_only_changes_rows`.
+No test fails without the fix for the 404: one that pauses the standby's auditors gets 503 either way. The check's script saw no 404 in 1,495 reads at the standby afterwards.
