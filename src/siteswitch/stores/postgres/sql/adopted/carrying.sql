@@ -59,11 +59,14 @@ CREATE TRIGGER siteswitch_notes AFTER INSERT ON siteswitch.revisions FOR EACH RO
 WHEN (substr(NEW.key, 1, 6) = 'table:' AND substr(NEW.data, 1, 8) = '{"notes"') EXECUTE FUNCTION keep_notes();
 ALTER TABLE siteswitch.revisions ENABLE ALWAYS TRIGGER siteswitch_notes;
 
--- Less those of transactions that were undone.
-CREATE VIEW true_notes AS
-SELECT * FROM notes n
-WHERE NOT EXISTS (SELECT FROM siteswitch.losses WHERE version = n.version OFFSET 0)
-  AND NOT EXISTS (SELECT FROM siteswitch.voids WHERE above < n.version AND n.version < below);
+-- A view that named these tables would keep `pg_restore --clean` from dropping them.
+CREATE FUNCTION was_undone(write bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM siteswitch.losses WHERE version = write)
+        OR EXISTS (SELECT FROM siteswitch.voids WHERE above < write AND write < below);
+END $$;
+
+CREATE VIEW true_notes AS SELECT * FROM notes WHERE NOT was_undone(version);
 
 CREATE FUNCTION latest_note(kind text, name text) RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER WITH SETTINGS AS $$
 BEGIN
