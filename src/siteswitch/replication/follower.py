@@ -307,8 +307,8 @@ async def run_cache_node(site: Site, index: int) -> None:
     def void_before() -> Version:
         return max(demanded(journal.state), journal.tip.start, *(below for _, below in journal.state.voids))
 
-    mark, _ = await cache.get([])
     await _claim_caches(site, cache_lists.is_due)
+    mark, _ = await cache.get([])  # Only now, since another auditor may have emptied the node during that wait.
     began = journal.tip.last
     if mark >= void_before():
         with contextlib.suppress(Collected):
