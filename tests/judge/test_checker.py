@@ -550,3 +550,22 @@ def test_only_an_unanswered_write_behind_a_stalled_replica_may_be_read_and_then_
         run.step("command", "report", "--operation", "damage", findings=[line])
 
     assert ("true_findings" in failures(Run().play(at_the_end=list_it))) != (stalled and status == 504)
+
+
+@pytest.mark.parametrize(
+    ("site", "key", "finding", "is_true"),
+    [
+        ("east", "Unread", "dangling", True),
+        ("west", "Unread", "dangling", False),
+        ("east", "Another", "dangling", False),
+        ("east", "Unread", "lost", False),
+    ],
+)
+def test_a_line_about_a_key_that_no_client_used_is_true_only_of_a_planted_loss(site, key, finding, is_true):
+    def plant(run):
+        run.step("planted", "missing body", site, "media", key)
+        run.lines.append(("media", "Unread", "0-7", finding, "restored"))
+
+    assert failures(Run().play(before_failover=plant)).get("few_false_alarms") == (
+        None if is_true else ["media/Unread"]
+    )

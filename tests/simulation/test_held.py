@@ -703,6 +703,32 @@ def test_a_cell_that_loses_its_cache_node_asks_its_primary_for_versions_alone(re
     assert run_script(lose_a_cells_cache_node, CELLS).offences == []
 
 
+async def fill_beside_a_late_cache_node(late_s, world, clients, faults, operator):
+    for key in PAGES:
+        await write(clients, key)
+    await asyncio.sleep(3)
+    node = world.storage.sites["east"].servers["cache"][0]
+    node.down += 1
+    filled = asyncio.ensure_future(fill(world, "east-web-0", Share(0)))
+    await asyncio.wait([filled], timeout=late_s)
+    if late_s:
+        node.down -= 1
+    await filled
+    if late_s:  # Once a read has found that the node is back, it is the only one to be asked.
+        await asyncio.sleep(3)
+        await clients.read(next(key for key in FILES if Share(0).has(key, 2)), "east")
+    calls = calls_of(world, "east-web-0")
+    assert all([await ask(world, "east-web-0", key) for key in PAGES if Share(0).has(key, 2)])
+    assert not calls.keys() & {"rows.read", "rows.heads"}
+    if not late_s:
+        node.down -= 1
+
+
+@pytest.mark.parametrize("late_s", [1, None], ids=["it comes", "it stays down"])
+def test_filling_puts_the_entries_on_the_node_that_will_be_asked(late_s):
+    assert run_script(partial(fill_beside_a_late_cache_node, late_s), CELLS).offences == []
+
+
 async def edit_a_page_that_lists_a_file(world, clients, faults, operator):
     await hold_a_page_with_a_file(world, clients)
     await write(clients, links=(FILE,))

@@ -46,6 +46,8 @@ _MOST_IN_A_ROUND = 1000
 _JOINED_BYTES = 64 << 10
 """A row's data comes with its head if it is no larger, which bounds a batch."""
 _ATTEMPTS = 4
+_AWAITED_S = 5.0
+"""How long a process that is filling waits for a key's first node, once its spare could take the entry."""
 
 log = logging.getLogger(__name__)
 
@@ -80,6 +82,12 @@ class _CacheNode:
         self._joined = Signal()
         self._riders: asyncio.Event | None = None
         self._next_round_at, self._enough = 0.0, _FULL_ROUND
+        self._awaited_until: float | None = None
+
+    def is_awaited(self) -> bool:
+        """Ask it when the node gave no tickets. It may only be starting, and would then lack what its spare took."""
+        self._awaited_until = self._awaited_until or clock.now() + _AWAITED_S
+        return clock.now() < self._awaited_until
 
     def believes(self, mark: Version) -> bool:
         holder = self._holder
@@ -173,7 +181,10 @@ class _CacheNode:
             self._failed()
             return {}
         self.breaker.succeeded()
-        return {key: (self, number) for key, number in zip(keys, numbers, strict=True)} if self.believes(mark) else {}
+        if not self.believes(mark):
+            return {}
+        self._awaited_until = None
+        return {key: (self, number) for key, number in zip(keys, numbers, strict=True)}
 
     async def _get(self, keys: list[Key]) -> list[tuple[Version, bytes | None, bytes]]:
         """The tickets travel with the question, since a process that holds what it reads asks mostly in vain."""
@@ -310,8 +321,12 @@ class Freshness:
                     by_node.setdefault(indexes[turn], []).append(key)
             for taken in await together(self._nodes[index].tickets(part) for index, part in by_node.items()):
                 tickets |= taken
-        if insist and self._nodes and len(tickets) < len(keys):
-            raise Unavailable("This site's cache does not answer, or is still catching up.")
+        if insist and self._nodes:
+            passed_over = {
+                first for key, (node, _) in tickets.items() if node is not (first := self._nodes[homes[key][0]])
+            }
+            if len(tickets) < len(keys) or sum(node.is_awaited() for node in passed_over):
+                raise Unavailable("This site's cache does not answer, or is still catching up.")
         heads, data = await self.read_all(shard, keys, with_data=with_data)
         if not self._lease.valid:
             raise Unavailable("This process has lost its lease.")

@@ -151,6 +151,15 @@ end
 redis.call('MSET', KEYS[1], ARGV[3], KEYS[2], ARGV[2])
 """
 
+# These run only in a reset or for a notice, so `check` asks whether they may.
+_MAY_RUN_THE_RARE = """
+local rare = {{'UNLINK'}, {'MSET', 0}, {'LPUSH', 0}, {'LPOS', 0}, {'LINDEX', 0}, {'LTRIM', 0, 0}}
+for _, words in ipairs(rare) do
+    local known, allowed = pcall(redis.acl_check_cmd, words[1], KEYS[1], unpack(words, 2))
+    if not (known and allowed) then return redis.error_reply('NOPERM it denies ' .. words[1]) end
+end
+"""
+
 
 def _entry(key: Key) -> bytes:
     return f"{_ENTRY}{key[0]}\0{key[1]}".encode()
@@ -205,6 +214,7 @@ class ValkeyCache:
             await self._run(_UNSHARED, [], [])
             if not found:
                 await self.evict([(("", "check"), 0)])
+                await self._run(_MAY_RUN_THE_RARE, [_NOTICES], [])
         except StoreError as error:
             if _SHARED in str(error):
                 problem = f"Its database {self._config.database} holds keys of another program, so it is not used."

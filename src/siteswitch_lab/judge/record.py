@@ -96,7 +96,7 @@ class Finding(msgspec.Struct, gc=False):
 class Step(msgspec.Struct):
     """Something that was done to the site, or asked of it, by other means than Lorewiki's HTTP."""
 
-    role: Literal["command", "fault", "survey", "sample", "expectation", "premise", "plan"]
+    role: Literal["command", "fault", "survey", "sample", "expectation", "premise", "plan", "planted"]
     name: str
     args: list[str]
     start: float

@@ -116,7 +116,10 @@ class Steps:
         numbers = range(options.media)[-PLANTED:]
         for name in map(seed.file_name, numbers):
             door.bucket(key_hash(name[0]) % options.shards).delete(name_of(name))
-        return {key_at("media", number) for number in numbers}
+        keys, now = {key_at("media", number) for number in numbers}, self._trial.now()
+        for key in sorted(keys):
+            self._trial.note(Step("planted", "missing body", [site, *key], now, now))
+        return keys
 
     def _await_comparison(self, failover: Step) -> float | None:
         """How long after the command the survivor's stores had been compared with its rows."""

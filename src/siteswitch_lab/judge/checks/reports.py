@@ -93,7 +93,8 @@ def _check_survey(history: History, failover: Failover, survey: Step, ledger: Le
     untouched = {(line.kind, line.key) for line in lines if line.state == "open" and line.kind in sealed}
     reported = {key for other in history.failovers if other.epoch <= failover.epoch for key in other.lines}
     surveyed = unread = 0
-    alarms = [key for key in failover.lines if key not in history.keys and key[0] != "row"]
+    unused = {key: line for key, line in failover.lines.items() if key not in history.keys and key[0] != "row"}
+    alarms = [key for key, line in unused.items() if not _was_planted(history, failover, line)]
     for key, key_history in history.keys.items():
         reads = [r for r in key_history.reads if r.phase == "survey" and survey.start <= r.sent <= survey.end]
         read = max(reads, key=lambda r: r.sent, default=None)
@@ -116,6 +117,12 @@ def _check_survey(history: History, failover: Failover, survey: Step, ledger: Le
         for key in alarms:
             line = failover.lines[key]
             ledger.offend(PRECISE, key, f"`{failover.step}` reported {line.version} as {line.finding}, and it is not")
+
+
+def _was_planted(history: History, failover: Failover, line: Finding) -> bool:
+    """Did the run itself take this body out of the new site's store?"""
+    steps = (step for step in history.record.steps if step.role == "planted" and step.start < failover.step.end)
+    return line.finding == "dangling" and any(step.args == [failover.site, line.kind, line.key] for step in steps)
 
 
 def _lists_one_of(key_history: KeyHistory, reported: set[Key]) -> bool:
