@@ -29,7 +29,7 @@ from wiki.models import Attachment, Page
 
 from siteswitch.django import guard, reading, storage
 from siteswitch.django.storage import Storage
-from siteswitch.guard import OutcomeUnknown, Payload, Refused, Unavailable
+from siteswitch.guard import OutcomeUnknown, Payload, Refused, SyncGuard, Unavailable
 
 POOL = ThreadPoolExecutor(1)
 LATER = {}
@@ -154,6 +154,7 @@ def a_caught_error_undoes_writes_that_no_reply_shows():
     for write in (
         lambda: files.delete("avatar"),
         lambda: connection.cursor().execute("SELECT add_page()"),
+        lambda: connection.cursor().execute("WITH added AS (SELECT add_page()) SELECT * FROM added"),
         lambda: connection.cursor().callproc("add_page"),
         copy,
     ):
@@ -290,7 +291,7 @@ def read(name):
 
 
 def a_file_is_deleted_and_saved_again():
-    def replace(text, *, fails=False):
+    def attempt(text, *, fails=False):
         def view(request):
             if fails:
                 doom()
@@ -302,9 +303,9 @@ def a_file_is_deleted_and_saved_again():
 
         return ask(view), read("avatar")
 
-    assert replace("first") == (200, "first")
-    assert replace("second") == (200, "second")
-    assert replace("third", fails=True) == (400, "second")
+    assert attempt("first") == (200, "first")
+    assert attempt("second") == (200, "second")
+    assert attempt("third", fails=True) == (400, "second")
 
 
 def a_field_s_file_is_stored_before_its_row_commits():
@@ -369,6 +370,117 @@ def a_failed_request_spares_a_file_that_another_has_found():
     assert (ask(alone), files.exists("orphan")) == (500, False)
 
 
+def a_failed_request_spares_a_file_that_another_has_opened():
+    def view(find):
+        files.save("shared", ContentFile("bytes"))
+        elsewhere(lambda: find("shared"))
+        raise KeyError
+
+    def fetched(name):
+        assert Client().get(files.url(name)).status_code == 200
+
+    for find, stays in ((read, True), (files.size, True), (fetched, False)):
+        assert (ask(lambda _, find=find: view(find)), files.exists("shared")) == (500, stays)
+        files.delete("shared")
+
+
+def a_file_that_is_found_while_it_is_being_removed_stays():
+    def view(request):
+        files.save("shared", ContentFile("bytes"))
+        raise KeyError
+
+    with stalled(SyncGuard, "delete", "shared", lambda: read("shared")):
+        assert ask(view) == 500
+    assert read("shared") == "bytes"
+
+
+def a_delete_is_not_undone_by_one_who_finds_the_file():
+    def delete():
+        with transaction.atomic():
+            files.delete("shared")
+            with ThreadPoolExecutor(1) as another:
+                assert another.submit(files.exists, "shared").result()
+
+    def view(request):
+        files.save("shared", ContentFile("bytes"))
+        transaction.on_commit(lambda: elsewhere(delete))
+        return create(request)
+
+    assert (ask(view), files.exists("shared")) == (201, False)
+
+
+@contextlib.contextmanager
+def stalled(owner, method, name, meanwhile):
+    """Just before this thread's first such write of that file, another thread does something and ends."""
+    real, thread, left = getattr(owner, method), threading.current_thread(), [meanwhile]
+
+    def write(*arguments, **options):
+        if left and name in arguments and threading.current_thread() is thread:
+            with mock.patch.object(storage, "_REPLACING_S", 0):
+                elsewhere(left.pop())
+        return real(*arguments, **options)
+
+    with mock.patch.object(owner, method, write):
+        yield
+    assert not left
+
+
+@transaction.atomic
+def replace(text):
+    files.delete("avatar")
+    add(text)
+    assert files.save("avatar", ContentFile(text)) == "avatar"
+
+
+def staged():
+    return [key.name for key in guard().keys("media").keys if key.name.startswith(".")]
+
+
+def of_two_overlapping_replacements_one_is_refused_whole():
+    def rival(text):
+        assert POOL.submit(ask, lambda _: replace(text) or HttpResponse()).result() == 200
+
+    def slow(request):
+        replace("slow")
+        rival("quick")
+        return HttpResponse()
+
+    def unfinished(request):
+        replace("slow")
+        with mock.patch.object(storage._Change, "settle"):
+            rival("dead")
+        return HttpResponse()
+
+    files.save("avatar", ContentFile("old"))
+    assert (ask(slow), titles(), read("avatar"), staged()) == (409, ["quick"], "quick", [])
+    assert (ask(unfinished), titles(), read("avatar")) == (409, ["dead", "quick"], "dead")
+    with mock.patch.object(storage, "_REPLACING_S", 0):
+        files.delete("avatar")
+
+
+def two_replacements_never_commit_side_by_side():
+    def rival():
+        with contextlib.suppress(Refused):
+            replace("rival")
+
+    files.save("avatar", ContentFile("old"))
+    with stalled(guard(), "commit", connection.connection, rival):
+        replace("first")
+    assert (titles(), read("avatar"), staged()) == (["first"], "first", [])
+
+
+def a_stalled_replacement_undoes_no_later_change():
+    def delete():
+        files.delete("avatar")
+
+    for step, later in (("delete", transaction.atomic(delete)), ("put", lambda: replace("later")), ("put", delete)):
+        Page.objects.all().delete()
+        delete(), files.save("avatar", ContentFile("old"))
+        with stalled(guard(), step, "avatar", later):
+            replace("stalled")
+        assert (files.exists("avatar") and read("avatar"), staged()) == ("later" in titles() and "later", [])
+
+
 def a_delete_waits_for_a_replacement_that_has_committed():
     def delete():
         with transaction.atomic():
@@ -376,11 +488,11 @@ def a_delete_waits_for_a_replacement_that_has_committed():
             looked.set()
             replaced.wait(60)
 
-    def carry_out_late(change, real=storage._Change.carry_out):
+    def carry_out_late(change, *writes, real=storage._Change.carry_out):
         if change.body:
             deleting.append(POOL.submit(delete))
             looked.wait(1)  # It must not get that far meanwhile.
-        real(change)
+        real(change, *writes)
         replaced.set()
 
     looked, replaced, deleting = threading.Event(), threading.Event(), []
@@ -440,6 +552,25 @@ def the_cache_serves_nothing_of_a_refused_request():
     with contextlib.suppress(Refused), reading(), transaction.atomic():
         doom(), add("job"), cache.set("job", "new")
     assert cached("job") == [None]
+
+
+def the_cache_serves_nothing_that_follows_an_unseen_write():
+    def copy():
+        with connection.cursor().copy("COPY wiki_page FROM STDIN") as rows:
+            rows.write_row(("copied", ""))
+
+    body = "INSERT INTO wiki_page VALUES ('called', '')"
+    connection.cursor().execute(f"CREATE OR REPLACE FUNCTION add_page() RETURNS void LANGUAGE sql AS $${body}$$")
+    for write in (
+        copy,
+        lambda: connection.cursor().execute("SELECT add_page()"),
+        lambda: connection.cursor().execute("WITH added AS (SELECT add_page()) SELECT * FROM added"),
+    ):
+        with reading(), transaction.atomic():
+            write()
+            cache.set("titles", titles())
+            assert cached("titles") == [None]
+            transaction.set_rollback(True)
 
 
 def an_entry_filled_before_the_commit_does_not_outlive_it():

@@ -124,31 +124,50 @@ async def test_a_migration_that_replaces_a_column_is_not_applied_twice(app, djan
 
 
 SLOW_WORK = """if True:
-    import contextlib, subprocess, time
+    import contextlib, subprocess, threading, time
+    import answering
     from django.db import transaction
-    from siteswitch.django import guard
+    from django.http import HttpResponse
+    from siteswitch.django import guard, middleware
     from siteswitch.guard import Refused
+
+    def with_work(request):
+        Page.objects.create(title=str(time.time()))
+        transaction.on_commit(lambda: None)
+        return HttpResponse()
+
+    def until_redirected():
+        middleware._SWITCHING_S = 120
+        deadline = time.monotonic() + 120
+        while (status := answering.ask(with_work)) != 307 and time.monotonic() < deadline:
+            time.sleep(0.2)
+        answers.append(status)
 
     def slow_work():
         stack.enter_context(subprocess.Popen({switch!r}, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+        another.start()
         deadline = time.monotonic() + 15
-        while guard().writable() and time.monotonic() < deadline:
+        while guard().writable() and not answers and time.monotonic() < deadline:
             time.sleep(0.1)
         try:
-            print(Page.objects.create(title="Second half"))
+            print(Page.objects.create(title="Second half"), answers)
         except Refused as error:
             print(error)
 
+    another, answers = threading.Thread(target=until_redirected), []
     with contextlib.ExitStack() as stack, transaction.atomic():
         Page.objects.create(title="First half")
-        transaction.on_commit(slow_work)"""
+        transaction.on_commit(slow_work)
+    another.join()
+    print(answers)"""
 
 
 def test_a_switch_waits_for_slow_work_after_a_commit(app, django_site, shell):
+    """Meanwhile no request is sent to the standby, which would only send it back."""
     switch = [sys.executable, "-m", "siteswitch", "-c", str(app.path), "switch", "--to", "west", "--yes"]
     said = django_site.shell("east", SLOW_WORK.format(switch=switch), check=False)
     app.writer = app.lab.run("status")[1]["writer"]
-    assert (said, app.writer) == ("Second half", "west")
+    assert (said.splitlines(), app.writer) == (["Second half []", "[307]"], "west")
 
 
 DATA = """
@@ -193,16 +212,24 @@ async def test_a_failover_between_the_two_runs_of_a_migration_changes_no_row_twi
         'pages.update(slug="filled", text=models.functions.Concat("text", "text"))',
         'migrations.AddField("page", "slug", models.TextField(null=True)), ',
     )
+    folder = django_site.code / "wiki/migrations"
+    [second] = (path.stem for path in folder.glob("0002_*"))
+    third = DATA.format(step='pages.update(text=models.functions.Concat("text", models.Value("b")))', first="")
+    (folder / "0003_part.py").write_text(third := third.replace("0001_initial", second))
     django_site.manage(app.writer, "migrate")
     for other in (app.standby, "witness"):
         app.lab.cut(app.writer, other)
     app.fail_over("needs_attention")
-    django_site.manage(app.writer, "migrate")
+    # The new writer's code has the last migration squashed: at first, with one that the other site has not run.
+    (folder / "0003_all.py").write_text(third + '    replaces = [("wiki", "0003_part"), ("wiki", "0004_unrun")]')
+    assert "perhaps not through wiki.0004_unrun" in django_site.manage(app.writer, "migrate", check=False)
+    (folder / "0003_all.py").write_text(third + '    replaces = [("wiki", "0003_part")]')
+    assert "0003_all... " in django_site.manage(app.writer, "migrate")
     app.lab.heal()
     app.rejoin()
     app.must("adopt")
     for site in ("east", "west"):
-        assert await app.rows(site, "SELECT DISTINCT text, slug FROM wiki_page") == [("aa", "filled")]
+        assert await app.rows(site, "SELECT DISTINCT text, slug FROM wiki_page") == [("aab", "filled")]
 
 
 REPLACE = """if True:
@@ -221,6 +248,20 @@ DELETE_LOST = """if True:
     with transaction.atomic():
         files.delete("unwanted.txt")
     print(files.exists("unwanted.txt"))"""
+DELETE_LOST_LATE = """if True:
+    from answering import ContentFile, Payload, files, guard, read, stalled, transaction
+
+    @transaction.atomic
+    def upload():
+        files.delete("uploaded.txt"), files.save("uploaded.txt", ContentFile("new"))
+
+    def repair():
+        guard().put("media", "returned.txt", body=Payload(b"x"))
+
+    for name, meanwhile in (("uploaded.txt", upload), ("returned.txt", repair)):
+        with stalled(guard(), "delete", name, meanwhile), transaction.atomic():
+            files.delete(name)
+        print(files.exists(name) and read(name))"""
 LOST_FILE = """if True:
     from django.core.files.storage import default_storage as files
     from siteswitch.django import guard
@@ -259,7 +300,8 @@ async def test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_giv
     save = (
         "from django.core.files import base, storage; print(storage.default_storage.save({!r}, base.ContentFile('x')))"
     )
-    django_site.shell(writer, "; ".join(map(save.format, ["scan.txt", "repaired.txt", "unwanted.txt"])))
+    lost = ["scan.txt", "repaired.txt", "unwanted.txt", "uploaded.txt", "returned.txt"]
+    django_site.shell(writer, "; ".join(map(save.format, lost)))
     django_site.shell(writer, REPLACE.format("new"))
     assert "Missing" in django_site.shell(standby, PORTRAIT, check=False)
     app.lab.kill(writer)
@@ -276,6 +318,7 @@ async def test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_giv
     await failing_over
     assert "Missing" in django_site.shell(standby, PORTRAIT, check=False)
     assert django_site.shell(standby, DELETE_LOST) == "False"
+    assert django_site.shell(standby, DELETE_LOST_LATE).split() == ["new", "False"]
     assert django_site.shell(standby, LOST_FILE) == "8"
     app.must("reconcile", "--give-up-on", writer)
     assert re.fullmatch(r"scan_\w+\.txt", django_site.shell(standby, save.format("scan.txt")))

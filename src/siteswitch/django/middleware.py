@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any
 
@@ -27,6 +28,7 @@ from siteswitch.guard import (
     WrongSite,
 )
 
+_SWITCHING_S = 10.0
 _ADMIN_HOMES = ("admin:index", "wagtailadmin_home")
 _STATUSES = {WrongSite: 307, InvalidRequest: 400, NotFound: 404, Overtaken: 409, ConditionFailed: 412, Unavailable: 503}
 
@@ -50,6 +52,8 @@ class GuardMiddleware:
                 response = _conclude(request, whole, self._get_response(request))
         except GuardError as error:
             return _answer(request, error, whole.outcome)
+        if response.status_code == 307 and isinstance(whole.outcome.error, WrongSite):
+            _await_switch()
         if not scope.cacheable:
             add_never_cache_headers(response)
         if isinstance(response, StreamingHttpResponse) and not getattr(response, "file_to_stream", None):
@@ -63,6 +67,16 @@ class GuardMiddleware:
     def process_exception(self, request: HttpRequest, error: Exception) -> HttpResponse | None:
         """So that Django does not report it as a bug. `_conclude` has the last word."""
         return _answer(request, error, current().outcome) if isinstance(error, GuardError) else None
+
+
+def _await_switch() -> None:
+    """A switch that waits for others' work after their commits refuses some requests before it has moved the writes.
+
+    The other site would only send them back. This one holds nothing by now, so it cannot hold up that work.
+    """
+    deadline = time.monotonic() + _SWITCHING_S
+    while guard().writable() and time.monotonic() < deadline:
+        time.sleep(0.05)
 
 
 def _conclude(request: HttpRequest, whole: RequestTransaction, response: HttpResponseBase) -> HttpResponseBase:

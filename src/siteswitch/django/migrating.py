@@ -12,7 +12,11 @@ from contextlib import nullcontext
 from functools import partial, wraps
 from typing import Any
 
+from django.core.management import CommandError
 from django.db import InterfaceError, OperationalError, connections, migrations, transaction
+from django.db.migrations.loader import MigrationLoader
+
+from siteswitch.protocol.keys import Key
 
 log = logging.getLogger(__name__)
 
@@ -60,13 +64,11 @@ def _data_steps(operations: Iterable[Any]) -> Iterator[Any]:
 
 
 def _migrate(migration: migrations.Migration, backwards: bool, run: Callable[..., Any], state: Any, editor: Any) -> Any:
-    connection, key = editor.connection, ("django:migration", str(migration))
+    connection, key = editor.connection, _key(migration.app_label, migration.name)
     note = {"backwards": backwards, "rows_only": (rows_only := list[int]())}
     if connection.follows_writer:  # For its lock, so that no rows arrive that the note does not speak of.
         connection.take_writers_rows(arrived_too=False)
-    theirs = connection.latest_note(key)
-    if theirs and not (theirs["arrived"] and theirs["backwards"] == backwards):
-        theirs = {}
+    theirs = _their_note(connection, key, backwards) or _their_note_of_parts(connection, migration, backwards)
     if theirs and not connection.migrates_standby:
         log.warning("The adopted rows have already been through %s, so it leaves them as they are.", migration)
         connection.follows_writer = True
@@ -86,7 +88,33 @@ def _migrate(migration: migrations.Migration, backwards: bool, run: Callable[...
     if not connection.follows_writer and connection.takes_notes():
         with transaction.atomic(connection.alias, savepoint=False):
             connection.note(key, note)
+            for part in migration.replaces:  # The other site may run these in its place.
+                connection.note(_key(*part), note | {"rows_only": []})
     return state
+
+
+def _key(app_label: str, name: str) -> Key:
+    return "django:migration", f"{app_label}.{name}"
+
+
+def _their_note(connection: Any, key: Key, backwards: bool) -> dict[str, Any]:
+    note: dict[str, Any] = connection.latest_note(key)
+    return note if note and note["arrived"] and note["backwards"] == backwards else {}
+
+
+def _their_note_of_parts(connection: Any, migration: migrations.Migration, backwards: bool) -> dict[str, Any]:
+    """The other site may have run a squashed migration as the ones that it replaces."""
+    done = {tuple(part) for part in migration.replaces if _their_note(connection, _key(*part), backwards)}
+    if not done or connection.migrates_standby:
+        return {}
+    on_disk: dict[Any, Any] = MigrationLoader(None, replace_migrations=False).disk_migrations
+    for part in sorted({tuple(part) for part in migration.replaces} - done):
+        if part not in on_disk or any(_data_steps(on_disk[part].operations)):
+            raise CommandError(
+                f"The adopted rows have been through a part of {migration}, but perhaps not through {'.'.join(part)}. "
+                "Run `migrate` with the migrations that it replaces, and without it."
+            )
+    return {"rows_only": []}
 
 
 def _lead(on_rows_only: Callable[[], None], run: Callable[..., None], label: str, editor: Any, *states: Any) -> None:

@@ -17,7 +17,7 @@ class Outcome:
     failed_write: bool = False
     """A write has ended in one."""
     files: list[Callable[[], None]] = field(default_factory=list)
-    """Each removes a file that was saved since the last commit, and that nobody else has stored again."""
+    """Each removes a file that was saved since the last commit, and that nobody else has found."""
     entries: list[Callable[[bool], None]] = field(default_factory=list)
     """Each takes an entry out of the cache. It is told whether the request was refused whole."""
 

@@ -115,5 +115,5 @@ class RequestTransaction:
                 connection.holds = False
             if self._saves:
                 guard().end_sequel(self.name)
-                with suppress(GuardError):  # Whoever finds its files then only stores them again.
+                with suppress(GuardError):  # Whoever finds its files then clears the notes away.
                     guard().run(lambda opened: opened.absence.forget_unsettled(self.name))

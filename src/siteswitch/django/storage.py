@@ -41,6 +41,7 @@ from siteswitch.guard import (
 )
 from siteswitch.payload import CHUNK_BYTES
 from siteswitch.protocol.journal import Fate
+from siteswitch.protocol.keys import Head
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.postgres.replacements import Replacement
 
@@ -63,6 +64,10 @@ class _Unreadable(Missing, OSError):
     """Code that shows a placeholder for a file that it cannot open, as Wagtail's does, catches `OSError`."""
 
 
+class _Taken(Refused):
+    pass
+
+
 def _missing(why: str) -> Missing:
     if not (scope := current()).lists_files:
         return Missing(why)
@@ -70,35 +75,76 @@ def _missing(why: str) -> Missing:
     return _Unreadable(why)
 
 
-def _remove(delete: Callable[..., object], kind: str, name: str, version: Version = 0) -> None:
+def _remove(delete: Callable[..., object], kind: str, name: str, version: Version | None = None) -> None:
     """Given a version, only that one. Whatever has the name by now is somebody else's."""
     with contextlib.suppress(NotFound, ConditionFailed):
-        delete(kind, name, condition=Condition(one_of=(version,)) if version else None)
+        delete(kind, name, condition=None if version is None else Condition(one_of=(version,)))
 
 
-def _put_unseen(key: Key, body: Payload | None, condition: Condition | None = None) -> None:
-    """A put that changes nothing which the application reads, and so does not count as its request's write."""
+def _take_back(key: Key, request: str, version: Version) -> None:
+    if guard().run(lambda opened: opened.absence.condemn(key, request, version)):
+        _remove(partial(SyncGuard.delete, guard()), *key, version)
+
+
+def _unseen(write: Callable[..., object], *key: str, **options: Any) -> None:
+    """A write that changes nothing which the application reads, and so does not count as its request's."""
     try:
-        SyncGuard.put(guard(), *key, body=body, condition=condition)
+        write(guard(), *key, **options)
     except OutcomeUnknown as error:
         raise Unavailable("The file could not be stored.") from error
+
+
+_put_unseen, _delete_unseen = partial(_unseen, SyncGuard.put), partial(_unseen, SyncGuard.delete)
+
+
+def _until_unraced(attempt: Callable[[], None]) -> None:
+    while True:
+        with contextlib.suppress(ConditionFailed, Overtaken):
+            return attempt()
+
+
+def _head(key: Key) -> Head | None:
+    return guard().run(lambda opened: opened.absence.head(key))
+
+
+def _version(key: Key) -> Version:
+    return guard().run(lambda opened: opened.version_to_change(*key))
+
+
+def _was_ever_lost(key: Key, digest: bytes | None = None) -> bool:
+    return guard().run(lambda opened: opened.absence.was_ever_lost(key, digest))
 
 
 def _replacements(key: Key) -> list[Replacement]:
     return guard().run(lambda opened: opened.absence.replacements(key))
 
 
-def _left_staged(key: Key) -> list[str]:
-    """Waits for a replacement that has committed, which would otherwise put its bytes after the caller's change.
+def _unfinished(noted: list[Replacement]) -> Replacement | None:
+    return noted[0] if noted and noted[0].stands_in and not noted[0].discarded else None
 
-    One that takes longer has lost its process.
+
+def _finish_replacements(key: Key) -> list[str]:
+    """One that has committed would otherwise put its bytes after the caller's change. It gets time to make its commit
+    safe and end by itself. After that its process may have died, or may only have stalled.
+
+    Returns the staged files that must go with the key, since the new bytes are missing.
     """
     deadline = time.monotonic() + _REPLACING_S
-    while (noted := _replacements(key)) and noted[0].stands_in and not noted[0].discarded:
-        if time.monotonic() > deadline:
-            break
+    while (late := _unfinished(noted := _replacements(key))) and time.monotonic() < deadline:
         time.sleep(0.05)
-    return [one.staged for one in noted if not one.discarded]
+    left = [one.staged for one in noted if not one.discarded]
+    if late:
+        guard().expect_write()
+        try:
+            body = guard().get(key[0], late.staged).body
+        except (Missing, NotFound):
+            return left
+        version = late.version if _version(key) == late.version else 0
+        with contextlib.suppress(_Taken):
+            _Change(key, version, [], body, late.staged).carry_out(_put_unseen, _delete_unseen)
+    for staged in left:
+        _remove(_delete_unseen, key[0], staged)
+    return []
 
 
 @dataclass
@@ -125,27 +171,61 @@ class _Change(Effect):
 
     def prepare(self, connection: HoldingWrapper) -> None:
         if self.body is not None and connection.takes_notes():
+            if not connection.try_lock(self.key) or current().writing(self._is_overtaken):
+                raise Overtaken("Another request has replaced this file meanwhile. Try again.")
             self.staged = f".siteswitch-{secrets.token_hex(16)}"
-            current().writing(partial(_put_unseen, (self.key[0], self.staged), self.body))
+            current().writing(partial(_put_unseen, self.key[0], self.staged, body=self.body))
             connection.note(self.key, {"over": self.version, "staged": self.staged})
+
+    def _is_overtaken(self) -> bool:
+        """The notes come first, since one ceases to stand in only once the key has a new version."""
+        rival = _unfinished(_replacements(self.key))
+        return bool(rival and rival.staged not in self.earlier) or _version(self.key) not in (0, self.version)
 
     def settle(self, fate: Fate) -> None:
         if fate == Fate.COMMITTED:
             try:
-                self.carry_out()
+                self.carry_out(guard().put, guard().delete)
             except Refused as error:
                 raise OutcomeUnknown(f"The transaction was committed, but a file's change was not. {error}") from error
         if self.staged and fate != Fate.UNKNOWN:
             with contextlib.suppress(GuardError):  # Nothing reads it any more, and it goes with the file.
                 SyncGuard.delete(guard(), self.key[0], self.staged)
 
-    def carry_out(self) -> None:
-        """A put alone would leave the old bytes to be served at the standby, and after a failover."""
-        _remove(guard().delete, *self.key, self.version)
+    def carry_out(self, put: Callable[..., object], delete: Callable[..., object]) -> None:
+        """A put alone would leave the old bytes to be served at the standby, and after a failover.
+
+        Another process may be doing the same, so each write is conditional on the head that was seen.
+        """
+        if self.version:
+            _remove(delete, *self.key, self.version)
+        else:
+            _until_unraced(partial(self._remove_lost, delete))
         for staged in self.earlier:
-            _remove(guard().delete, self.key[0], staged)
+            _remove(delete, self.key[0], staged)
         if self.body is not None:
-            guard().put(*self.key, body=self.body, condition=_ABSENT)
+            _until_unraced(partial(self._put, put))
+
+    def _is_new(self, head: Head) -> bool:
+        return self.body is not None and head.body is not None and head.body.digest == self.body.digest
+
+    def _remove_lost(self, delete: Callable[..., object]) -> None:
+        """A repair may have brought it back meanwhile. Any other bytes are somebody else's."""
+        with contextlib.suppress(NotFound):
+            if not (head := _head(self.key)) or head.deleted:
+                delete(*self.key, condition=_ABSENT)
+            elif head.body and not self._is_new(head) and _was_ever_lost(self.key, head.body.digest):
+                delete(*self.key, condition=Condition(one_of=(head.version,)))
+
+    def _put(self, put: Callable[..., object]) -> None:
+        """Whoever finishes this for a stalled process deletes the staged file before it changes the key again."""
+        head = _head(self.key)
+        if self.staged and (staged := _head((self.key[0], self.staged))) and staged.deleted:
+            return
+        if not head or head.deleted:
+            put(*self.key, body=self.body, condition=Condition(exists=False, below=(head.version if head else 0) + 1))
+        elif not self._is_new(head):
+            raise _Taken("Another file has been given its name.")
 
 
 @deconstructible(path="siteswitch.django.storage.Storage")
@@ -182,9 +262,6 @@ class Storage(storage.Storage):
         except (NotFound, InvalidRequest) as error:
             raise FileNotFoundError(name) from error
 
-    def _was_ever_lost(self, name: str) -> bool:
-        return guard().run(lambda opened: opened.absence.was_ever_lost((self.kind, name)))
-
     def is_name_available(self, name: str, max_length: int | None = None) -> bool:
         """The name of a file that was given up stays taken, since a row may still have it.
 
@@ -193,12 +270,12 @@ class Storage(storage.Storage):
         """
         if (max_length and len(name) > max_length) or self._is_taken(name):
             return False
-        return max_length is None if self._change(name) else not self._was_ever_lost(name)
+        return max_length is None if self._change(name) else not _was_ever_lost((self.kind, name))
 
     def _open(self, name: str, mode: str = "rb") -> "File[Any]":
         if set(mode) - set("rbt"):
             raise ValueError("A stored file cannot be changed in place. Save it again.")
-        file, headers = self.fetch(name)
+        file, headers = self._found(self.fetch, name)
         if self.gzip and headers.get("Content-Encoding") == "gzip":
             with file, GzipFile(mode="rb", fileobj=file) as unpacked:
                 file = _spool(iter(lambda: unpacked.read(CHUNK_BYTES), b""))
@@ -235,45 +312,49 @@ class Storage(storage.Storage):
                 name = self.get_available_name(name, max_length=len(name) + 8)
                 continue
             if scope.request and not scope.outcome.took_effect:  # Or else a committed row may name it.
-                scope.outcome.files.append(
-                    partial(_remove, partial(SyncGuard.delete, guard()), self.kind, name, version)
-                )
+                scope.outcome.files.append(partial(_take_back, (self.kind, name), scope.request.name, version))
             return name
 
     def delete(self, name: str) -> None:
         """In a transaction, it waits for the commit: until then the rows may still name the file."""
-        if not (connection := open_transaction()):
-            _Change((self.kind, name), 0, _left_staged((self.kind, name))).carry_out()
-        elif change := self._change(name):
+        key, connection = (self.kind, name), open_transaction()
+        if connection and (change := self._change(name)):
             connection.effects.append(_Change(change.key, change.version, change.earlier))
-        else:
-            look = partial(guard().run, lambda opened: opened.version_to_change(self.kind, name))
-            earlier = _left_staged((self.kind, name))
-            change = _Change((self.kind, name), current().writing(look), earlier)
-            if change.version or change.earlier or self._was_ever_lost(name):
-                connection.effects.append(change)
+            return
+        earlier = current().writing(partial(_finish_replacements, key))
+        if not connection:
+            for one in (name, *earlier):
+                _remove(guard().delete, self.kind, one)
+        elif (version := current().writing(partial(_version, key))) or earlier or _was_ever_lost(key):
+            connection.effects.append(_Change(key, version, earlier))
 
     def exists(self, name: str) -> bool:
-        """The caller may go on to name the file in a row. So if another request has just saved it, and may yet fail and
-        remove that version, this stores it again."""
-        while self._is_taken(name):
-            if self._change(name):
-                return True
-            if not self._is_unsettled(name):
-                return self._is_taken(name)  # That request may have ended just now.
-            with contextlib.suppress(NotFound, ConditionFailed, Overtaken):
-                found = guard().get(self.kind, name)
-                _put_unseen((self.kind, name), found.body, Condition(one_of=(found.version,)))
-                return True
-        return False
+        return self._is_taken(name) and self._keep(name)
 
-    def _is_unsettled(self, name: str) -> bool:
+    def _found(self, read: Callable[[str], T], name: str) -> T:
+        found = read(name)
+        if not self._keep(name):
+            raise FileNotFoundError(name)
+        return found
+
+    def _keep(self, name: str) -> bool:
+        """Whoever finds a file may go on to name it in a row. So a request that has just saved it must not remove it,
+        should it fail. If it is doing so already, this stores the file again. False if that is too late."""
+        if self._change(name) or not guard().writable():
+            return True
         own = request.name if (request := current().request) else ""
-        return guard().writable() and guard().run(lambda opened: opened.absence.is_unsettled((self.kind, name), own))
+        if condemned := guard().run(lambda opened: opened.absence.spare((self.kind, name), own)):
+            with contextlib.suppress(NotFound):
+                _until_unraced(partial(self._store_again, name, condemned))
+        return self._is_taken(name)  # That request may have ended just now.
+
+    def _store_again(self, name: str, condemned: list[Version]) -> None:
+        if (found := guard().get(self.kind, name)).version in condemned:
+            _put_unseen(self.kind, name, body=found.body, condition=Condition(one_of=(found.version,)))
 
     def _is_taken(self, name: str) -> bool:
         try:
-            self.size(name)
+            self._size(name)
         except FileNotFoundError:
             return False
         except Missing:
@@ -281,6 +362,9 @@ class Storage(storage.Storage):
         return True
 
     def size(self, name: str) -> int:
+        return self._found(self._size, name)
+
+    def _size(self, name: str) -> int:
         if change := self._change(name):
             return change.read().size
         return self._read(guard().size, name)
@@ -289,7 +373,7 @@ class Storage(storage.Storage):
         """So that a page is unavailable while a file that it links to is. A deleted file is just a dead link."""
         assert name
         with contextlib.suppress(FileNotFoundError, _Unreadable):
-            self.size(name)
+            self._size(name)
         path = reverse("siteswitch-file", args=[self.kind, name])
         usual = _usual_seconds(self.kind) == self.url_seconds
         if usual and self.url_seconds is None:

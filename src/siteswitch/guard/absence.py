@@ -7,7 +7,7 @@ from siteswitch.guard.errors import Missing, asking_the_database
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.reads import Reader
 from siteswitch.protocol.journal import Lane
-from siteswitch.protocol.keys import Key
+from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.site import Site
@@ -31,12 +31,17 @@ class Absence:
             await self._reader.freshness.look_up(key, use_cache=False)
             return (tables := self._stores.tables(key)) is not None and await tables.is_lost(key)
 
-    async def was_ever_lost(self, key: Key) -> bool:
-        """Even if it was given up, a row may still name it."""
+    async def was_ever_lost(self, key: Key, digest: bytes | None = None) -> bool:
+        """Even if it was given up, a row may still name it. Given a digest, only a write of those bytes counts."""
         from siteswitch.stores.postgres import absence  # It loads the driver.
 
         with asking_the_database():
-            return (tables := self._stores.tables(key)) is not None and await absence.was_ever_lost(tables, key)
+            return (tables := self._stores.tables(key)) is not None and await absence.was_ever_lost(tables, key, digest)
+
+    async def head(self, key: Key) -> Head | None:
+        """For a write's condition. It may be a tombstone."""
+        with asking_the_database():
+            return (await self._stores.heads([key])).get(key)
 
     async def replacements(self, key: Key) -> "list[Replacement]":
         from siteswitch.stores.postgres.replacements import replacements
@@ -59,13 +64,19 @@ class Absence:
             if tables := self._stores.tables():
                 await absence.forget_unsettled(tables, request)
 
-    async def is_unsettled(self, key: Key, own_request: str) -> bool:
+    async def condemn(self, key: Key, request: str, version: Version) -> bool:
+        """Whether the request may remove the version that it saved, since nobody has called `spare`."""
         from siteswitch.stores.postgres import absence
 
         with asking_the_database():
-            return (tables := self._stores.tables()) is not None and await absence.is_unsettled(
-                tables, key, own_request
-            )
+            return (tables := self._stores.tables()) is None or await absence.condemn(tables, key, request, version)
+
+    async def spare(self, key: Key, own_request: str) -> list[Version]:
+        """Keeps other requests from removing what they have saved. Returns the versions for which that is too late."""
+        from siteswitch.stores.postgres import absence
+
+        with asking_the_database():
+            return await absence.spare(tables, key, own_request) if (tables := self._stores.tables()) else []
 
     async def settle(self, key: Key, *, staged: bool = False) -> None:
         """For a key that a read did not find. Once this returns, the next read's "not found" can be believed.

@@ -159,7 +159,7 @@ class DatabaseWrapper(HoldingWrapper):
             if not self.autocommit and not self.wrote:
                 said = context["cursor"].statusmessage or ""
                 self.wrote = many or not _NO_CHANGE.match(said) or bool(_INNER_WRITE.search(text))
-                if not (is_plain(text) or _WRITE.match(text) or _CONTROL.match(text)):
+                if not (is_plain(text) or _CONTROL.match(text)):
                     self.look_for_writes()
             return result
 

@@ -116,6 +116,11 @@ class HoldingWrapper(base.DatabaseWrapper):
         with self.wrap_database_errors:
             return self.connection.execute(sql, params or None, prepare=False)
 
+    def try_lock(self, key: Key) -> bool:
+        """Until the transaction ends. False if another has it."""
+        sql = "SELECT pg_try_advisory_xact_lock(hashtextextended(%s, 0))"
+        return bool(self._send(sql, json.dumps(["siteswitch", *key])).fetchone()[0])
+
     def takes_notes(self) -> bool:
         return bool(self._send("SELECT to_regproc('siteswitch_tables.note') IS NOT NULL").fetchone()[0])
 
