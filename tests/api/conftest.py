@@ -108,7 +108,7 @@ class ScriptedDesk:
             raise LookupError("There is no such conflict.")
         stranded, current = self.sides[key[1]]
         current = Payload(current) if isinstance(current, bytes) else current
-        return Sides(Side(pack(3, 7), Payload(stranded)), Side(pack(4, 9), current))
+        return Sides(Side(pack(3, 7), None if stranded is None else Payload(stranded)), Side(pack(4, 9), current))
 
     async def explain(self, key):
         return {"key": key[1]}

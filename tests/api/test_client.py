@@ -238,6 +238,13 @@ def test_a_conflict_whose_key_lacks_its_body_says_so_and_still_gives_the_strande
     assert pair.run("conflicts", "show", "page", "A")[1] == b"kept"
 
 
+def test_a_stranded_delete_is_not_shown_as_an_empty_file(pair):
+    pair.east.sides["A"] = None, b"text"
+    assert pair.run("conflicts", "show", "page", "A", "--json")[1]["stranded"]["deleted"]
+    assert b"`--keep stranded` deletes the key" in pair.run("conflicts", "show", "page", "A", "--diff")[1]
+    assert pair.run("conflicts", "show", "page", "A")[0] == 3
+
+
 @pytest.fixture(autouse=True)
 def interruptible():
     signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell's background job would pass on ignoring it.

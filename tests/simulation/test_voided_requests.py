@@ -8,7 +8,7 @@ from functools import partial
 import pytest
 from steps import holds, until
 
-from siteswitch.protocol.cases import Rejoin, Resolve
+from siteswitch.protocol.cases import Finding, Rejoin, Resolve
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.sequences import PAGE, Stage
 
@@ -33,8 +33,12 @@ async def lose_a_put_and_write_again(stage, *, deleted):
     return change, last
 
 
+def shard(stage):
+    return stage.world.storage.sites["west"].shard(PAGE)
+
+
 def head(stage):
-    return stage.world.storage.sites["west"].shard(PAGE).head(PAGE)
+    return shard(stage).head(PAGE)
 
 
 async def resend_after_the_rejoin(deleted, *cast):
@@ -56,6 +60,9 @@ async def resend_over_a_delete(keep, *cast):
     assert (await stage.clients.write(change, "west", resend=True)).outcome == "acknowledged"
     if (await stage.order(Rejoin("east"))).counts != {"conflict": 1}:
         return False
+    controller = "west-controller-0"
+    stranded, _ = await stage.world.ask(controller, stage.world.services[controller].conflict(PAGE, None), 5)
+    assert stranded.payload is None
     assert (await stage.order(Resolve(PAGE, keep))).outcome == "done"
     return head(stage).deleted == (keep == "stranded")
 
@@ -63,3 +70,33 @@ async def resend_over_a_delete(keep, *cast):
 @pytest.mark.parametrize("keep", ["stranded", "current"])
 def test_a_delete_that_a_resend_undid_unawares_becomes_a_conflict(keep):
     assert holds(partial(resend_over_a_delete, keep), Layout(witness=False))
+
+
+async def edit_after_the_resend(*cast):
+    stage = Stage(*cast)
+    change, _ = await lose_a_put_and_write_again(stage, deleted=True)
+    assert (await stage.clients.write(change, "west", resend=True)).outcome == "acknowledged"
+    edit = await stage.put(PAGE, "west")
+    rejoin = await stage.order(Rejoin("east"))
+    told = any(line.finding == "resurrected" for line in stage.world.storage.sites["west"].findings())
+    return "conflict" not in rejoin.counts and told and head(stage).version == edit.version
+
+
+def test_an_undone_delete_is_no_conflict_once_the_key_has_been_edited():
+    assert holds(edit_after_the_resend, Layout(witness=False))
+
+
+async def overwrite_a_write_whose_body_was_put_back(deleted, *cast):
+    stage = Stage(*cast)
+    change, last = await lose_a_put_and_write_again(stage, deleted=deleted)
+    resend = await stage.clients.write(change, "west", resend=True)
+    book = stage.world.storage.sites["west"].casebooks[stage.world.storage.sites["west"].rows.index(shard(stage))]
+    version = resend.version if deleted else last.version
+    mended = Finding(stage.world.state().operation, PAGE, version, "dangling", ("content",), "restored")
+    await book.record([mended])
+    return (await stage.order(Rejoin("east"))).counts.get("conflict") == 1
+
+
+@pytest.mark.parametrize("deleted", [False, True])
+def test_a_repaired_body_does_not_hide_what_a_resend_overwrote(deleted):
+    assert holds(partial(overwrite_a_write_whose_body_was_put_back, deleted), Layout(witness=False))

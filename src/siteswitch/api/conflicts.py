@@ -51,22 +51,24 @@ class Link(Struct):
 
 
 class Side(Struct):
-    """`text` is null unless the bytes are UTF-8 and at most 4 MiB. `links` are the keys that it lists."""
+    """`text` is null unless the bytes are UTF-8 and at most 4 MiB. `links` are the keys that it lists. A stranded
+    write that is a delete is `deleted`, and has no bytes."""
 
     size: int
     sha256: str
     text: str | None
     links: list[Link]
+    deleted: bool
 
     @classmethod
     def of(cls, side: operation.Side) -> Self:
-        payload = side.payload
+        payload = side.payload or Payload()
         assert isinstance(payload, Payload)
         try:
             text = payload.read().decode() if payload.size <= _MAX_SHOWN_BYTES else None
         except UnicodeDecodeError:
             text = None
-        return cls(payload.size, payload.digest.hex(), text, [Link(*key) for key in side.links])
+        return cls(payload.size, payload.digest.hex(), text, [Link(*key) for key in side.links], side.payload is None)
 
 
 class Conflict(Struct):
@@ -96,7 +98,8 @@ async def conflict(call: Call, query: ConflictQuery) -> Conflict:
 async def stranded(call: Call, query: ConflictQuery) -> web.StreamResponse:
     """A conflict's stranded bytes."""
     payload = (await query.read(call)).stranded.payload
-    assert isinstance(payload, Payload)
+    if not isinstance(payload, Payload):
+        raise Refusal(409, "The stranded write is a delete, so it has no bytes. `--keep stranded` deletes the key.")
 
     async def chunks() -> AsyncIterator[bytes]:
         for chunk in payload.chunks():

@@ -225,7 +225,7 @@ FINDINGS_HEADING = finding(
 
 def comparison(conflict: Json) -> str:
     """What `--keep stranded` would change, as a unified diff."""
-    current, stranded = conflict["current"], conflict["stranded"]
+    current, stranded = conflict["current"], None if conflict["stranded"].get("deleted") else conflict["stranded"]
     heading = [f"--- current ({conflict['current_version']})", f"+++ stranded ({conflict['version']})"]
     as_text = all(side["text"] is not None for side in (current, stranded) if side)
 
@@ -237,6 +237,9 @@ def comparison(conflict: Json) -> str:
 
     changes = list(unified_diff(lines(current), lines(stranded), lineterm=""))[2:] or ["The two are the same."]
     deleted = [] if current else ["The key has been deleted since, and a delete is never undone."]
+    if not stranded:
+        choice = "`--keep stranded` deletes the key" if current else "the key has been deleted again since"
+        deleted = [f"The stranded write is a delete, and {choice}."]
     return "\n".join([*deleted, *heading, *changes])
 
 

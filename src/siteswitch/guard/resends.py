@@ -1,30 +1,74 @@
 """A resend's first try may have its row here and yet lack its body, which a failover or a store's disk has lost.
 
-The resend has the bytes, so it is acknowledged only once they are here.
+The resend has the bytes, so it is acknowledged only once they are here. It stores them before it looks for an order to
+give them up, and such an order is saved before it looks for the bytes. So at least one of the two sees the other.
 """
 
 from msgspec.structs import replace
 
+from siteswitch.guard.errors import ConditionFailed, OutcomeUnknown
 from siteswitch.payload import Payload
-from siteswitch.protocol.keys import Condition, Write
+from siteswitch.protocol.cases import Reconcile, Rejoin
+from siteswitch.protocol.keys import Body, Condition, Head, Key, Write
 from siteswitch.protocol.requests import giving_up, request_for
+from siteswitch.protocol.versions import Version
 from siteswitch.replication.tombstones import undeleted
+from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import is_whole
 
+_NEWEST_OPERATIONS = 200
 
-async def complete_first_try(stores: Stores, resend: Write, body: Payload) -> Write | None:
+
+async def complete_first_try(site: Site, resend: Write, body: Payload) -> Write | None:
     """Puts its body back if that is missing. If the first try has been given up, returns a write to make in its place,
     which commits only if the key is as the giving up left it."""
     assert resend.request and resend.revision.body
-    key, named, rows = resend.revision.key, resend.revision.body, stores.shard(resend.revision.key)
+    stores, key, named = site.stores, resend.revision.key, resend.revision.body
+    rows = stores.shard(key)
     if not (first := (await rows.remembered([resend.request])).get(resend.request)):
         raise StoreError("its first try has been set aside meanwhile")
-    head = (await stores.heads([key])).get(key)
-    if head and head.body == named and not await is_whole(stores, (key, head.version), named):
-        await stores.cell(key).bodies[named.store].put((key, head.version), body, replace=True)
-        await undeleted(stores, [head])  # A delete may have removed the bytes while they were being put back.
-    if not (given_up := (await rows.remembered([giving_up(first)])).get(giving_up(first))):
-        return None
-    return replace(resend, condition=Condition(below=given_up + 1), request=request_for("send again", first))
+    if head := (await stores.heads([key])).get(key):
+        await _put_back(stores, head, first, named, body)
+    if await _may_be_given_up(site, key, first):
+        raise OutcomeUnknown("An earlier try was committed, but a repair may be giving it up. Send it again.")
+    if given_up := (await rows.remembered([giving_up(first)])).get(giving_up(first)):
+        return replace(resend, condition=Condition(below=given_up + 1), request=request_for("send again", first))
+    if any(
+        line.version == first and named.store in line.stores for line in await stores.findings_of([key], "given_up")
+    ):
+        head = (await stores.heads([key])).get(key)
+        if not head or head.body != named:
+            raise ConditionFailed("An earlier try was lost and given up, and the key was written after it.")
+    return None
+
+
+async def _put_back(stores: Stores, head: Head, first: Version, named: Body, body: Payload) -> None:
+    """Beneath a later write that lacks its body too, it is what the key would be rolled back to."""
+    if await is_whole(stores, (head.key, head.version), head.body):
+        return
+    if head.body != named:
+        if first < head.last_delete or not await stores.shard(head.key).sizes([first]):
+            return
+        head = replace(head, version=first, body=named, links=())
+        if await is_whole(stores, (head.key, first), named):
+            return
+    await stores.cell(head.key).bodies[named.store].put((head.key, head.version), body, replace=True)
+    await undeleted(stores, [head])  # A delete may have removed the bytes while they were being put back.
+
+
+async def _may_be_given_up(site: Site, key: Key, first: Version) -> bool:
+    """By a repair that is running: on an operator's word, or by replaying a rollback that a failover lost."""
+    if not (unended := await site.stores.findings_of([key], "open")):
+        return False
+    # An order of the other site's can write nothing here, and may never be heard to end.
+    theirs = site.config.places[site.peer_name].controllers
+    operations = await site.stores.casebook.operations(_NEWEST_OPERATIONS, routine=False)
+    orders = [one.order for one in operations if not (one.outcome or one.order.dry_run or one.controller in theirs)]
+    if any(isinstance(order, Reconcile) and order.give_up_on for order in orders):
+        return True
+    return any(isinstance(order, Reconcile | Rejoin) for order in orders) and any(
+        loss.intent.request == giving_up(first)
+        for loss in await site.stores.shard(key).lost([line.version for line in unended])
+    )

@@ -182,7 +182,7 @@ class Writer:
         if body is None or not resend.revision.body or resend.origin:
             return None
         try:
-            return await complete_first_try(self._stores, resend, body)
+            return await complete_first_try(self._site, resend, body)
         except StoreError as error:
             raise OutcomeUnknown("An earlier try was committed, but its body could not be checked.") from error
 

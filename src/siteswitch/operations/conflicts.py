@@ -33,7 +33,8 @@ _MAKE_IT_FIT = "Put that right first: a column that is gone must be added back. 
 class Side(NamedTuple):
     version: Version
     payload: Payload | Literal["missing"] | None
-    """The row's data for a kind that is rendered from it, and otherwise the body. None if the key does not exist."""
+    """The row's data for a kind that is rendered from it, and otherwise the body. None if the key does not exist,
+    or the write is a delete."""
     links: tuple[Key, ...] = ()
 
 
@@ -80,7 +81,8 @@ async def show_conflict(site: Site, key: Key, version: Version | None) -> Sides:
 
     listed, revision, body = await _stranded(site, key, version)
     current = await site.stores.newest(key)
-    stranded = Side(listed, shown(revision, body) or Payload(), tuple(link.key for link in revision.links))
+    contents = None if revision.deleted else shown(revision, body) or Payload()
+    stranded = Side(listed, contents, tuple(link.key for link in revision.links))
     if not current or current.deleted:
         return Sides(stranded, Side(current.version if current else 0, None))
     payload = shown(current, await _body(site.stores, current))
@@ -178,8 +180,12 @@ async def _keep_stranded(site: Site, order: cases.Resolve) -> Version:
         return kept  # An earlier try wrote it, and ended before it could say so.
     _require_expected(order, head)
     if head and (head.deleted or head.last_delete > revision.version):
+        if revision.deleted:
+            next_step = "Close the conflict with `conflicts resolve --keep current`."
+            raise Ended("refused", "That write is a delete, and the key has been deleted again since.", next_step)
         next_step = "To use its contents, take them from `conflicts show` and write them anew."
-        raise Ended("refused", "The key was deleted after that write, and a delete is never undone.", next_step)
+        happened = "The key was deleted, or removed by `--give-up-on`, after that write, and a delete is never undone."
+        raise Ended("refused", happened, next_step)
     unchanged = Condition.unchanged(head)
     try:
         with repair_writer(site) as writer:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from siteswitch.guard.errors import ConditionFailed
 from siteswitch.protocol.cases import Finding, newest_by_key
-from siteswitch.protocol.findings import OPEN, Ending
+from siteswitch.protocol.findings import OPEN, Ending, end
 from siteswitch.protocol.keys import Condition, Head, Key, Link, Revision, Write
 from siteswitch.protocol.requests import giving_up
 from siteswitch.protocol.versions import Version, show
@@ -19,6 +19,7 @@ from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import each
 from siteswitch.runtime.window import each_by_size
 from siteswitch.stores.base import Garbage, Rows
+from siteswitch.stores.damage import record_damage
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import is_whole
 
@@ -43,8 +44,9 @@ async def make_whole(means: Means, findings: Sequence[Finding], at_peer: bool) -
     # A head written since the finding is the auditors' to look after, like any other write.
     suspect = [head for key, head in heads.items() if head.version <= found_at[key]]
     lacking = await _lacking(means, suspect, at_peer)
+    reports = {finding.key: finding.operation for finding in findings if finding.version == found_at[finding.key]}
     for keys in runs_of_rows(lacking, lambda key: [heads[key]]):
-        remedies |= await _restore(means, heads, {key: lacking[key] for key in keys})
+        remedies |= await _restore(means, heads, {key: lacking[key] for key in keys}, reports)
     links = {key: head.links for key, head in heads.items() if head.links and key not in remedies}
 
     async def recall_rollback(head: Head) -> None:
@@ -101,7 +103,9 @@ async def _lacking(means: Means, heads: list[Head], at_peer: bool) -> dict[Key, 
     return lacking
 
 
-async def _restore(means: Means, heads: dict[Key, Head], lacking: dict[Key, list[Stores]]) -> dict[Key, Ending]:
+async def _restore(
+    means: Means, heads: dict[Key, Head], lacking: dict[Key, list[Stores]], reports: dict[Key, str]
+) -> dict[Key, Ending]:
     """What became of those whose own body could not be put back."""
     here = means.site.stores
     revisions = await here.revisions((key, heads[key].version) for key in lacking)
@@ -116,7 +120,7 @@ async def _restore(means: Means, heads: dict[Key, Head], lacking: dict[Key, list
                     await bodies.put((revision.key, revision.version), body, replace=True)
                 del remedies[revision.key]
             else:
-                remedies[revision.key] = await _last_resort(means, revision, heads[revision.key])
+                remedies[revision.key] = await _last_resort(means, revision, heads[revision.key], reports[revision.key])
 
     await each_by_size((r for r in revisions if r.body and r.key in remedies), body_size, restore, _AT_ONCE)
     # A delete may have removed the bytes while they were being put back.
@@ -128,7 +132,7 @@ async def _restore(means: Means, heads: dict[Key, Head], lacking: dict[Key, list
     return remedies
 
 
-async def _last_resort(means: Means, revision: Revision, head: Head) -> Ending:
+async def _last_resort(means: Means, revision: Revision, head: Head, report: str) -> Ending:
     """No site has the body. Write what the row renders to today; or, on the operator's word, go back or remove."""
     assert revision.body
     unchanged, request = Condition.unchanged(head), giving_up(head.version)
@@ -141,10 +145,16 @@ async def _last_resort(means: Means, revision: Revision, head: Head) -> Ending:
     versions = [
         r.version for r in await rows.history(head.key, data=False) if head.last_delete < r.version < head.version
     ]
+    left, ending = Revision(head.key, 0, deleted=True, data=request), Ending("given_up", "removed")
+    passed_over: list[Finding] = []
     for version in versions:
-        older = next(iter(await rows.revisions([version])), None)
-        if older and ((body := await means.body_of(older)) or not older.body):
-            done = await means.write(Write(older, unchanged, request), body)
-            return Ending("given_up", f"rolled back to {show(older.version)}") if done else OPEN
-    removal = Write(Revision(head.key, 0, deleted=True, data=request), unchanged, request)
-    return Ending("given_up", "removed") if await means.write(removal, None) else OPEN
+        for older in await rows.revisions([version]):
+            if older.body and not (body := await means.body_of(older)):
+                passed_over.append(Finding(report, head.key, version, "dangling", (older.body.store,)))
+            else:
+                left, ending = older, Ending("given_up", f"rolled back to {show(version)}")
+        if not left.deleted:
+            break
+    # Nothing else says that these are lost too, so a resend of one would be told that it had been stored.
+    await record_damage(means.site.stores, [end(finding, ending) for finding in passed_over])
+    return ending if await means.write(Write(left, unchanged, request), body) else OPEN

@@ -21,7 +21,7 @@ from siteswitch.protocol.journal import Intent, Loss, State
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.lost_writes import DELETED, GIVEN_UP, OVERRULED, Case, Dossier, dossiers
 from siteswitch.protocol.originals import is_original
-from siteswitch.protocol.requests import request_for
+from siteswitch.protocol.requests import giving_up, request_for
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.accounts import expect_whole
@@ -80,7 +80,7 @@ async def settle_lost(means: Means, findings: Sequence[Finding], replay: Replay)
                     return
                 loss = evidence.losses.get(finding.version)
                 if loss and loss.intent.request and _is_voided(finding.version, evidence):
-                    await list_overwritten(means.site, finding, loss.intent.request)
+                    await list_overwritten(means.site, finding, loss.intent)
                 ended.append(end(finding, ending))
                 evidence.known[key].add(ended[-1])
 
@@ -152,11 +152,19 @@ async def _settle(means: Means, finding: Finding, evidence: _Evidence, replay: R
     intent = loss.intent if loss else Intent(key, version)
     if revision := revision or _repeated_by(intent, evidence):
         blind = not is_row(key) and lost_writes.missed_a_delete(case, evidence.voids)
-        if ending := await (_keep_as_conflict(means, revision) if blind else replay(revision, intent)):
+        contested = blind or await _gives_up_what_is_back(means, intent, case.head)
+        if ending := await (_keep_as_conflict(means, revision) if contested else replay(revision, intent)):
             return ending
     if with_peer and case.head and case.head.last_delete > version:  # Its own site has swept its row or its body.
         return DELETED
     return GIVEN_UP if means.give_up else OPEN
+
+
+async def _gives_up_what_is_back(means: Means, lost: Intent, head: Head | None) -> bool:
+    """It rolled the key back for want of the head's body. A resend returns a body without changing the key."""
+    if not head or lost.request != giving_up(head.version):
+        return False
+    return any([await means.body_of(one) for one in await means.site.stores.revisions([(head.key, head.version)])])
 
 
 def _is_nowhere(finding: Finding, evidence: _Evidence) -> bool:
