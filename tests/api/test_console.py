@@ -157,6 +157,27 @@ def test_pages_that_differ_only_in_their_files_are_shown_to_differ(page, pair):
     expect(page.locator("del, ins")).to_have_text(["media new.png", "media old.png"])
 
 
+@pytest.mark.parametrize(
+    ("stranded", "current", "text", "may_be_kept"),
+    [
+        (Payload(b"new"), Side(0, None), "Does not exist", True),
+        (Payload(b"edit"), Side(pack(4, 9), None), "was deleted since", False),
+        (None, Side(pack(4, 9), Payload(b"edit")), "keeping it deletes the key", True),
+    ],
+)
+def test_a_creation_and_a_delete_are_shown_as_what_they_are(page, pair, stranded, current, text, may_be_kept):
+    pair.east.lose(["Cats"], state="conflict")
+
+    async def conflict(key, version):
+        return Sides(Side(pack(3, 7), stranded), current)
+
+    pair.east.conflict = conflict
+    open_screen(page, pair, "Conflicts")
+    page.get_by_role("button", name="Cats").click()
+    expect(page.get_by_text(text)).to_be_visible()
+    expect(page.get_by_role("button", name="Keep stranded")).to_be_enabled(enabled=may_be_kept)
+
+
 def test_the_failover_dialog_follows_the_cost_and_admits_when_it_is_unknown(page, pair):
     scripted, prediction = pair.east.watch, {"counts": {"lost": 0}, "complete": None}
 

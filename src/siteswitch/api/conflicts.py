@@ -72,8 +72,8 @@ class Side(Struct):
 
 
 class Conflict(Struct):
-    """`current` is null if the key is deleted. To resolve just what is shown, pass `current_version` as
-    `expect_version`."""
+    """`current` is null if the key is deleted, or has never existed here: then `current_version` is `0-0`. To resolve
+    just what is shown, pass `current_version` as `expect_version`."""
 
     kind: str
     key: str

@@ -236,11 +236,15 @@ def comparison(conflict: Json) -> str:
         return [*body, *(f"(lists {link['kind']} {escaping.name(link['key'])})" for link in side["links"])]
 
     changes = list(unified_diff(lines(current), lines(stranded), lineterm=""))[2:] or ["The two are the same."]
-    deleted = [] if current else ["The key has been deleted since, and a delete is never undone."]
+    remarks = []
     if not stranded:
-        choice = "`--keep stranded` deletes the key" if current else "the key has been deleted again since"
-        deleted = [f"The stranded write is a delete, and {choice}."]
-    return "\n".join([*deleted, *heading, *changes])
+        choice = "`--keep stranded` deletes the key" if current else "the key does not exist now"
+        remarks = [f"The stranded write is a delete, and {choice}."]
+    elif not current and conflict["current_version"] == "0-0":
+        remarks = ["The key does not exist here, and `--keep stranded` creates it."]
+    elif not current:
+        remarks = ["The key has been deleted since, and a delete is never undone."]
+    return "\n".join([*remarks, *heading, *changes])
 
 
 def outline(tree: Json) -> str:

@@ -10,7 +10,7 @@ const CONTEXT_LINES = 3;
 const MAX_ROWS = 2000;
 const MAX_MARKED_CHARACTERS = 200_000;
 
-const describe = (side) => h("div.quiet", side && !side.deleted ? `${plural(side.size, "byte")}, SHA-256 ${side.sha256.slice(0, 16)}…` : "Deleted");
+const describe = (side, absence = "Deleted") => h("div.quiet", side && !side.deleted ? `${plural(side.size, "byte")}, SHA-256 ${side.sha256.slice(0, 16)}…` : absence);
 
 function comparison({ current, stranded }) {
   if (stranded.text == null || (current && current.text == null)) return [];
@@ -52,6 +52,8 @@ export function conflicts(session) {
     put(detail, notice("", "Loading…"));
     const conflict = await get("/api/conflict", which, 120_000);
     const [why, outcome] = [h("input", { maxlength: 1000 }), h("div", { role: "status", tabindex: -1 })];
+    const isNew = conflict.current_version === "0-0";
+    const isDeleted = !conflict.current && !isNew;
     const choices = h("fieldset.actions");
     const keep = loader(outcome, async (side) => {
       outcome.focus({ preventScroll: true });
@@ -66,15 +68,15 @@ export function conflicts(session) {
     put(choices,
       h("button.plain", { onclick: () => download(), disabled: conflict.stranded.deleted }, "Download stranded"),
       h("button", { onclick: () => keep("current") }, "Keep current"),
-      h("button", { onclick: () => keep("stranded"), disabled: !conflict.current }, "Keep stranded"));
+      h("button", { onclick: () => keep("stranded"), disabled: isDeleted }, "Keep stranded"));
     const trails = latest.status?.writer !== session.site;
     return h("section.card",
       h("h2", `${which.kind} `, keyName(which.key)),
       trails && notice("warn", `This is ${session.site}'s copy, which may trail the writer's. A choice is refused if the writer has a later one.`),
-      conflict.stranded.deleted && notice("warn", `The stranded write is a delete, and ${conflict.current ? "keeping it deletes the key" : "the key has been deleted again since"}.`),
-      !conflict.current && !conflict.stranded.deleted && notice("warn", "This key was deleted since, and a delete is never undone. You can download the stranded copy."),
+      conflict.stranded.deleted && notice("warn", `The stranded write is a delete, and ${conflict.current ? "keeping it deletes the key" : "the key does not exist now"}.`),
+      isDeleted && !conflict.stranded.deleted && notice("warn", "This key was deleted since, and a delete is never undone. You can download the stranded copy."),
       h("div.diff", h("h3", `${trails ? `At ${session.site}` : "Current"} (${conflict.current_version})`), h("h3", `Stranded (${which.version})`),
-        describe(conflict.current), describe(conflict.stranded), comparison(conflict), linkComparison(conflict)),
+        describe(conflict.current, isNew ? "Does not exist" : "Deleted"), describe(conflict.stranded), comparison(conflict), linkComparison(conflict)),
       field("Why (for the history)", why), choices, outcome);
   });
 
