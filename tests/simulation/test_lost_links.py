@@ -8,6 +8,9 @@ import pytest
 from steps import FILE, PAGE, write
 
 from siteswitch.protocol.cases import Audit, Failover, Reconcile, Rejoin
+from siteswitch.protocol.keys import key_hash
+from siteswitch.protocol.versions import show
+from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 
@@ -48,3 +51,45 @@ async def list_a_lost_file(ending, deleted_before, world, clients, faults, opera
 @pytest.mark.parametrize("ending", ["replayed", "given up", "never committed"])
 def test_a_page_that_lists_a_lost_file_is_unavailable_until_the_loss_has_ended(ending, deleted_before):
     assert run_script(partial(list_a_lost_file, ending, deleted_before), Layout()).offences == []
+
+
+async def reconcile_beneath_a_lost_edit(world, clients, faults, operator):
+    await list_a_lost_file("given up", False, world, clients, faults, operator)
+    edit = clients.new_put(PAGE)
+    with faults.lagging("rows", 30):
+        assert (await clients.write(edit, "west")).outcome == "acknowledged"
+        await asyncio.sleep(0.5)
+        with faults.stopped("west"):
+            await operator.order(Failover("east"))
+            assert (await operator.order(Reconcile())).outcome == "needs_attention"
+    assert (await operator.order(Rejoin("west"))).counts == {"restored": 1}
+    assert (await clients.read(PAGE, "east")).found.data == edit.data
+
+
+def test_a_dead_link_does_not_make_a_conflict_of_a_later_lost_edit():
+    assert run_script(reconcile_beneath_a_lost_edit, Layout()).offences == []
+
+
+async def roll_back_to_a_lost_link(world, clients, faults, operator):
+    """The document is a file too, so that it cannot be rendered again."""
+    image, document = (next(key for key in FILES if key_hash(key) % 2 == shard) for shard in (0, 1))
+    await write(clients, image)
+    await asyncio.sleep(2)
+    with contextlib.ExitStack() as disaster:
+        with faults._down(world.storage.sites["west"].servers["rows"][:1]):
+            await write(clients, image)
+            earlier = await write(clients, document, links=(image,))
+            await asyncio.sleep(3)
+            disaster.enter_context(faults.lagging("blobs", 30))
+            await write(clients, document, links=(image,))
+            await asyncio.sleep(1)
+            disaster.enter_context(faults.stopped("east"))
+        assert (await operator.order(Failover("west"))).counts == {"lost": 1, "dangling": 1}
+        assert (await operator.order(Reconcile(give_up_on="east"))).counts == {"given_up": 2}
+        assert (await clients.read(document, "west")).outcome == "found"
+        [line] = [line for line in world.storage.sites["west"].findings() if line.key == document]
+        assert line.note == f"rolled back to {show(earlier)}"
+
+
+def test_a_key_is_not_left_at_a_revision_that_lists_a_lost_write():
+    assert run_script(roll_back_to_a_lost_link, Layout(shards=2)).offences == []

@@ -30,7 +30,7 @@ class Mended(NamedTuple):
     remedies: dict[Key, Ending]
     """What became of the keys that were not whole or are gone."""
     links: dict[Key, tuple[Link, ...]]
-    """What the others list."""
+    """What the keys list now, unless they are still not whole."""
     replaced: Collection[Version] = ()
     """The findings' versions whose bodies are not back, and that a later write has made needless."""
 
@@ -48,6 +48,9 @@ async def make_whole(means: Means, findings: Sequence[Finding], at_peer: bool) -
     for keys in runs_of_rows(lacking, lambda key: [heads[key]]):
         remedies |= await _restore(means, heads, {key: lacking[key] for key in keys}, reports)
     links = {key: head.links for key, head in heads.items() if head.links and key not in remedies}
+    # What was written in a head's place may list a version that is lost.
+    rewritten = await here.heads(key for key in lacking if remedies.get(key, OPEN) != OPEN)
+    links |= {key: head.links for key, head in rewritten.items() if head.links}
 
     async def recall_rollback(head: Head) -> None:
         """A run that was killed, or runs beside this one, may have rolled the key back without recording it."""

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from siteswitch.guard.errors import ConditionFailed
 from siteswitch.protocol.cases import Finding, newest_by_key
-from siteswitch.protocol.keys import Condition, Link, Write
+from siteswitch.protocol.keys import Condition, Head, Key, Link, Write
 from siteswitch.recovery.repair.means import Means
 from siteswitch.recovery.repair.page import Repaired, repair_keys
 from siteswitch.stores.sharded import Stores
@@ -18,6 +18,9 @@ async def unlink(means: Means, findings: Sequence[Finding]) -> Repaired:
     broken = set(await unmet_links(stores, (link for head in heads.values() for link in head.links)))
     waiting = set() if means.give_up else await _awaited(stores, broken)
     stuck = [h for h in heads.values() if not broken.isdisjoint(h.links) and waiting.isdisjoint(h.links)]
+    if not means.give_up:
+        spared = await _beneath_a_replay(means, stuck)
+        stuck = [head for head in stuck if head.key not in spared]
     for revision in await stores.revisions((head.key, head.version) for head in stuck):
         with contextlib.suppress(ConditionFailed):
             if (body := await means.body_of(revision)) or not revision.body:
@@ -25,6 +28,15 @@ async def unlink(means: Means, findings: Sequence[Finding]) -> Repaired:
                 await means.write(write, body, [link.key for link in revision.links])
     rewritten = {head.key for head in stuck}
     return Repaired(await repair_keys(means, [f for f in findings if means.give_up or f.key in rewritten]))
+
+
+async def _beneath_a_replay(means: Means, heads: list[Head]) -> set[Key]:
+    """The keys whose lost write may yet be replayed. Writing them again would turn it into a conflict."""
+    versions = {head.key: head.version for head in heads}
+    unended = await means.site.stores.findings_of(list(versions), "open")
+    above = [line for line in unended if line.is_loss and line.version > versions[line.key]]
+    stranded = await means.stranded({line.key: None for line in above})
+    return {line.key for line in above if not means.peer or line.version in stranded.get(line.key, ())}
 
 
 async def _awaited(stores: Stores, links: set[Link]) -> set[Link]:
