@@ -10,6 +10,6 @@
 
 A rollback now carries a request that names the version given up, as a removal did already. If the first try has been given up, the resend is written anew under a request of its own. That write commits only if the key is as the giving up left it, and otherwise gets 412, as after a lost row.
 
-**Cost.** A resend that is a duplicate takes three more queries and one read of its body. It gets 504 if those fail. A resend that arrives within a round trip of the giving up of its own key can still be acknowledged and then given up, and its line says so.
+**Cost.** A resend that is a duplicate takes three more queries and one read of its body. It gets 504 if those fail. A resend that [races the giving up](resend-races-a-give-up.md), or lies [beneath a later write](resend-beneath-a-given-up-write.md), needed more.
 
 **Test.** tests/simulation/test_resent_bodies.py.
