@@ -85,6 +85,8 @@ async def _have_it_fenced(site: Site, state: State, call: Yield, move: Move, dra
         with contextlib.suppress(Unreachable):
             if asking.done() and (handoff := asking.result()):
                 return handoff
+            if asking.done() and (progress := await site.network.call(state.scribe, Inquire(call.operation), _ASK_S)):
+                why = progress.reason
     finally:
         asking.cancel()
     raise GaveUp(why or f"{state.writer} did not fence its database and hand over in time")

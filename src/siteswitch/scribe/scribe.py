@@ -222,7 +222,9 @@ class Scribe:
         progress.reason = SEQUELS_AT_WORK
         if not await self._sequels.wind_down(call.budget_s / 2):
             return None
-        progress.reason = ""
+        progress.reason = yielding.not_whole(self._site, office.term)
+        if progress.reason:
+            return None
         self._yielding = office.yielded = True
         return await yielding.hand_over(self._site, office.term)
 

@@ -24,6 +24,14 @@ _HOLD_LASTS_S = 1.5
 _TRIAL_S = 1.0
 
 
+def not_whole(site: Site, term: Term) -> str:
+    """Why the site must not yield yet, if it must not. Once it had, nobody could record what its database has lost."""
+    here = term.state.sites[site.name]
+    if here.marks.get("rows", 0) < here.rolled_back:
+        return f"a database at {site.name} has gone backwards, and is not whole yet"
+    return ""
+
+
 class Preparation:
     """What the old site's scribe does for a switch that is still draining."""
 
@@ -45,10 +53,7 @@ class Preparation:
                 await regardless([asyncio.shield(self._trial), settle(site, term, large)])
         except FAULTS as error:
             obstacle = f"{site.name} could not fence its databases: {str(error) or 'one does not answer'}"
-        here = term.state.sites[site.name]
-        if here.marks.get("rows", 0) < here.rolled_back:  # Once it had yielded, nobody could record what it has lost.
-            obstacle = f"a database at {site.name} has gone backwards, and is not whole yet"
-        return Prepared(term.amend(), obstacle)
+        return Prepared(term.amend(), not_whole(site, term) or obstacle)
 
     def _hold(self, hold: Hold) -> None:
         if self._lapsing:
