@@ -8,6 +8,7 @@ import pytest
 from steps import holds, until
 
 from siteswitch.protocol.cases import Failover, Rejoin
+from siteswitch.protocol.messages.keepers import Promise
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.sequences import FILE, Stage
 
@@ -47,7 +48,9 @@ def test_an_acknowledged_put_stays_open_when_its_keeper_and_its_database_both_go
     assert holds(partial(take_a_keeper_and_its_database_back, way), Layout())
 
 
-async def fail_over_to_a_site_that_went_back(way, world, clients, faults, operator):
+@contextlib.asynccontextmanager
+async def west_gone_back_and_east_stopped(way, world, clients, faults, operator):
+    """Only east has an acknowledged put."""
     stage, keeper = Stage(world, clients, faults, operator), "west-keeper-0"
     await asyncio.sleep(2)
     with contextlib.ExitStack() as disaster:
@@ -63,6 +66,11 @@ async def fail_over_to_a_site_that_went_back(way, world, clients, faults, operat
                 await restore()
                 put_back(world, keeper, disk, way)
         await asyncio.sleep(5)
+        yield
+
+
+async def fail_over_to_a_site_that_went_back(way, world, clients, faults, operator):
+    async with west_gone_back_and_east_stopped(way, world, clients, faults, operator):
         first = await operator.order(Failover("west"))
         if first.outcome != "refused":
             return not first.complete
@@ -76,3 +84,41 @@ async def fail_over_to_a_site_that_went_back(way, world, clients, faults, operat
 @pytest.mark.parametrize("way", WAYS_BACK)
 def test_no_report_is_complete_on_the_word_of_a_keeper_that_went_back_with_its_database(way):
     assert holds(partial(fail_over_to_a_site_that_went_back, way), Layout())
+
+
+async def fail_over_after_a_forced_election_broke_off(restarted, world, clients, faults, operator):
+    async with west_gone_back_and_east_stopped(WAYS_BACK[0], world, clients, faults, operator):
+        keeper = world.services["west-keeper-0"]
+        # An epoch that it will not promise, so that only the operator's word has reached it.
+        await world.ask("west-keeper-0", keeper.handle(Promise(1, forced=True)), 5)
+        assert keeper._checked
+        if restarted:
+            world.kill("west-keeper-0")
+            world.start("west-keeper-0")
+        await asyncio.sleep(2)
+        failover = await operator.order(Failover("west", confirm_down=("east",)))
+        assert failover.writer == "west"
+    assert (await operator.order(Rejoin("east"))).outcome == "done"
+    return not failover.complete and (await clients.read(FILE, "west")).outcome == "found"
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_copied_keeper_that_was_forced_to_vote_is_still_doubted_in_the_next_election(restarted):
+    assert holds(partial(fail_over_after_a_forced_election_broke_off, restarted), Layout())
+
+
+async def bring_back_the_place_that_a_copy_did_without(world, clients, faults, operator):
+    keeper = "west-keeper-0"
+    await asyncio.sleep(2)
+    with faults.stopped("east"):
+        world.kill(keeper)
+        put_back(world, keeper, world.disks[keeper].backup(), WAYS_BACK[0])
+        world.start(keeper)
+        await until(lambda: world.services.get(keeper))
+        await world.ask(keeper, world.services[keeper].handle(Promise(1, forced=True)), 5)
+    await asyncio.sleep(10)
+    return (await clients.write(clients.new_put(FILE), "east")).outcome == "acknowledged"
+
+
+def test_such_a_keeper_counts_again_once_the_silent_place_is_back():
+    assert holds(bring_back_the_place_that_a_copy_did_without, Layout(witness=False))

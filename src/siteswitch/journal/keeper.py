@@ -34,6 +34,7 @@ from siteswitch.protocol.messages.keepers import (
     Tip,
     Unacknowledged,
 )
+from siteswitch.protocol.tips import Tips, remembering
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version, epoch_of
 from siteswitch.runtime import clock, metrics
 from siteswitch.runtime.retry import repeat
@@ -88,6 +89,8 @@ class Keeper:
                 await asyncio.sleep(0.1)
         log.info("voting, with epoch %d promised", self._facts.promised)
         self._tasks.spawn(repeat("expiring leases", self._expire, 0.05))
+        if self._is_copy:
+            self._tasks.spawn(repeat("checking a copied journal", self._check_copy, _TICK_S))
         await repeat("gossip", self._tick, _TICK_S)
 
     async def handle(self, call: Call[Any]) -> Any:
@@ -157,9 +160,14 @@ class Keeper:
         if self._syncing:
             await asyncio.shield(self._syncing)
 
+    @property
+    def _counts(self) -> bool:
+        """A copy that was forced to vote counts in no other election, and for no reader, until it lacks nothing."""
+        return self._checked and not self._is_copy
+
     async def _tip(self) -> Tip:
         health: Literal["voting", "checking", "amnesiac"]
-        health = "amnesiac" if self._facts.amnesiac else "voting" if self._checked else "checking"
+        health = "amnesiac" if self._facts.amnesiac else "voting" if self._counts else "checking"
         chain, last, now = self._chain, self._chain.last, clock.now()
         attentive = self._is_attentive()
         tip = Tip(
@@ -208,12 +216,17 @@ class Keeper:
             return False
         if epoch_of(self._chain.last.version) == call.epoch:
             self._attentive = True
-            self._unvouched &= not call.entries  # The scribe's newest entries join this chain, so it lacks nothing.
+            if call.entries:  # The scribe's newest entries join this chain, so it lacks nothing.
+                self._unvouched = False
+                self._note_file()
             if (safe := min(call.safe, self._chain.last.version)) > self._facts.safe:
                 self._facts.safe = safe
                 self._contact.advanced(clock.now())
         self._clear()
         return True
+
+    def _note_file(self) -> None:
+        self._facts.file, self._is_copy = self._disk.identity, False
 
     def _pull_soon(self, target: Version, epoch: int) -> None:
         if self._pulling is None or self._pulling.done():
@@ -267,7 +280,7 @@ class Keeper:
             return newest > max(call.seen, call.heard) or call.safe < newest <= self._facts.safe
 
         await self._changed.until(news, call.wait_s)
-        if not self._checked or chain.state is None:
+        if not self._counts or chain.state is None:
             return None
         through = chain.last.version
         # While a lone keeper was stopped, the other two places may have gone on without it, and deleted.
@@ -352,14 +365,27 @@ class Keeper:
             self._unvouched = ready and not vouched
         if not ready:
             raise Unreachable("too few peers answer")
-        facts.promised = max([facts.promised, *(tip.promised for tip in witnesses.values())])
-        newest = max((tip.last for tip in witnesses.values()), default=0)
-        if newest > self._chain.last.version:
-            await self._pull(newest, epoch_of(newest))
+        await self._learn_from(witnesses)
         facts.receipts.begin(self._chain.last.version, forgotten=facts.amnesiac or self._is_copy)
-        facts.file = self._disk.identity
+        if not (self._is_copy and self._unvouched):  # The election that forced it to vote may yet break off.
+            self._note_file()
         facts.amnesiac, facts.tick = False, max(facts.tick, known) + (_UNHEARD_TICKS if facts.amnesiac else 1)
         self._sync_soon()
         await self._synced()
         # Were its own start to count as word from the scribe, a spare would begin its wait again.
         self._checked, self._heard_at = True, max(heard, default=clock.now())
+
+    async def _check_copy(self) -> None:
+        """The place that it was forced to do without may return before any scribe has opened an epoch."""
+        if self._is_copy:
+            witnesses = remembering(await self._journal.ask(Peek(), timeout_s=1.0, nodes=self._peers))
+            if quorum.vouch_for(self._journal.places, self._name, witnesses):
+                await self._learn_from(witnesses)
+                self._unvouched = False
+                self._note_file()
+
+    async def _learn_from(self, witnesses: Tips) -> None:
+        self._facts.promised = max([self._facts.promised, *(tip.promised for tip in witnesses.values())])
+        newest = max((tip.last for tip in witnesses.values()), default=0)
+        if newest > self._chain.last.version:
+            await self._pull(newest, epoch_of(newest))
