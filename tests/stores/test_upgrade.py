@@ -176,3 +176,31 @@ async def test_a_released_scribe_cannot_make_a_restarted_shard_serve(empty, rele
     await rows.admit((await rows.record()).life, 1, 0)
     assert (await rows.heads([]))[0] == Floors(1, 1)
     await asyncio.gather(rows.close(), database.close())
+
+
+async def test_an_upgrade_gets_the_lock_of_a_table_that_is_never_idle(empty):
+    casebook, in_use = PostgresCasebook(empty), asyncio.Event()
+    await casebook.install()
+
+    async def use(pool):
+        async with pool.acquire() as connection, connection.transaction():
+            await connection.execute("LOCK siteswitch_casebook.format IN ACCESS SHARE MODE")
+            in_use.set()
+            await asyncio.sleep(1)
+
+    async def keep_busy(pool):
+        async with asyncio.TaskGroup() as users:
+            while not upgraded.is_set():
+                users.create_task(use(pool))
+                await asyncio.sleep(0.25)
+
+    async with asyncpg.create_pool(empty.primary, password=empty.password.reveal()) as pool:
+        await pool.execute("UPDATE siteswitch_casebook.format SET digest = 'earlier'")
+        upgraded, busy = asyncio.Event(), asyncio.create_task(keep_busy(pool))
+        try:
+            await in_use.wait()
+            await casebook.install()
+        finally:
+            upgraded.set()
+            await asyncio.gather(busy, casebook.close())
+        assert await pool.fetchval("SELECT digest FROM siteswitch_casebook.format") != "earlier"

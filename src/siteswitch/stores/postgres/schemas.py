@@ -60,7 +60,7 @@ def installer(schema: str, definitions: str, format_: int) -> str:
                            ADD IF NOT EXISTS digest text;
         UPDATE format SET migrations = {len(migrations)}, release = ARRAY{release}, digest = '{digest}';"""
     return f"""
-        DO $install$ DECLARE stored record; BEGIN
+        DO $install$ DECLARE stored record; wait_ms integer := 100; BEGIN
             PERFORM pg_advisory_xact_lock(21335, -6);
             IF NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = '{schema}') THEN
                 CREATE SCHEMA {schema};
@@ -78,16 +78,18 @@ def installer(schema: str, definitions: str, format_: int) -> str:
             THEN
                 RETURN;
             END IF;
-            -- Commits queue behind a wait for a lock, so the upgrade gives way and tries again.
-            SET LOCAL lock_timeout = '100ms';
+            -- Commits queue behind a wait for a lock, so the upgrade gives way and tries again. An application's
+            -- transactions may overlap, and then only a wait that is longer than they are outlasts them all.
             LOOP
                 BEGIN
+                    PERFORM set_config('lock_timeout', wait_ms::text, true);
                     {steps}
                     EXECUTE $code$ {code} $code$;
                     {stamp}
                     RETURN;
                 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
-                    PERFORM pg_sleep(0.1 + random() / 2);
+                    PERFORM pg_sleep(wait_ms / 1000.0 + random() / 2);
+                    wait_ms := least(2 * wait_ms, 3200);
                 END;
             END LOOP;
         END $install$"""
