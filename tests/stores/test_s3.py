@@ -70,11 +70,20 @@ async def test_no_foreign_name_stops_a_scan_or_hides_an_object_of_ours(make_lab,
     store, object_ = S3Bodies(config), ((kind, "a"), 1)
     await store.put(object_, Payload(b"ours"))
     signer = {"region": config.region, "key": config.access_key.reveal(), "secret": config.secret_key.reveal()}
-    for name in ("folder/", "zoo/", "z//z", "a/../b", "a\x01b"):
+    names = ["b", "a//b", "folder/", "zoo/", "z//z", "a/../b", "a\x01b", "z//zz", "v1/a//b", "v1/a//c"]
+    for count, name in enumerate(names, 1):
         put_to_s3(config.endpoints[0].removeprefix("http://"), f"/{config.bucket}/{quote(name)}", "", b"", **signer)
         found = [item async for _, page in store.scan() for item in page]
         assert found.count(object_) == 1
-        assert name.removesuffix("/") in found
+        assert sorted(item for item in found if isinstance(item, str)) == sorted(names[:count])
+    stamped = {}
+
+    async def take(page):
+        stamped.update(page)
+
+    await store.list_stamps(take)
+    assert list(stamped) == [object_]
+    await store.close()
 
 
 @asynccontextmanager

@@ -150,7 +150,7 @@ async def test_any_store_has_its_owner_compared_again(monkeypatch):
 
 
 async def test_a_bucket_that_has_passed_is_not_refused_when_a_sync_brings_the_other_sites_record():
-    running, new = (Ownership("the bucket", "remove it", synced=True) for _ in range(2))
+    running, new = (Ownership("the bucket", "remove it", address="here") for _ in range(2))
     wests = Owner("ours", "west", ("east", "west"), 1)
 
     async def vet(owned, owner):

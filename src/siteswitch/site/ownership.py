@@ -9,8 +9,9 @@ from typing import cast
 import msgspec
 from msgspec.structs import replace
 
+from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.keepers import Peek, Tip
-from siteswitch.protocol.owners import History, Owner, histories, led_to, root, with_history
+from siteswitch.protocol.owners import History, Owner, histories, led_to, mismatch, root, with_history
 from siteswitch.protocol.trust import Record
 from siteswitch.protocol.versions import epoch_of
 from siteswitch.runtime import clock
@@ -62,6 +63,11 @@ async def deployment_id(site: Site) -> str:
     return await _recorded_id(site.stores.rows) or (secrets.token_hex(6) if _as_owned(site.stores.rows[0]) else "")
 
 
+def lacks_id(site: Site, state: State) -> bool:
+    """Every scribe since release 0.4.0 gives the journal one as soon as it takes office."""
+    return bool(_as_owned(site.stores.rows[0])) and not state.deployment
+
+
 async def _recorded_id(adapters: Iterable[object]) -> str:
     """The one with the longest history. It is empty only if each has said that it has no record."""
     stores = [store for store in map(_as_owned, adapters) if store]
@@ -100,11 +106,23 @@ async def claim_stores(site: Site) -> None:
         # Bodies outlast any history. Their watch has a store of another one checked in full.
         owner = replace(owner, deployment=root(deployment) if store in _bodies(site) else deployment)
         recorded = store.ownership.decode(await store.owner())
+        if recorded and store.ownership.address:
+            await _remember(site, store.ownership, passes=not mismatch(recorded, owner))
         if not recorded or store.ownership.is_overwritten(recorded, owner):
             await _record(store, owner)
 
     if deployment := site.journal.state.deployment:
         await regardless(claim(*each) for each in _owned(site, site.name, site.stores))
+
+
+async def _remember(site: Site, ownership: Ownership, *, passes: bool) -> None:
+    """The site's database says where its store has been, since a sync may replace the record while no auditor runs."""
+    rows, name = site.stores.rows[0], f"owner of {ownership.address}"
+    if passes:
+        if (await rows.bookmarks()).get(name) != site.name:
+            await rows.set_bookmark(name, site.name)
+    elif not ownership.has_passed:
+        ownership.has_passed |= (await rows.bookmarks()).get(name) == site.name
 
 
 async def take_into_history(site: Site, cell: Cell, record: Record) -> None:

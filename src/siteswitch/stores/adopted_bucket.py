@@ -1,4 +1,4 @@
-"""An application's own bucket, whose objects may have any name and any header.
+"""A bucket whose objects may have any name and any header, as an application's own does.
 
 The S3 client library takes `/a` and `a/` for `a`, fails a whole listing for `a//b`, and refuses a header that is not
 ASCII. So these requests are made without it.
@@ -17,7 +17,7 @@ import aiohttp
 from msgspec import Struct
 from yarl import URL
 
-from siteswitch.config import Config
+from siteswitch.config import BlobsConfig, Config
 from siteswitch.payload import CHUNK_BYTES, Payload
 from siteswitch.protocol.originals import Original
 from siteswitch.stores.base import StoreError
@@ -58,19 +58,23 @@ def is_regular(name: str) -> bool:
     return not _IRREGULAR.search(name)
 
 
-class AdoptedBucket:
-    """It is reached with the endpoints and keys of its site's blob store."""
+class ExactBucket:
+    """It is reached with the endpoints and keys of a blob store."""
 
-    def __init__(self, config: Config, kind: str) -> None:
-        source = config.adopt.buckets[kind]
-        blobs = config.places[source.site].blobs
-        assert blobs
-        self._config, self._name = blobs, f"bucket {source.bucket}"
-        self._nodes = Endpoints(
-            self._name, (f"{url.rstrip('/')}/{quote(source.bucket)}" for url in blobs.endpoints), _ERRORS
-        )
-        self._prefix = f"{source.prefix.strip('/')}/".lstrip("/")
-        self.source = zlib.crc32(f"{source.bucket}/{self._prefix}".encode())
+    def __init__(self, blobs: BlobsConfig, bucket: str, prefix: str = "") -> None:
+        self._config, self._name = blobs, f"bucket {bucket}"
+        self._nodes = Endpoints(self._name, (f"{url.rstrip('/')}/{quote(bucket)}" for url in blobs.endpoints), _ERRORS)
+        self._prefix = f"{prefix.strip('/')}/".lstrip("/")
+        self.source = zlib.crc32(f"{bucket}/{self._prefix}".encode())
+
+    async def page_after(self, start: str, after: str) -> list[Listed]:
+        """The next objects whose names begin with `start`, with those that mark folders. Empty only at the end."""
+        cursor = {"start-after": self._prefix + after} if after else {}
+        while True:
+            page, token = await self._list(start, _PAGE, cursor, folders=True)
+            if page or not token:
+                return page
+            cursor = {"continuation-token": token}
 
     async def pages(self) -> AsyncIterator[list[Listed]]:
         cursor: dict[str, str] = {}
@@ -119,8 +123,10 @@ class AdoptedBucket:
     def _path(self, name: str) -> str:
         return f"/{quote(self._prefix + name)}"
 
-    async def _list(self, start: str, most: int, cursor: dict[str, str]) -> tuple[list[Listed], str | None]:
-        """The objects whose names begin with `start`, less the empty ones that mark folders, and the next cursor."""
+    async def _list(
+        self, start: str, most: int, cursor: dict[str, str], *, folders: bool = False
+    ) -> tuple[list[Listed], str | None]:
+        """The objects whose names begin with `start`, and the next cursor. Empty ones that end in `/` are `folders`."""
         query = {"list-type": 2, "encoding-type": "url", "max-keys": most, "prefix": self._prefix + start, **cursor}
         rest = f"?{urlencode(query, quote_via=quote)}"
         response = await self._nodes.call(lambda node: self._send("GET", node + rest), sent_bytes=most * 400)
@@ -136,7 +142,7 @@ class AdoptedBucket:
                 item.findtext(f"{{*}}{field}", "") for field in ("Key", "ETag", "Size", "LastModified")
             )
             path = unquote_plus(path) if listing.findtext("{*}EncodingType") else path
-            if int(size) or not path.endswith("/"):
+            if folders or int(size) or not path.endswith("/"):
                 name = path.removeprefix(self._prefix)
                 page.append(Listed(name, etag, int(size), datetime.fromisoformat(modified).timestamp()))
         return page, listing.findtext("{*}NextContinuationToken")
@@ -194,3 +200,11 @@ class AdoptedBucket:
             timeout=_PATIENCE,
             skip_auto_headers=["Accept-Encoding", "Content-Type"],
         )
+
+
+class AdoptedBucket(ExactBucket):
+    def __init__(self, config: Config, kind: str) -> None:
+        source = config.adopt.buckets[kind]
+        blobs = config.places[source.site].blobs
+        assert blobs
+        super().__init__(blobs, source.bucket, source.prefix)

@@ -20,10 +20,10 @@ class Foreign(NotSent):
 
 
 class Ownership:
-    def __init__(self, name: str, removal: str, *, synced: bool = False) -> None:
-        """`removal` tells an operator how to remove the record. If the store may be `synced` from the other site's,
-        that brings the other's record too, which does not make a store that has passed another one."""
-        self._synced, self._has_passed = synced, False
+    def __init__(self, name: str, removal: str, *, address: str = "") -> None:
+        """`removal` tells an operator how to remove the record. A store that may be synced from the other site's has
+        an `address`. A sync brings the other's record too, which does not make a store that has passed another one."""
+        self.address, self.has_passed = address, False
         self._name, self._removal = name, removal
         self.others: list[Ownership] = []
         """Those of other ways to the same store, such as its replica, which can be wrong by themselves."""
@@ -62,14 +62,14 @@ class Ownership:
             if is_given_up(recorded.deployment, expected.deployment):
                 fix = "Empty it, or restore a backup that was taken since the last `failover --accept-backup`"
             raise Foreign(f"{self._name} is refused: {why}. {fix}")
-        self._has_passed |= bool(expected.deployment)
+        self.has_passed |= bool(expected.deployment)
         return bool(expected.deployment)
 
     def is_overwritten(self, recorded: Owner, expected: Owner) -> bool:
         differs_in_site = recorded.site != expected.site and not mismatch(
             replace(recorded, site=expected.site), expected
         )
-        return self._synced and self._has_passed and differs_in_site
+        return bool(self.address) and self.has_passed and differs_in_site
 
     def decode(self, record: str) -> Owner | None:
         try:

@@ -23,6 +23,7 @@ from siteswitch.runtime import clock
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import each
 from siteswitch.stores import s3_checks, s3_forks, s3_listing
+from siteswitch.stores.adopted_bucket import ExactBucket
 from siteswitch.stores.base import Busy, ObjectId, StoreError, Unreadable
 from siteswitch.stores.endpoints import Endpoints, failed
 from siteswitch.stores.object_names import name_of, object_of
@@ -105,7 +106,9 @@ class S3Bodies:
     def __init__(self, config: BlobsConfig) -> None:
         self._config = config
         self._name = f"bucket {config.bucket}"
-        self.ownership = Ownership(self._name, f"remove its object {_OWNER}", synced=True)
+        address = f"{self._name} at {' '.join(sorted(config.endpoints))}"
+        self.ownership = Ownership(self._name, f"remove its object {_OWNER}", address=address)
+        self._exact = ExactBucket(config, config.bucket)
         self._large_digests = asyncio.Semaphore(_LARGE_READS_AT_ONCE)
         self._small = SmallObjects(config)
         self.sightings = Sightings()
@@ -233,7 +236,8 @@ class S3Bodies:
 
     async def scan(self, after: str = "") -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
         while after != s3_listing.END:
-            after, names = await self._call(partial(s3_listing.next_page, after=after), s3_listing.PAGE * 400)
+            next_page = partial(s3_listing.next_page, exact=self._exact, after=after)
+            after, names = await self._call(next_page, s3_listing.PAGE * 400)
             if page := [object_of(name) or name for name in names if not name.startswith(_BEACON)]:
                 yield after, page
 
@@ -241,7 +245,8 @@ class S3Bodies:
         headway = Headway()
 
         def page_after(after: str) -> Awaitable[dict[str, "obstore.ObjectMeta"]]:
-            return headway.step(self._call, partial(s3_listing.our_page, after=after), s3_listing.PAGE * 400)
+            our_page = partial(s3_listing.our_page, exact=self._exact, after=after)
+            return headway.step(self._call, our_page, s3_listing.PAGE * 400)
 
         async def take_page(page: dict[str, "obstore.ObjectMeta"]) -> None:
             found = ((object_of(name), meta) for name, meta in page.items())
@@ -268,6 +273,7 @@ class S3Bodies:
 
     async def close(self) -> None:
         self._small.close()
+        await self._exact.close()
         opened, self._opened = self._opened, None
         if opened:
             await opened[1].close()

@@ -1,12 +1,13 @@
 """Lists a bucket that may hold other people's objects too.
 
 The client library fails a whole page for a name such as `a//b`, and lists the folder marker `a/` as `a`. So the
-harness's own names are listed apart, by their prefix, and a name that the library refuses ends only the listing of the
-foreign ones before them, or after them.
+library lists only the harness's own prefix, and a slower client lists the rest and any page that the library refuses.
 """
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
+from datetime import UTC, datetime
 from os.path import commonprefix
 from typing import TypeVar
 
@@ -15,6 +16,7 @@ import obstore.exceptions
 from obstore.store import S3Store
 
 from siteswitch.runtime.tasks import together
+from siteswitch.stores.adopted_bucket import ExactBucket, Listed, is_regular
 from siteswitch.stores.object_names import PREFIX
 
 T = TypeVar("T")
@@ -26,16 +28,13 @@ _RANGES_AT_ONCE = 4
 _NO_MORE = END, END
 
 
-async def next_page(store: S3Store, after: str) -> tuple[str, list[str]]:
+async def next_page(store: S3Store, exact: ExactBucket, after: str) -> tuple[str, list[str]]:
     """The cursor that follows, and the names, of which there may be none."""
     if PREFIX <= after < _PAST_OURS:
-        names = list(await our_page(store, after))
+        names = list(await our_page(store, exact, after))
         return names[-1] if names else _PAST_OURS, names
     bound = PREFIX if after < PREFIX else END
-    try:
-        listed = list(await _list(store, None, after))
-    except obstore.exceptions.InvalidPathError as error:
-        return bound, [str(error).split('"')[1]]
+    listed = [one.name for one in await exact.page_after("", after)]
     names = [name for name in listed if name < bound]
     return names[-1] if names and names[-1] == listed[-1] > after else bound, names
 
@@ -74,15 +73,24 @@ async def in_ranges(
     await together(work() for _ in range(_RANGES_AT_ONCE))
 
 
-async def our_page(store: S3Store, after: str) -> "dict[str, obstore.ObjectMeta]":
-    return await _list(store, PREFIX, after if after != PREFIX else "")
+async def our_page(store: S3Store, exact: ExactBucket, after: str) -> "dict[str, obstore.ObjectMeta]":
+    after = after if after != PREFIX else ""
+    if not after or is_regular(after):
+        with contextlib.suppress(obstore.exceptions.InvalidPathError):
+            return await _list(store, PREFIX, after)
+    return {one.name: _meta(one) for one in await exact.page_after(PREFIX, after)}
+
+
+def _meta(one: Listed) -> "obstore.ObjectMeta":
+    modified = datetime.fromtimestamp(one.modified, UTC)
+    return {"path": one.name, "last_modified": modified, "size": one.size, "e_tag": one.etag, "version": None}
 
 
 async def first_page(store: S3Store, prefix: str) -> "dict[str, obstore.ObjectMeta]":
     return await _list(store, prefix, "")
 
 
-async def _list(store: S3Store, prefix: str | None, after: str) -> "dict[str, obstore.ObjectMeta]":
+async def _list(store: S3Store, prefix: str, after: str) -> "dict[str, obstore.ObjectMeta]":
     async for page in obstore.list(store, prefix, offset=after or None, chunk_size=PAGE):
         return {item["path"]: item for item in page if item["path"] != after}
     return {}
