@@ -17,6 +17,7 @@ from urllib.parse import urlsplit
 import asyncpg
 import pytest
 
+from siteswitch.site.wiring import open_site
 from siteswitch_lab import configs
 from siteswitch_lab.drills.base import NO_FAILOVER, switch_under_load
 from siteswitch_lab.judge import runs
@@ -295,6 +296,8 @@ def test_conflicts_of_several_shards_stay_whole_however_long_each_step_of_an_upg
             for node in lab.nodes(role=role):
                 lab.restart(node.name)
                 old.wait_until_sound("Upgrade the auditors")
+            assert ask(lab, "west", "PUT", f"/media/After-{role}", b"bytes")[0] == 201
+            old.wait_until_copied()
             # The gap: whichever controller leads has a whole repair's time to drop what it thinks is settled.
             eventually(lambda: old.run("reconcile")["outcome"] == "done")
             assert conflicts() == held, role
@@ -305,3 +308,57 @@ def test_conflicts_of_several_shards_stay_whole_however_long_each_step_of_an_upg
         lab.down()
         for part in ("data", "copies"):
             shutil.rmtree(lab.folder.path / part, ignore_errors=True)
+
+
+@pytest.mark.long
+def test_a_failover_in_the_middle_of_an_upgrade_lists_every_shard_s_keys(releases, tmp_path):
+    lab, names = Lab(tmp_path / "lab"), [f"File-{number}" for number in range(8)]
+    old = Release(lab, releases("0.3.0"))
+
+    async def state():
+        async with open_site(lab.config(), "west") as site:
+            await site.journal.survey()
+            return site.journal.state
+
+    def upgrade(*roles):
+        for node in (node for role in roles for node in lab.nodes(role=role)):
+            lab.restart(node.name)
+            old.wait_until_sound("Upgrade the auditors")
+
+    try:
+        assert "nodes" in old.run("lab", "up", "--shards=2", "--no-content")
+        upgrade("keeper", "auditor")
+        for name in names:
+            assert ask(lab, "east", "PUT", f"/media/{name}", b"bytes")[0] == 201
+        old.wait_until_copied()
+        upgrade("scribe")
+        with old.losing("east", "rows"):
+            lab.kill(*(node.name for node in lab.nodes("west", "auditor")))
+            for name in names:
+                assert ask(lab, "east", "DELETE", f"/media/{name}")[0] == 204
+        [shown] = old.reports().values()
+        assert {key: line[2] for key, line in shown.items()} == dict.fromkeys(names, "resurrected")
+        assert asyncio.run(state()).old_controllers
+        lab.start("east")
+        lab.restart(*(node.name for node in lab.nodes(role="controller")))
+        eventually(lambda: not asyncio.run(state()).old_controllers)
+        assert list(Release(lab, os.environ).reports().values()) == [shown]
+    finally:
+        lab.down()
+        for part in ("data", "copies"):
+            shutil.rmtree(lab.folder.path / part, ignore_errors=True)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="Its guard gives the journal no row's values.")
+@pytest.mark.parametrize("release", ["0.3.0"])
+def test_a_failover_keeps_what_an_application_of_0_3_0_committed_under_upgraded_nodes(old):
+    lab, new = old.lab, Release(old.lab, os.environ)
+    for role in ORDER[:-1]:
+        lab.restart(*(node.name for node in lab.nodes(role=role)))
+        old.wait_until_sound("Upgrade the auditors")
+    with new.losing("west", "rows"):
+        old.commit("west", transfer(6, 7))
+    if balances(lab, "east")[6] != 99:
+        assert any(lines.keys() >= {"6", "7"} for lines in new.reports().values())
+        pytest.fail("The transaction is listed as lost.")
