@@ -12,4 +12,4 @@
 
 **What stays open.** A store that is restored within a second, to a snapshot less than a second old, and fails no call meanwhile, has both copies right. Only the bodies themselves show that. Catching it before the watermark moves would take a second look at every body after the copy is written, and so twice the reads and a second more of lag. That was not built: a real store that is restored stops answering, and any failed call has that second checked again. The scrubber finds the rest.
 
-**Test.** `test_a_store_that_goes_back_just_as_its_watermark_is_written_is_refilled` in tests/simulation/test_store_states.py. Only its restored case fails without the fix.
+**Test.** `test_a_store_that_goes_back_just_as_its_watermark_is_written_is_refilled` in tests/simulation/test_store_states.py. Only its restored case fails without the fix. `test_no_watermark_covers_a_body_that_a_restore_took_within_a_second_of_its_snapshot` shows what stays open, and is expected to fail. In it, the scrubber has the body back by the end of the next switch.

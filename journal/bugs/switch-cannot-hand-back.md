@@ -12,4 +12,4 @@ Going back when the new epoch has no intent at all would need the journal to be 
 
 **Cost.** Writes to that shard are down until the database is back or the operator fails over.
 
-**Test.** `lose_a_database`, in tests/simulation/test_first_writes.py, holds the command to 60 s and to naming the failover.
+**Test.** `lose_a_database`, in tests/simulation/test_first_writes.py, holds the command to 60 s and to naming the failover. `test_writes_are_back_within_a_minute_when_a_switch_s_new_site_loses_its_database` is expected to fail.

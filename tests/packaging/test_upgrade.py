@@ -357,7 +357,7 @@ def test_a_failover_keeps_what_an_application_of_0_3_0_committed_under_upgraded_
     for role in ORDER[:-1]:
         lab.restart(*(node.name for node in lab.nodes(role=role)))
         old.wait_until_sound("Upgrade the auditors")
-    with new.losing("west", "rows"):
+    with old.losing("west", "rows"):
         old.commit("west", transfer(6, 7))
     if balances(lab, "east")[6] != 99:
         assert any(lines.keys() >= {"6", "7"} for lines in new.reports().values())

@@ -5,7 +5,7 @@ from contextlib import ExitStack, contextmanager
 from unittest.mock import patch
 
 import pytest
-from steps import refuse
+from steps import holds, refuse
 
 from siteswitch.protocol.cases import Failover, Switch
 from siteswitch.protocol.messages.moves import Yield
@@ -91,6 +91,18 @@ async def switch_to_a_dead_store(world, clients, faults, operator):
 @pytest.mark.parametrize("script", [lose_the_bucket, lose_a_database, fill_the_databases_disk, switch_to_a_dead_store])
 def test_no_move_ends_well_on_a_site_that_cannot_write(script):
     assert run_script(script, Layout(shards=2)).offences == []
+
+
+async def write_a_minute_after_a_database_was_lost(world, clients, faults, operator):
+    await asyncio.sleep(5)
+    with once_open(world, faults.hung(world.storage.sites["west"].servers["rows"])):
+        await asyncio.gather(operator.order(Switch("west"), 70), asyncio.sleep(65))
+        return (await clients.write(clients.new_put(PAGES[0]), operator.writer)).outcome == "acknowledged"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Going back could lose what the new site has committed.")
+def test_writes_are_back_within_a_minute_when_a_switch_s_new_site_loses_its_database():
+    assert holds(write_a_minute_after_a_database_was_lost, Layout())
 
 
 async def freeze_the_auditor(world, clients, faults, operator):

@@ -5,6 +5,7 @@ import copy
 from functools import partial
 
 import pytest
+from steps import holds, until
 
 from siteswitch.protocol.cases import Failover, Switch
 from siteswitch.stores.base import StoreError
@@ -142,3 +143,25 @@ async def go_back_under_the_watermarks_write(emptied, world, clients, faults, op
 @pytest.mark.parametrize("emptied", [False, True])
 def test_a_store_that_goes_back_just_as_its_watermark_is_written_is_refilled(emptied):
     assert run_script(partial(go_back_under_the_watermarks_write, emptied), Layout(), 0).offences == []
+
+
+async def go_back_for_an_instant(world, clients, faults, operator):
+    faults.loses_data = True
+    [rows], blobs = world.storage.sites["west"].rows, world.storage.sites["west"].bodies["blobs"]
+    await asyncio.sleep(3)
+    echo = await blobs.beacon("-shard-1-echo")
+    while echo == await blobs.beacon("-shard-1-echo"):
+        await asyncio.sleep(0.01)
+    restore, [object_] = snapshot(blobs), await write(clients, FILES[:1])
+    await until(lambda: min(rows.tables.marks["blobs"]) >= object_[1])
+    restore()
+    await asyncio.sleep(10)
+    is_true = object_ in blobs.objects or min(rows.tables.marks["blobs"]) < object_[1]
+    assert (await operator.order(Switch("west"))).outcome == "done"
+    await until(lambda: object_ in blobs.objects)  # The scrubber finds it.
+    return is_true
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Only the bodies themselves show such a restore.")
+def test_no_watermark_covers_a_body_that_a_restore_took_within_a_second_of_its_snapshot():
+    assert holds(go_back_for_an_instant, Layout())
