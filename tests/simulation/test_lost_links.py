@@ -2,17 +2,22 @@
 
 import asyncio
 import contextlib
+import copy
 from functools import partial
+from unittest.mock import patch
 
 import pytest
-from steps import FILE, PAGE, write
+from steps import FILE, PAGE, lines, until, write
 
+from siteswitch.operations import verify
 from siteswitch.protocol.cases import Audit, Failover, Reconcile, Rejoin
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.versions import show
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
+
+IMAGE, DOCUMENT = (next(key for key in FILES if key_hash(key) % 2 == shard) for shard in (0, 1))
 
 
 async def outcomes(clients, site="west"):
@@ -72,24 +77,82 @@ def test_a_dead_link_does_not_make_a_conflict_of_a_later_lost_edit():
 
 async def roll_back_to_a_lost_link(world, clients, faults, operator):
     """The document is a file too, so that it cannot be rendered again."""
-    image, document = (next(key for key in FILES if key_hash(key) % 2 == shard) for shard in (0, 1))
-    await write(clients, image)
+    await write(clients, IMAGE)
     await asyncio.sleep(2)
     with contextlib.ExitStack() as disaster:
         with faults._down(world.storage.sites["west"].servers["rows"][:1]):
-            await write(clients, image)
-            earlier = await write(clients, document, links=(image,))
+            await write(clients, IMAGE)
+            earlier = await write(clients, DOCUMENT, links=(IMAGE,))
             await asyncio.sleep(3)
             disaster.enter_context(faults.lagging("blobs", 30))
-            await write(clients, document, links=(image,))
+            await write(clients, DOCUMENT, links=(IMAGE,))
             await asyncio.sleep(1)
             disaster.enter_context(faults.stopped("east"))
         assert (await operator.order(Failover("west"))).counts == {"lost": 1, "dangling": 1}
         assert (await operator.order(Reconcile(give_up_on="east"))).counts == {"given_up": 2}
-        assert (await clients.read(document, "west")).outcome == "found"
-        [line] = [line for line in world.storage.sites["west"].findings() if line.key == document]
+        assert (await clients.read(DOCUMENT, "west")).outcome == "found"
+        [line] = [line for line in world.storage.sites["west"].findings() if line.key == DOCUMENT]
         assert line.note == f"rolled back to {show(earlier)}"
 
 
 def test_a_key_is_not_left_at_a_revision_that_lists_a_lost_write():
     assert run_script(roll_back_to_a_lost_link, Layout(shards=2)).offences == []
+
+
+async def give_up_before_the_stores_are_compared_again(world, clients, faults, operator):
+    west = world.storage.sites["west"]
+    ordered, compare = asyncio.Event(), verify._verify
+
+    async def only_when_ordered(*arguments):
+        """As at a site so large that the comparison is still under way."""
+        await ordered.wait()
+        await asyncio.sleep(5)
+        return await compare(*arguments)
+
+    await write(clients, IMAGE)
+    await asyncio.sleep(2)
+    with faults.stopped("east"):
+        await operator.order(Failover("west"))
+        await asyncio.sleep(10)
+        backup = copy.deepcopy(west.rows[0].tables)
+        await write(clients, IMAGE, "west")
+        await write(clients, DOCUMENT, "west", links=(IMAGE,))
+        await asyncio.sleep(1)
+        faults.loses_data, faults.forgetful_site = True, "west"
+        with patch.object(verify, "_verify", only_when_ordered):
+            await faults.restore(west.servers["rows"][0], backup)
+            await asyncio.sleep(8)
+            ordered.set()
+            assert (await operator.order(Reconcile(give_up_on="east"))).outcome == "done"
+        assert (await clients.read(DOCUMENT, "west")).outcome == "found"
+
+
+def test_giving_up_finds_a_row_that_was_written_since_the_failover_and_lists_a_lost_write():
+    assert run_script(give_up_before_the_stores_are_compared_again, Layout(shards=2)).offences == []
+
+
+async def lose_the_replay_of_a_listed_file(world, clients, faults, operator):
+    west = world.storage.sites["west"]
+    await asyncio.sleep(2)
+    with contextlib.ExitStack() as disaster:
+        with faults._down(west.servers["rows"][:1]):
+            await write(clients, IMAGE)
+            await write(clients, DOCUMENT, links=(IMAGE,))
+            await asyncio.sleep(3)
+            disaster.enter_context(faults.stopped("east"))
+        assert (await operator.order(Failover("west"))).counts == {"lost": 1, "dangling": 1}
+    with contextlib.ExitStack() as lag:
+        world.events.tripwires["rows.commit"] = lambda: lag.enter_context(faults.lagging("rows", 60))
+        rejoin = asyncio.create_task(operator.order(Rejoin("east"), 20))
+        await until(lambda: west.shard(IMAGE).head(IMAGE))
+        await asyncio.sleep(3)
+        with faults.stopped("west"):
+            failover = await operator.order(Failover("east"))
+            await asyncio.sleep(10)
+            assert (await clients.read(DOCUMENT, "east")).outcome == "unavailable"
+            assert lines(world, "east", failover, DOCUMENT)
+    await rejoin
+
+
+def test_a_report_lists_an_old_row_whose_file_has_been_lost_again():
+    assert run_script(lose_the_replay_of_a_listed_file, Layout(shards=2)).offences == []

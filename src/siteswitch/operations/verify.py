@@ -46,9 +46,9 @@ async def verify_now(site: Site) -> None:
     """Returns once the writer's stores have been compared with its rows, so that giving up misses nothing."""
     for operation in (unverified := await _unverified(site)):
         await _verify(site, operation)
-    if not unverified:
-        now = site.journal.tip.last
-        await _compare(site, operation_in_force(site), now, {}, partial(asyncio.sleep, 0))
+    # A failover's comparison judges no later row, and one of those may list a write that a restore has lost.
+    now = site.journal.tip.last
+    await _compare(site, operation_in_force(site), now, {}, partial(asyncio.sleep, 0), names=not unverified)
 
 
 async def _unverified(site: Site) -> list[Operation]:
@@ -136,12 +136,19 @@ async def _verify(site: Site, operation: Operation) -> bool:
 
 
 async def _compare(
-    site: Site, operation: str, horizon: Version, cursors: dict[str, str], after_step: Callable[[], Awaitable[None]]
+    site: Site,
+    operation: str,
+    horizon: Version,
+    cursors: dict[str, str],
+    after_step: Callable[[], Awaitable[None]],
+    *,
+    names: bool = True,
 ) -> Walks:
     walks = Walks(site, Scrub("names", 0, None, operation, horizon, listed_after=horizon), cursors, after_step)
-    await walks.take(["names"], [site.name])
-    # Which rows list a missing key? The report has already answered that for the writes that it found lost.
+    if names:
+        await walks.take(["names"], [site.name])
+    # Which rows list a missing key? A lost write may be the replay of an old one, which rows below the watermarks list.
     own, damage = await site.stores.casebook.counts(operation), await site.stores.casebook.counts(DAMAGE)
-    if own.get(("dangling", "open")) or any(state == "open" for _, state in damage):
+    if any(state == "open" for _, state in (*own, *damage)):
         await walks.take(["links"], [site.name])
     return walks
