@@ -172,10 +172,21 @@ class Writer:
                 self.admission.settle(verdict.version, Fate.COMMITTED)
             if again := await self._complete(write, body):
                 return await self._attempt(again, body, links)
-            return await self._acknowledge(write, max(version, verdict.version), Receipt(verdict.version))
+            first = await self._earlier_replay(write) if verdict.version == UNCONFIRMED else verdict.version
+            return await self._acknowledge(write, max(version, first), Receipt(first))
         if verdict.result != Result.FENCED:
             raise _refusal(verdict.result)
         return None
+
+    async def _earlier_replay(self, write: Write) -> Version:
+        """A presumed write is confirmed to no client. But its repair must learn that it has been replayed already."""
+        if write.origin and write.request:
+            key = write.revision.key
+            with contextlib.suppress(StoreError):
+                made = (await self._stores.shard(key).remembered([write.request])).get(write.request)
+                if made and (head := (await self._stores.heads([key])).get(key)) and head.version >= made:
+                    return made
+        return UNCONFIRMED
 
     async def _complete(self, resend: Write, body: Payload | None) -> Write | None:
         """A replay that finds its write there already leaves the body to the rest of its repair."""
