@@ -9,7 +9,7 @@ import json
 import sys
 import threading
 import traceback
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from unittest import mock
 
 from django.conf import settings
@@ -30,6 +30,8 @@ from wiki.models import Attachment, Page
 from siteswitch.django import guard, reading, storage
 from siteswitch.django.storage import Storage
 from siteswitch.guard import OutcomeUnknown, Payload, Refused, SyncGuard, Unavailable
+from siteswitch.guard.carrying import Transactions
+from siteswitch.protocol.journal import Fate
 
 POOL = ThreadPoolExecutor(1)
 LATER = {}
@@ -411,7 +413,7 @@ def a_delete_is_not_undone_by_one_who_finds_the_file():
 
 @contextlib.contextmanager
 def stalled(owner, method, name, meanwhile):
-    """Just before this thread's first such write of that file, another thread does something and ends."""
+    """Just before this thread's first such call that has that argument, another thread does something and ends."""
     real, thread, left = getattr(owner, method), threading.current_thread(), [meanwhile]
 
     def write(*arguments, **options):
@@ -479,6 +481,80 @@ def a_stalled_replacement_undoes_no_later_change():
         with stalled(guard(), step, "avatar", later):
             replace("stalled")
         assert (files.exists("avatar") and read("avatar"), staged()) == ("later" in titles() and "later", [])
+
+
+def an_upload_is_not_lost_to_a_delete_that_has_committed():
+    def upload():
+        if not files.exists("shared"):
+            assert files.save("shared", ContentFile("bytes")) == "shared"
+
+    @transaction.atomic
+    def delete():
+        add(str(len(titles()))), files.delete("shared")
+
+    upload()
+    with stalled(guard(), "delete", "shared", upload):
+        delete()
+    assert read("shared") == "bytes"
+    with stalled(storage._Change, "settle", Fate.COMMITTED, upload), contextlib.suppress(OutcomeUnknown):
+        delete()
+        raise AssertionError("A delete that was called off has been acknowledged.")
+    assert read("shared") == "bytes"
+
+
+def a_delete_waits_for_a_replacement_that_has_no_note():
+    def put_late(*key, put=guard().put, **options):
+        deleting.append(POOL.submit(files.delete, "avatar"))
+        wait(deleting, 1)  # It must not end meanwhile.
+        return put(*key, **options)
+
+    deleting = []
+    files.save("avatar", ContentFile("old"))
+    observed = mock.patch.object(connection, "note")  # Until `adopt` enforces, no row carries one.
+    with observed, mock.patch.object(guard(), "put", put_late), mock.patch.object(storage, "_REPLACING_S", 60):
+        replace("new")
+        deleting[0].result()
+    assert not files.exists("avatar")
+
+
+def an_interrupted_commit_is_not_taken_for_refused():
+    async def interrupted(*arguments, conclude=Transactions.conclude, **options):
+        await conclude(*arguments, **options)
+        raise KeyError  # As a signal's handler may.
+
+    def view(request):
+        replace("new"), files.save("shared", ContentFile("bytes"))
+        return HttpResponse()
+
+    files.save("avatar", ContentFile("old"))
+    with mock.patch.object(Transactions, "conclude", interrupted):
+        status = ask(view)
+    assert (status, titles(), read("avatar"), read("shared")) == (504, ["new"], "new", "bytes")
+    with mock.patch.object(storage, "_REPLACING_S", 0):
+        files.delete("avatar")
+
+
+def a_repair_does_not_bring_back_replaced_bytes():
+    files.save("avatar", ContentFile("old"))
+    with mock.patch.object(storage._Change, "settle"):  # Its process dies.
+        replace("new")
+    guard().put("media", "avatar", body=Payload(b"old"))  # As a replay does, under a new version.
+    assert read("avatar") == "new"
+    with mock.patch.object(storage, "_REPLACING_S", 0):
+        files.delete("avatar")
+    assert not files.exists("avatar")
+
+
+def a_delete_voids_what_a_replacement_read_of_itself():
+    def view(request):
+        files.delete("avatar"), files.save("avatar", ContentFile("new"))
+        return HttpResponse(cache.set("avatar", read("avatar")))
+
+    files.save("avatar", ContentFile("old"))
+    close_old_connections()
+    assert ask(view) == 200
+    files.delete("avatar")
+    assert cached("avatar") == [None]
 
 
 def a_delete_waits_for_a_replacement_that_has_committed():

@@ -92,6 +92,8 @@ async def test_a_row_never_names_the_file_that_its_transaction_replaced(app, dja
         return "Missing" not in (said := django_site.shell("west", read, check=False)) and said
 
     assert await app.until(read_at_the_standby) == "b'new'"
+    await app.sql("west", "DELETE FROM siteswitch_tables.notes")  # As a refill leaves them, once their rows have gone.
+    await app.until(lambda: app.rows("west", "SELECT FROM siteswitch_tables.notes WHERE body ? 'staged'"))
     assert django_site.shell("east", REPLACED_AGAIN).split() == ["b'newer'", "[]"]
 
 
@@ -204,14 +206,18 @@ async def test_a_step_that_fails_at_the_standby_is_not_passed_over_unless_it_onl
     assert said.count("stand in for a step") == 1
 
 
+FILL = """from django.core.files import base, storage
+    pages.update(slug="filled", text=models.functions.Concat("text", "text"))
+    storage.default_storage.save("migrated.txt", base.ContentFile("once"))"""
+MIGRATED = """from siteswitch.django import guard
+print([key.name for key in guard().keys("media").keys if key.name.startswith("migrated")])"""
+
+
 async def test_a_failover_between_the_two_runs_of_a_migration_changes_no_row_twice(
     app, django_site, shell, add_migration
 ):
     django_site.shell(app.writer, "Page.objects.all().delete(); Page.objects.create(title='Once', text='a')")
-    add_migration(
-        'pages.update(slug="filled", text=models.functions.Concat("text", "text"))',
-        'migrations.AddField("page", "slug", models.TextField(null=True)), ',
-    )
+    add_migration(FILL, 'migrations.AddField("page", "slug", models.TextField(null=True)), ')
     folder = django_site.code / "wiki/migrations"
     [second] = (path.stem for path in folder.glob("0002_*"))
     third = DATA.format(step='pages.update(text=models.functions.Concat("text", models.Value("b")))', first="")
@@ -230,6 +236,7 @@ async def test_a_failover_between_the_two_runs_of_a_migration_changes_no_row_twi
     app.must("adopt")
     for site in ("east", "west"):
         assert await app.rows(site, "SELECT DISTINCT text, slug FROM wiki_page") == [("aab", "filled")]
+    assert django_site.shell(app.writer, MIGRATED) == "['migrated.txt']"
 
 
 REPLACE = """if True:

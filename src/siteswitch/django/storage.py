@@ -21,12 +21,13 @@ from django.urls import reverse
 from django.utils.deconstruct import deconstructible
 from django.utils.http import urlencode
 
-from siteswitch.django.postgresql.base import open_transaction
+from siteswitch.django.postgresql.base import expect_first_run, open_transaction
 from siteswitch.django.postgresql.holding import Effect, HoldingWrapper
 from siteswitch.django.scope import current, guard
 from siteswitch.guard import (
     Condition,
     ConditionFailed,
+    Guard,
     GuardError,
     InvalidRequest,
     Key,
@@ -111,8 +112,8 @@ def _version(key: Key) -> Version:
     return guard().run(lambda opened: opened.version_to_change(*key))
 
 
-def _was_ever_lost(key: Key, digest: bytes | None = None) -> bool:
-    return guard().run(lambda opened: opened.absence.was_ever_lost(key, digest))
+def _lost_digests(key: Key) -> list[bytes | None]:
+    return guard().run(lambda opened: opened.absence.lost_digests(key))
 
 
 def _replacements(key: Key) -> list[Replacement]:
@@ -121,6 +122,31 @@ def _replacements(key: Key) -> list[Replacement]:
 
 def _unfinished(noted: list[Replacement]) -> Replacement | None:
     return noted[0] if noted and noted[0].stands_in and not noted[0].discarded else None
+
+
+def _await_changes(key: Key, deadline: float | None = None) -> None:
+    """A transaction's locks go at its commit, before its files have changed. So whoever gets them next waits here.
+
+    A delete that takes too long is finished if its commit is known to be safe, and is otherwise called off.
+    """
+
+    def owners() -> set[str]:
+        return guard().run(lambda opened: opened.absence.owners(key, change=True))
+
+    late, deadline = owners(), deadline or time.monotonic() + _REPLACING_S
+    while late and not _unfinished(_replacements(key)):  # A staged file gives the right answer meanwhile.
+        if time.monotonic() > deadline:
+            for owner in late:
+                _take_over(key, owner)
+            return
+        time.sleep(0.05)
+        late &= owners()
+
+
+def _take_over(key: Key, owner: str) -> None:
+    if version := guard().run(lambda opened: opened.absence.spare(key, owner, change=True)):
+        _remove(_delete_unseen, *key, version)
+        guard().run(lambda opened: opened.absence.forget_unsettled(owner))
 
 
 def _finish_replacements(key: Key) -> list[str]:
@@ -144,6 +170,7 @@ def _finish_replacements(key: Key) -> list[str]:
             _Change(key, version, [], body, late.staged).carry_out(_put_unseen, _delete_unseen)
     for staged in left:
         _remove(_delete_unseen, key[0], staged)
+    _await_changes(key, deadline)
     return []
 
 
@@ -162,6 +189,8 @@ class _Change(Effect):
     """What earlier transactions have left staged for it."""
     body: Payload | None = None
     staged: str = ""
+    _owner = ""
+    """The name under which others wait for it."""
     writes = True
 
     def read(self) -> Payload:
@@ -170,27 +199,46 @@ class _Change(Effect):
         return self.body
 
     def prepare(self, connection: HoldingWrapper) -> None:
+        current().writing(partial(self._prepare, connection))
+
+    def _prepare(self, connection: HoldingWrapper) -> None:
+        if self.body is not None and (not connection.try_lock(self.key) or self._is_overtaken()):
+            raise Overtaken("Another request has replaced this file meanwhile. Try again.")
         if self.body is not None and connection.takes_notes():
-            if not connection.try_lock(self.key) or current().writing(self._is_overtaken):
-                raise Overtaken("Another request has replaced this file meanwhile. Try again.")
             self.staged = f".siteswitch-{secrets.token_hex(16)}"
-            current().writing(partial(_put_unseen, self.key[0], self.staged, body=self.body))
-            connection.note(self.key, {"over": self.version, "staged": self.staged})
+            _put_unseen(self.key[0], self.staged, body=self.body)
+            digests = {(head := _head(self.key)) and head.body and head.body.digest, *_lost_digests(self.key)}
+            old = [digest.hex() for digest in digests if digest and digest != self.body.digest]
+            connection.note(self.key, {"over": self.version, "old": old, "staged": self.staged})
+        self._owner = secrets.token_hex(8)
+        guard().run(lambda opened: opened.absence.note_unsettled(self.key, self._owner, change=True))
 
     def _is_overtaken(self) -> bool:
         """The notes come first, since one ceases to stand in only once the key has a new version."""
+        _await_changes(self.key)
         rival = _unfinished(_replacements(self.key))
         return bool(rival and rival.staged not in self.earlier) or _version(self.key) not in (0, self.version)
 
     def settle(self, fate: Fate) -> None:
-        if fate == Fate.COMMITTED:
-            try:
+        try:
+            if fate == Fate.COMMITTED:
+                self._condemn()
                 self.carry_out(guard().put, guard().delete)
-            except Refused as error:
-                raise OutcomeUnknown(f"The transaction was committed, but a file's change was not. {error}") from error
+        except Refused as error:
+            raise OutcomeUnknown(f"The transaction was committed, but a file's change was not. {error}") from error
+        finally:
+            if self._owner:
+                with contextlib.suppress(GuardError):  # The next to want the file then waits in vain, once.
+                    guard().run(lambda opened: opened.absence.forget_unsettled(self._owner))
         if self.staged and fate != Fate.UNKNOWN:
             with contextlib.suppress(GuardError):  # Nothing reads it any more, and it goes with the file.
                 SyncGuard.delete(guard(), self.key[0], self.staged)
+
+    def _condemn(self) -> None:
+        if self.body is None and self._owner:
+            may = guard().run(lambda opened: opened.absence.condemn(self.key, self._owner, self.version, change=True))
+            if not may:
+                raise _Taken("It took so long that another request has been told that the file exists.")
 
     def carry_out(self, put: Callable[..., object], delete: Callable[..., object]) -> None:
         """A put alone would leave the old bytes to be served at the standby, and after a failover.
@@ -214,7 +262,7 @@ class _Change(Effect):
         with contextlib.suppress(NotFound):
             if not (head := _head(self.key)) or head.deleted:
                 delete(*self.key, condition=_ABSENT)
-            elif head.body and not self._is_new(head) and _was_ever_lost(self.key, head.body.digest):
+            elif head.body and not self._is_new(head) and head.body.digest in _lost_digests(self.key):
                 delete(*self.key, condition=Condition(one_of=(head.version,)))
 
     def _put(self, put: Callable[..., object]) -> None:
@@ -238,7 +286,6 @@ class Storage(storage.Storage):
         self.kind, self.url_seconds, self.gzip = kind, url_seconds, gzip
 
     def _read(self, read: Callable[[str, str], T], name: str) -> T:
-        current().read(self.kind)
         noted = _replacements((self.kind, name))
         while True:
             if noted and noted[0].stands_in:
@@ -268,9 +315,10 @@ class Storage(storage.Storage):
         A model's field, which gives a `max_length`, keeps whatever name it gets. So it never takes that of a file whose
         delete is waiting: its row would name the old bytes from the commit until they were replaced.
         """
+        self._catch_up(name)
         if (max_length and len(name) > max_length) or self._is_taken(name):
             return False
-        return max_length is None if self._change(name) else not _was_ever_lost((self.kind, name))
+        return max_length is None if self._change(name) else not _lost_digests((self.kind, name))
 
     def _open(self, name: str, mode: str = "rb") -> "File[Any]":
         if set(mode) - set("rbt"):
@@ -286,6 +334,7 @@ class Storage(storage.Storage):
 
     def fetch(self, name: str) -> tuple[Any, dict[str, str]]:
         """The stored bytes, and the headers that they had in an adopted bucket."""
+        current().read(self.kind)
         if change := self._change(name):
             return _spool(change.read().chunks()), {}
         found = self._read(guard().get, name)
@@ -297,6 +346,7 @@ class Storage(storage.Storage):
         return change if isinstance(change, _Change) else None
 
     def _save(self, name: str, content: "File[Any]") -> str:
+        expect_first_run()
         body = Payload.collect(chunk.encode() if isinstance(chunk, str) else chunk for chunk in content.chunks())
         if (change := self._change(name)) and change.body is None and (connection := open_transaction()):
             connection.effects.append(_Change(change.key, change.version, change.earlier, body))
@@ -317,6 +367,7 @@ class Storage(storage.Storage):
 
     def delete(self, name: str) -> None:
         """In a transaction, it waits for the commit: until then the rows may still name the file."""
+        expect_first_run()
         key, connection = (self.kind, name), open_transaction()
         if connection and (change := self._change(name)):
             connection.effects.append(_Change(change.key, change.version, change.earlier))
@@ -325,13 +376,21 @@ class Storage(storage.Storage):
         if not connection:
             for one in (name, *earlier):
                 _remove(guard().delete, self.kind, one)
-        elif (version := current().writing(partial(_version, key))) or earlier or _was_ever_lost(key):
+        elif (version := current().writing(partial(_version, key))) or earlier or _lost_digests(key):
             connection.effects.append(_Change(key, version, earlier))
 
     def exists(self, name: str) -> bool:
+        self._catch_up(name)
         return self._is_taken(name) and self._keep(name)
 
+    def _catch_up(self, name: str) -> None:
+        """A request that only reads has waited for no lock, and may see a file until its delete is acknowledged."""
+        request = current().request
+        if not (request and request.is_safe) and not self._change(name) and guard().writable():
+            _await_changes((self.kind, name))
+
     def _found(self, read: Callable[[str], T], name: str) -> T:
+        self._catch_up(name)
         found = read(name)
         if not self._keep(name):
             raise FileNotFoundError(name)
@@ -342,8 +401,12 @@ class Storage(storage.Storage):
         should it fail. If it is doing so already, this stores the file again. False if that is too late."""
         if self._change(name) or not guard().writable():
             return True
-        own = request.name if (request := current().request) else ""
-        if condemned := guard().run(lambda opened: opened.absence.spare((self.kind, name), own)):
+        key, own = (self.kind, name), request.name if (request := current().request) else ""
+
+        async def spare(opened: Guard) -> list[Version]:
+            return [await opened.absence.spare(key, owner) for owner in await opened.absence.owners(key) - {own}]
+
+        if any(condemned := guard().run(spare)):
             with contextlib.suppress(NotFound):
                 _until_unraced(partial(self._store_again, name, condemned))
         return self._is_taken(name)  # That request may have ended just now.
@@ -365,6 +428,7 @@ class Storage(storage.Storage):
         return self._found(self._size, name)
 
     def _size(self, name: str) -> int:
+        current().read(self.kind)
         if change := self._change(name):
             return change.read().size
         return self._read(guard().size, name)

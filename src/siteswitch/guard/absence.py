@@ -31,12 +31,12 @@ class Absence:
             await self._reader.freshness.look_up(key, use_cache=False)
             return (tables := self._stores.tables(key)) is not None and await tables.is_lost(key)
 
-    async def was_ever_lost(self, key: Key, digest: bytes | None = None) -> bool:
-        """Even if it was given up, a row may still name it. Given a digest, only a write of those bytes counts."""
+    async def lost_digests(self, key: Key) -> list[bytes | None]:
+        """Of each put that was ever lost. Even if it was given up, a row may still name the key."""
         from siteswitch.stores.postgres import absence  # It loads the driver.
 
         with asking_the_database():
-            return (tables := self._stores.tables(key)) is not None and await absence.was_ever_lost(tables, key, digest)
+            return await absence.lost_digests(tables, key) if (tables := self._stores.tables(key)) else []
 
     async def head(self, key: Key) -> Head | None:
         """For a write's condition. It may be a tombstone."""
@@ -49,34 +49,42 @@ class Absence:
         with asking_the_database():
             return await replacements(tables, key) if (tables := self._stores.tables(key)) else []
 
-    async def note_unsettled(self, key: Key, request: str) -> None:
-        """The request is about to save the key, and may remove it again until it calls `forget_unsettled`."""
+    async def note_unsettled(self, key: Key, owner: str, *, change: bool = False) -> None:
+        """The owner may remove the key until it calls `forget_unsettled`. It is a request that is about to save the key
+        and may fail, or else a `change` that waits for its transaction's commit."""
         from siteswitch.stores.postgres import absence
 
         with asking_the_database():
             if tables := self._stores.tables():
-                await absence.note_unsettled(tables, key, request)
+                await absence.note_unsettled(tables, key, owner, change=change)
 
-    async def forget_unsettled(self, request: str) -> None:
+    async def forget_unsettled(self, owner: str) -> None:
         from siteswitch.stores.postgres import absence
 
         with asking_the_database():
             if tables := self._stores.tables():
-                await absence.forget_unsettled(tables, request)
+                await absence.forget_unsettled(tables, owner)
 
-    async def condemn(self, key: Key, request: str, version: Version) -> bool:
-        """Whether the request may remove the version that it saved, since nobody has called `spare`."""
+    async def owners(self, key: Key, *, change: bool = False) -> set[str]:
         from siteswitch.stores.postgres import absence
 
         with asking_the_database():
-            return (tables := self._stores.tables()) is None or await absence.condemn(tables, key, request, version)
+            return await absence.owners(tables, key, change=change) if (tables := self._stores.tables()) else set()
 
-    async def spare(self, key: Key, own_request: str) -> list[Version]:
-        """Keeps other requests from removing what they have saved. Returns the versions for which that is too late."""
+    async def condemn(self, key: Key, owner: str, version: Version, *, change: bool = False) -> bool:
+        """Whether the owner may remove that version, since nobody has called `spare`."""
         from siteswitch.stores.postgres import absence
 
         with asking_the_database():
-            return await absence.spare(tables, key, own_request) if (tables := self._stores.tables()) else []
+            tables = self._stores.tables()
+            return tables is None or await absence.condemn(tables, key, owner, version, change=change)
+
+    async def spare(self, key: Key, owner: str, *, change: bool = False) -> Version:
+        """Keeps the owner from removing the key. If it is too late for that, it returns the condemned version."""
+        from siteswitch.stores.postgres import absence
+
+        with asking_the_database():
+            return await absence.spare(tables, key, owner, change=change) if (tables := self._stores.tables()) else 0
 
     async def settle(self, key: Key, *, staged: bool = False) -> None:
         """For a key that a read did not find. Once this returns, the next read's "not found" can be believed.

@@ -8,7 +8,7 @@ from functools import partial
 from typing import Any, Self
 
 from django.core.management.commands import migrate
-from django.db import ProgrammingError, connections, transaction
+from django.db import Error, ProgrammingError, connections, transaction
 from django.db.backends import utils
 from django.db.backends.postgresql import schema
 from django.db.models.signals import pre_migrate
@@ -184,20 +184,24 @@ class DatabaseWrapper(HoldingWrapper):
         sequel = (self._sequel or secrets.token_hex(8)) if follows and not self._in_sequel else ""
         self._sequel = sequel or self._sequel
         commit = partial(guard().commit, self.connection, migration=self._migrating, sequel=sequel)
+        began = False
         try:
             self._prepare_effects()
+            began = self.wrote or bool(self.effects)
             with self.wrap_database_errors:
                 self.last_version = scope.writing(commit)
+            if self.last_version or self.wrote:
+                scope.note_commit()
         except BaseException as error:
-            # A table that is not adopted is committed by the database alone, which may not have answered.
-            if unanswered := self.wrote and self.connection.closed and not isinstance(error, GuardError):
-                scope.note_failed_write(OutcomeUnknown("The database did not say whether it committed."))
+            # A table that is not adopted is committed by the database alone, which may not have answered. And a signal's
+            # handler may raise anything, at any step.
+            lost = self.wrote and self.connection.closed if isinstance(error, Error) else began
+            if unanswered := lost and not isinstance(error, GuardError):
+                scope.note_failed_write(OutcomeUnknown("The commit was broken off, and may have taken effect."))
             self.end(Fate.UNKNOWN if unanswered or isinstance(error, OutcomeUnknown) else Fate.REFUSED)
             self.run_on_commit = []  # Django clears them only after its own errors.
             self.run_and_clear_commit_hooks()
             raise
-        if self.last_version or self.wrote:
-            scope.note_commit()
 
     def _prepare_effects(self) -> None:
         try:
@@ -234,7 +238,16 @@ class DatabaseWrapper(HoldingWrapper):
             self._sequel = ""
 
 
+def _guarded() -> Iterator[DatabaseWrapper]:
+    return (one for one in connections.all(initialized_only=True) if isinstance(one, DatabaseWrapper))
+
+
+def expect_first_run() -> None:
+    """Before a file is changed. A migration's second run is undone in the rows, and so must leave the files alone."""
+    if any(one.follows_writer and not one.migrates_standby for one in _guarded()):
+        raise Unavailable("This migration has already changed the files, at the other site.")
+
+
 def open_transaction() -> DatabaseWrapper | None:
     """This thread's connection that is in one. One that has written comes first."""
-    guarded = (one for one in connections.all(initialized_only=True) if isinstance(one, DatabaseWrapper))
-    return max((one for one in guarded if one.in_transaction), key=lambda one: one.wrote, default=None)
+    return max((one for one in _guarded() if one.in_transaction), key=lambda one: one.wrote, default=None)

@@ -8,9 +8,9 @@ from siteswitch.stores.postgres.columns import from_key
 from siteswitch.stores.postgres.tables import Tables
 
 
-async def was_ever_lost(tables: Tables, key: Key, digest: bytes | None = None) -> bool:
-    sql = "SELECT EXISTS (SELECT FROM losses WHERE key = $1 AND NOT deleted AND ($2::bytea IS NULL OR digest = $2))"
-    return bool(await tables.database.value(sql, from_key(key), digest))
+async def lost_digests(tables: Tables, key: Key) -> list[bytes | None]:
+    sql = "SELECT DISTINCT digest FROM losses WHERE key = $1 AND NOT deleted"
+    return [row[0] for row in await tables.database.fetch(sql, from_key(key))]
 
 
 async def newest_transaction(tables: Tables, above: Version) -> Version:
@@ -19,32 +19,36 @@ async def newest_transaction(tables: Tables, above: Version) -> Version:
     return int(await tables.database.value(sql, above) or 0)
 
 
-def _unsettled(key: Key) -> str:
-    """With a request's name, that of a bookmark. Its value is a time, and then `|` and a version once that must go."""
-    return f"unsettled {hashlib.sha256(from_key(key)).hexdigest()} "
+def _unsettled(key: Key, *, change: bool = False) -> str:
+    """With its owner's name, that of a bookmark. Its value is a time, and then `|` and a version once that must go."""
+    return f"unsettled {'change ' * change}{hashlib.sha256(from_key(key)).hexdigest()} "
 
 
-async def note_unsettled(tables: Tables, key: Key, request: str) -> None:
+async def note_unsettled(tables: Tables, key: Key, owner: str, *, change: bool) -> None:
     """It also clears away the bookmarks of processes that died long ago."""
     sql = """WITH old AS (DELETE FROM bookmarks WHERE CASE WHEN starts_with(name, 'unsettled ')
                           THEN split_part(value, '|', 1)::timestamptz < now() - interval '7 days' END)
              INSERT INTO bookmarks VALUES ($1, now()::text) ON CONFLICT DO NOTHING"""
-    await tables.database.fetch(sql, _unsettled(key) + request)
+    await tables.database.fetch(sql, _unsettled(key, change=change) + owner)
 
 
-async def forget_unsettled(tables: Tables, request: str) -> None:
-    await tables.database.fetch("DELETE FROM bookmarks WHERE name LIKE 'unsettled % ' || $1", request)
+async def forget_unsettled(tables: Tables, owner: str) -> None:
+    await tables.database.fetch("DELETE FROM bookmarks WHERE name LIKE 'unsettled % ' || $1", owner)
 
 
-async def condemn(tables: Tables, key: Key, request: str, version: Version) -> bool:
+async def owners(tables: Tables, key: Key, *, change: bool) -> set[str]:
+    prefix = _unsettled(key, change=change)
+    rows = await tables.database.fetch("SELECT name FROM bookmarks WHERE starts_with(name, $1)", prefix)
+    return {row[0].removeprefix(prefix) for row in rows}
+
+
+async def condemn(tables: Tables, key: Key, owner: str, version: Version, *, change: bool) -> bool:
     sql = "UPDATE bookmarks SET value = now()::text || $2 WHERE name = $1 RETURNING true"
-    return bool(await tables.database.fetch(sql, _unsettled(key) + request, f"|{version}"))
+    return bool(await tables.database.fetch(sql, _unsettled(key, change=change) + owner, f"|{version}"))
 
 
-async def spare(tables: Tables, key: Key, own_request: str) -> list[Version]:
-    others = "FROM bookmarks WHERE starts_with(name, $1) AND name <> $1 || $2"
-    if not await tables.database.value(f"SELECT EXISTS (SELECT {others})", *(names := (_unsettled(key), own_request))):
-        return []
-    await tables.database.fetch(f"DELETE {others} AND strpos(value, '|') = 0", *names)
-    rows = await tables.database.fetch(f"SELECT split_part(value, '|', 2) {others}", *names)
-    return [int(row[0]) for row in rows if row[0]]
+async def spare(tables: Tables, key: Key, owner: str, *, change: bool) -> Version:
+    name = _unsettled(key, change=change) + owner
+    await tables.database.fetch("DELETE FROM bookmarks WHERE name = $1 AND strpos(value, '|') = 0", name)
+    sql = "SELECT max(split_part(value, '|', 2)) FROM bookmarks WHERE name = $1"
+    return int(await tables.database.value(sql, name) or 0)

@@ -7,11 +7,16 @@ from siteswitch.protocol.versions import Version
 from siteswitch.stores.postgres.columns import from_key, to_key
 from siteswitch.stores.postgres.tables import Tables
 
+# A repair gives old bytes a new version, so they are also known by their digest.
 _NOTED = """
     SELECT n.key, coalesce(h.version, 0), body->>'staged',
-           (h.deleted OR h.version <= (body->>'over')::bigint) IS NOT FALSE,
-           (SELECT deleted FROM heads WHERE key = siteswitch_tables.staged_key(n.key, body)) IS TRUE
-    FROM siteswitch_tables.true_notes n LEFT JOIN heads h USING (key) WHERE {} ORDER BY n.version DESC"""
+           (h.deleted OR h.version <= (body->>'over')::bigint) IS NOT FALSE
+               OR (body->'old' ? encode(h.digest, 'hex') AND NOT discarded) IS TRUE,
+           discarded
+    FROM siteswitch_tables.true_notes n LEFT JOIN heads h USING (key),
+         LATERAL (SELECT (SELECT deleted FROM heads WHERE key = siteswitch_tables.staged_key(n.key, body)) IS TRUE)
+             staged (discarded)
+    WHERE {} ORDER BY n.version DESC"""
 
 
 class Replacement(NamedTuple):

@@ -344,15 +344,16 @@ class Tables:
         await self.database.fetch(sql, list(versions), list(versions.values()))
 
     async def take_numbers(self, other: "Tables") -> None:
-        """Raises the sequences above all that the other site's have reached, and takes its notes of migrations.
+        """Raises the sequences above all that the other site's have reached, and takes its notes that still matter.
 
         A refill brings neither if the rows that carried them have since been deleted or replaced.
         """
         if await self.is_upgraded() and await other.is_upgraded():
             numbers = await other.call("all_numbers", timeout_s=6 * TIMEOUT_S)
             await self.call("take_numbers", numbers, timeout_s=6 * TIMEOUT_S)
-            sql = f"""SELECT key, version, body::text FROM {_SCHEMA}.true_notes
-                      WHERE version <= $1 AND body ? 'backwards'"""
+            sql = f"""SELECT key, version, body::text FROM {_SCHEMA}.true_notes n
+                      WHERE version <= $1 AND (body ? 'backwards' OR EXISTS (
+                          SELECT FROM heads h WHERE h.key = {_SCHEMA}.staged_key(n.key, n.body) AND NOT h.deleted))"""
             if notes := await other.database.fetch(sql, (await self.standing()).floors.rows):
                 sql = f"""INSERT INTO {_SCHEMA}.notes SELECT k, v, b::jsonb, true
                           FROM unnest($1::bytea[], $2::bigint[], $3::text[]) n (k, v, b) ON CONFLICT DO NOTHING"""
