@@ -2,13 +2,12 @@
 
 **Found by.** An independent check of the fixes to Django's storage, on a lab.
 
-**How it showed.** A request waited on a row's lock for one that replaced a file, and then deleted the file. It got 204, and the file was served for good.
+**How it showed.** A request waited on a row's lock for one that replaced a file, and then deleted the file. It got 204, and the file was served for good. A first fix only waited for 10 s, so a replacement that stalled for longer still did that. Before `adopt` had enforced the tables it did not wait at all.
 
-**Cause.** The lock goes at the commit, before the key is written. So the second request noted the old version, and its conditional delete then spared the new one.
+**Cause.** The lock goes at the commit, before the key is written. So the second request noted the old version, and its conditional delete spared the new one. A stalled put asked only that the key be absent, which it is again after a delete. And only an adopted row can carry a note.
 
-**Fix.** A delete first waits until a committed replacement has written its key.
+**Fix.** A delete waits for a committed replacement, which it knows by its note or by [its bookmark](upload-lost-to-an-earlier-delete.md). After 10 s it finishes the replacement from the staged file, and deletes that. A replacement reads the key's head, makes sure that its staged file is still there, and puts on the condition that the head is unchanged. So one that wakes late does nothing.
 
-**Cost.** It takes 10 s of waiting for a dead process, so the first delete after such a death is that slow, and a replacement that stalls for longer can still outlast the delete.
-Two replacements that overlap with no lock still leave one request with 504 and its rows beside the other's bytes. Neither case has a test.
+**Cost.** The first delete after a process's death takes 10 s. Until `adopt` has enforced the tables there is no note, so a replacement whose process dies, or stalls for over 10 s, is not finished for it.
 
-**Test.** `tests/adoption/test_django_answers.py`, `a_delete_waits_for_a_replacement_that_has_committed`.
+**Test.** `tests/adoption/test_django_answers.py`, `a_delete_waits_for_a_replacement_that_has_committed`, `a_stalled_replacement_undoes_no_later_change` and `a_delete_waits_for_a_replacement_that_has_no_note`.

@@ -2,12 +2,12 @@
 
 **Found by.** An independent check of the clients and Django, on a lab.
 
-**How it showed.** Two requests sent one file, named by its hash. The second found it with `exists` and committed a row. The first then failed and removed it.
+**How it showed.** Two requests sent one file, named by its hash. The second found it with `exists`, `open` or `size`, and committed a row. The first then failed and removed it.
 
 **Cause.** The removal assumed that no row could name the file yet, though others could see it.
 
-**Fix.** A request notes in the database that it may still remove a file. Whoever else asks `exists` meanwhile stores the bytes again, and the removal, which is conditional on its own version, leaves those. Never removing a file would have let a refused upload be seen.
+**Fix.** A request leaves a bookmark in the database before it saves a file. Whoever else finds the file deletes that bookmark, and the request removes the file only if it can first mark its bookmark. A finder that comes after the mark stores the bytes again, which the conditional removal leaves alone. Serving the file's URL spares nothing. Never removing a file would have let a refused upload be seen.
 
-**Cost.** Two local writes in a request that saves a file, and two look-ups more in an `exists` that finds one. Code that learns of such a file by `open` or `size` is not covered.
+**Cost.** Two local writes in a request that saves a file. At the writer, `exists`, `open` and `size` ask the database up to four times more.
 
-**Test.** `tests/adoption/test_django_answers.py`, `a_failed_request_spares_a_file_that_another_has_found`.
+**Test.** `tests/adoption/test_django_answers.py`, `a_failed_request_spares_a_file_that_another_has_found`, `a_failed_request_spares_a_file_that_another_has_opened` and `a_file_that_is_found_while_it_is_being_removed_stays`.

@@ -503,12 +503,12 @@ def an_upload_is_not_lost_to_a_delete_that_has_committed():
 
 
 def a_delete_waits_for_a_replacement_that_has_no_note():
-    def put_late(*key, put=guard().put, **options):
+    def put_late(*key, **options):
         deleting.append(POOL.submit(files.delete, "avatar"))
         wait(deleting, 1)  # It must not end meanwhile.
         return put(*key, **options)
 
-    deleting = []
+    deleting, put = [], guard().put
     files.save("avatar", ContentFile("old"))
     observed = mock.patch.object(connection, "note")  # Until `adopt` enforces, no row carries one.
     with observed, mock.patch.object(guard(), "put", put_late), mock.patch.object(storage, "_REPLACING_S", 60):

@@ -193,8 +193,8 @@ class DatabaseWrapper(HoldingWrapper):
             if self.last_version or self.wrote:
                 scope.note_commit()
         except BaseException as error:
-            # A table that is not adopted is committed by the database alone, which may not have answered. And a signal's
-            # handler may raise anything, at any step.
+            # A table that is not adopted is committed by the database alone, which may not have answered. And a
+            # signal's handler may raise anything, at any step.
             lost = self.wrote and self.connection.closed if isinstance(error, Error) else began
             if unanswered := lost and not isinstance(error, GuardError):
                 scope.note_failed_write(OutcomeUnknown("The commit was broken off, and may have taken effect."))
