@@ -53,6 +53,18 @@ def test_a_switch_by_keyboard_needs_the_name_and_holds_to_the_epoch_shown(page, 
     assert pair.east.orders() == [Switch(to="west", expect_epoch=3, why="power work")]
 
 
+def test_giving_up_holds_to_the_epoch_shown(page, pair):
+    pair.east.lose(["Lost"])
+    pair.east.now.open_findings, pair.east.now.sites["west"].state = 1, "fenced"
+    open_screen(page, pair, "Report")
+    page.get_by_role("button", name="Give up on west").click()
+    dialog = page.get_by_role("dialog")
+    dialog.get_by_label("Type west").fill("west")
+    dialog.get_by_role("button", name="Give up on west").click()
+    expect(dialog).to_contain_text("By oncall")
+    assert [(order.give_up_on, order.expect_epoch) for order in pair.east.orders()] == [("west", 3)]
+
+
 def test_a_refused_failover_goes_ahead_only_on_the_operators_word(page, pair):
     pair.east.outcome, pair.east.now.places_answering = "refused", ["east", "west"]
     sign_in(page, pair)

@@ -98,7 +98,7 @@ function open(plan, site, silentPlaces) {
 
   async function onsubmit(event) {
     event.preventDefault();
-    const given = { ...body(), ...(plan.body?.to && { expect_epoch: rehearsal.epoch }) };
+    const given = { ...body(), ...(plan.rehearse && { expect_epoch: rehearsal.epoch }) };
     const [steps, leave] = [h("div", notice("", "Sending the order…")), close("Close")];
     put(dialog, steps, h("div.actions", leave));
     leave.focus();
