@@ -216,3 +216,17 @@ async def test_a_number_that_the_application_chose_does_not_use_up_the_writer_s_
     await app.write("INSERT INTO app_orders VALUES (2000000000)")
     app.must("adopt")  # The sites exchange their sequences' numbers.
     assert await app.rows(app.writer, "SELECT nextval('app_orders_id_seq') < 1000") == [(True,)]
+
+
+async def test_no_read_passes_once_a_restore_has_dropped_a_trigger_that_places_rows(app):
+    table = "siteswitch_tables.pending"
+    sql = f"SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgrelid = '{table}'::regclass AND tgname = 'finish'"
+    [(definition,)] = await app.rows(app.standby, sql)
+    async with app.guard(app.standby) as opened:
+        await app.sql(app.standby, f"DROP TRIGGER finish ON {table}")
+        try:
+            with pytest.raises(guard.Unavailable) as refusal:
+                await opened.expect_read()
+        finally:
+            await app.sql(app.standby, f"{definition}; ALTER TABLE {table} ENABLE ALWAYS TRIGGER finish")
+    assert "lacks a trigger" in f"{refusal.value} {refusal.value.__cause__}"

@@ -395,6 +395,12 @@ CREATE FUNCTION standing(
     OUT unapplied bigint[], OUT tokens jsonb, OUT unfinished text[], OUT problem text, OUT gaps boolean, OUT undead boolean
 ) LANGUAGE plpgsql STABLE WITH SETTINGS AS $$
 BEGIN
+    -- `pg_restore --clean` drops these first, and the heads then move without the tables.
+    IF (SELECT count(*) < 2 FROM pg_trigger
+        WHERE (tgrelid, tgname) IN ((to_regclass('siteswitch.heads'), 'siteswitch_tables'), (to_regclass('siteswitch_tables.pending'), 'finish')))
+    THEN
+        RAISE 'it lacks a trigger that places rows, as when a restore is under way or broke off. Finish the restore, or repeat it';
+    END IF;
     unapplied := ARRAY(
         SELECT v FROM unnest(keys, versions) d (k, v)
         WHERE coalesce((SELECT last_delete FROM heads WHERE key = k), 0) < v
