@@ -6,6 +6,7 @@ step, such as one that adds NOT NULL, finds those values. That holds after a mov
 """
 
 import logging
+import os
 import re
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import nullcontext
@@ -17,9 +18,11 @@ from django.db import InterfaceError, OperationalError, connections, migrations,
 from django.db.migrations.loader import MigrationLoader
 
 from siteswitch.protocol.keys import Key
+from siteswitch.protocol.versions import epoch_of, pack
 
 log = logging.getLogger(__name__)
 
+_LEAVE_ROWS = "SITESWITCH_LEAVE_ROWS"
 _DEFINITION = re.compile(
     r"(^|;|\*/)\s*(CREATE|ALTER|DROP|GRANT|REVOKE|COMMENT|DO|CALL)\b", re.IGNORECASE | re.MULTILINE
 )
@@ -74,9 +77,10 @@ def _migrate(migration: migrations.Migration, backwards: bool, run: Callable[...
         connection.follows_writer = True
         connection.take_writers_rows(arrived_too=False)  # For its lock, which must come before any table's.
     method, steps = "database_backwards" if backwards else "database_forwards", list(_data_steps(migration.operations))
+    files = _values(connection, "table_files()")[0] if theirs else []
     for number, step in enumerate(steps):
         if connection.follows_writer:
-            around = partial(_follow, migration, number in theirs.get("rows_only", ()))
+            around = partial(_follow, migration, theirs, number in theirs.get("rows_only", ()))
         else:
             around = partial(_lead, partial(rows_only.append, number))
         setattr(step, method, partial(around, getattr(step, method)))
@@ -85,12 +89,35 @@ def _migrate(migration: migrations.Migration, backwards: bool, run: Callable[...
     finally:
         for step in steps:
             vars(step).pop(method, None)
+    if theirs and _values(connection, "table_files()")[0] != files:
+        with transaction.atomic(connection.alias, savepoint=False):
+            _values(connection, "note_rewritten(%s::oid[], %s)", files, theirs["version"])
+            _expect_none_written_since(migration, theirs, connection)
+            connection.take_writers_rows(arrived_too=True)
     if not connection.follows_writer and connection.takes_notes():
         with transaction.atomic(connection.alias, savepoint=False):
             connection.note(key, note)
             for part in migration.replaces:  # The other site may run these in its place.
                 connection.note(_key(*part), note | {"rows_only": []})
     return state
+
+
+def _values(connection: Any, call: str, *arguments: object) -> list[Any]:
+    with connection.cursor() as cursor:
+        cursor.execute(f"SELECT siteswitch_tables.{call}", arguments)
+        return [row[0] for row in cursor.fetchall()]
+
+
+def _expect_none_written_since(migration: object, theirs: dict[str, Any], connection: Any) -> None:
+    """Such a row has not been through the other site's run. Both to leave it and to change it could be wrong."""
+    if connection.migrates_standby or not theirs or os.environ.get(_LEAVE_ROWS) == str(migration):
+        return
+    first_run = theirs["version"]
+    if rows := _values(connection, "written_since(%s, %s)", first_run, pack(epoch_of(first_run) + 1, 0)):
+        raise CommandError(
+            f"{migration} would change rows that were written after the other site ran it, such as {', '.join(rows)}. "
+            f"To leave those as they are, and correct them yourself, run `migrate` with {_LEAVE_ROWS}={migration}."
+        )
 
 
 def _key(app_label: str, name: str) -> Key:
@@ -104,17 +131,18 @@ def _their_note(connection: Any, key: Key, backwards: bool) -> dict[str, Any]:
 
 def _their_note_of_parts(connection: Any, migration: migrations.Migration, backwards: bool) -> dict[str, Any]:
     """The other site may have run a squashed migration as the ones that it replaces."""
-    done = {tuple(part) for part in migration.replaces if _their_note(connection, _key(*part), backwards)}
+    notes = {tuple(part): _their_note(connection, _key(*part), backwards) for part in migration.replaces}
+    done = {part: note["version"] for part, note in notes.items() if note}
     if not done or connection.migrates_standby:
         return {}
     on_disk: dict[Any, Any] = MigrationLoader(None, replace_migrations=False).disk_migrations
-    for part in sorted({tuple(part) for part in migration.replaces} - done):
+    for part in sorted(notes.keys() - done.keys()):
         if part not in on_disk or any(_data_steps(on_disk[part].operations)):
             raise CommandError(
                 f"The adopted rows have been through a part of {migration}, but perhaps not through {'.'.join(part)}. "
                 "Run `migrate` with the migrations that it replaces, and without it."
             )
-    return {"rows_only": []}
+    return {"rows_only": [], "version": max(done.values())}
 
 
 def _lead(on_rows_only: Callable[[], None], run: Callable[..., None], label: str, editor: Any, *states: Any) -> None:
@@ -137,7 +165,13 @@ def _lead(on_rows_only: Callable[[], None], run: Callable[..., None], label: str
 
 
 def _follow(
-    migration: object, rows_only: bool, run: Callable[..., None], label: str, editor: Any, *states: Any
+    migration: object,
+    theirs: dict[str, Any],
+    rows_only: bool,
+    run: Callable[..., None],
+    label: str,
+    editor: Any,
+    *states: Any,
 ) -> None:
     connection = editor.connection
     try:
@@ -150,4 +184,5 @@ def _follow(
         if not rows_only:
             raise
         log.warning("%s: the other site's rows stand in for a step that failed here: %s", migration, error)
+    _expect_none_written_since(migration, theirs, connection)
     connection.take_writers_rows(arrived_too=True)

@@ -213,6 +213,40 @@ BEGIN
     DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed' AND NOT arrived_too;
 END $$;
 
+-- A table that `ALTER ... TYPE` rewrites gets a new file, and no trigger fires.
+CREATE FUNCTION table_files() RETURNS oid[] LANGUAGE plpgsql STABLE SECURITY DEFINER WITH SETTINGS AS $$
+BEGIN
+    RETURN ARRAY(SELECT relfilenode FROM adopted JOIN pg_class ON oid = relation);
+END $$;
+
+-- In a migration's second run, a rewrite counts as having changed the rows whose heads are from after the first. The
+-- earlier heads wait for `adopt`, so those rows have yet to be converted.
+CREATE FUNCTION note_rewritten(files_before oid[], first_run bigint) RETURNS void LANGUAGE plpgsql
+SECURITY DEFINER WITH SETTINGS AS $$
+BEGIN
+    INSERT INTO pending SELECT 'changed', kind, name_in(key)
+    FROM adopted JOIN pg_class ON oid = relation, heads
+    WHERE enforced AND relfilenode <> ALL (files_before) AND NOT deleted AND version >= first_run
+      AND key > key_of(kind, '') AND key < convert_to(kind, 'UTF8') || '\x01'::bytea;
+    IF FOUND THEN
+        PERFORM watch();
+    END IF;
+END $$;
+
+-- Some of the rows that a second run has changed, and that this site may have written since the first: in a later epoch,
+-- or after a restore. Nothing says whether the code that wrote them came before the migration or after it.
+CREATE FUNCTION written_since(first_run bigint, next_epoch bigint) RETURNS SETOF text LANGUAGE plpgsql
+SECURITY DEFINER WITH SETTINGS AS $$
+DECLARE
+    since bigint := least(next_epoch, (SELECT owed FROM store_states WHERE store = 'rows' AND owed > first_run));
+BEGIN
+    RETURN QUERY SELECT format('%s of %s', c.name, substr(c.kind, 7)) FROM changed() c
+    WHERE head_version(c.kind, c.name) >= since
+      AND (c.image IS NULL OR EXISTS (
+          SELECT FROM jsonb_each_text(c.image) WHERE value IS DISTINCT FROM head_image(c.kind, c.name)->>key))
+    LIMIT 10;
+END $$;
+
 -- One page of the kind's heads: its last name, and the rows that the table lacks or should have lost.
 CREATE FUNCTION missing_page(of_kind text, after text, most integer, OUT last text, OUT missing text[])
 LANGUAGE plpgsql STABLE WITH SETTINGS AS $$

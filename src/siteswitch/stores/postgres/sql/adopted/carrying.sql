@@ -70,7 +70,8 @@ CREATE VIEW true_notes AS SELECT * FROM notes WHERE NOT was_undone(version);
 
 CREATE FUNCTION latest_note(kind text, name text) RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER WITH SETTINGS AS $$
 BEGIN
-    RETURN (SELECT body || jsonb_build_object('arrived', arrived) FROM true_notes WHERE key = key_of(kind, name) ORDER BY version DESC LIMIT 1);
+    RETURN (SELECT body || jsonb_build_object('arrived', arrived, 'version', version)
+            FROM true_notes WHERE key = key_of(kind, name) ORDER BY version DESC LIMIT 1);
 END $$;
 
 -- The note of a replaced file has `over`, the version of its old bytes, and `staged`, the name of a file with the new.
