@@ -358,6 +358,7 @@ def test_a_failover_keeps_what_an_application_of_0_3_0_committed_under_upgraded_
         lab.restart(*(node.name for node in lab.nodes(role=role)))
         old.wait_until_sound("Upgrade the auditors")
     with old.losing("west", "rows"):
+        lab.kill(*(node.name for node in lab.nodes("east", "auditor")))  # That release's lab cannot stall these.
         old.commit("west", transfer(6, 7))
     if balances(lab, "east")[6] != 99:
         assert any(lines.keys() >= {"6", "7"} for lines in new.reports().values())
