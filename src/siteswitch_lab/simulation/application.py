@@ -127,13 +127,15 @@ async def watch_tables(world: World) -> None:
                 faults += [(r.key, r.version, w) for r, w in _lacking(world, rows) if epoch_of(r.version) < state.epoch]
             sound[name] = None if faults else seen
             for key, version, why in faults:
-                excused = _is_unknowable(world, voids, version) or _is_given_up(world, key, version)
+                excused = _is_unknowable(world, rows, voids, version) or _is_given_up(world, key, version)
                 if not (excused or (name != state.writer and _awaits_a_delete(world, rows, key, version))):
                     return world.events.offend("whole_transactions", f"at {name}, {why}")
 
 
-def _is_unknowable(world: World, voids: set[tuple[Version, Version]], version: Version) -> bool:
-    """A failover that too few places answered could not know of it, or of its outcome."""
+def _is_unknowable(world: World, rows: MemoryRows, voids: set[tuple[Version, Version]], version: Version) -> bool:
+    """A failover that too few places answered could not know of it, or has set it aside for want of its outcome."""
+    if version not in rows.tables.losses:
+        return any(above < version < below for above, below in voids)
     own = (one.decided_by for one in world.transactions if any(row.version == version for row in one.revisions))
     decided_by = next(own, version)
     return any(version < below and above < decided_by for above, below in voids)
@@ -214,8 +216,8 @@ def offences(world: World) -> Iterator[str]:
     listed, voids = newest_by_key(findings), {*state.voids, *world.storage.voids()}
 
     def is_touched(version: Version) -> bool:
-        taken = any(site.rows[0].lost_to_a_restore(version) for site in sites.values())
-        return taken or _is_unknowable(world, voids, version)
+        databases = (site.rows[0] for site in sites.values())
+        return any(rows.lost_to_a_restore(version) or _is_unknowable(world, rows, voids, version) for rows in databases)
 
     for name, site in sites.items():
         rows = site.rows[0]

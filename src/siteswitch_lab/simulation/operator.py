@@ -10,6 +10,7 @@ from siteswitch.protocol import cases
 from siteswitch.protocol.cases import AnyOrder, Finding, Operation
 from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.keys import Head, Key
+from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.faults import FAULTS
 from siteswitch_lab.simulation.clients import KEYS
@@ -245,7 +246,9 @@ class Operator:
         order: AnyOrder = cases.Reconcile(give_up_on=self.standby if dice.random() < 0.3 else None)
         if conflicts and dice.random() < 0.7:
             conflict = dice.choice(conflicts)
-            order = cases.Resolve(conflict.key, "current" if dice.random() < 0.4 else "stranded", conflict.version)
+            # A table's stranded row is written by SQL, which the rows in memory cannot run.
+            keeps_current = dice.random() < 0.4 or is_row(conflict.key)
+            order = cases.Resolve(conflict.key, "current" if keeps_current else "stranded", conflict.version)
             if dice.random() < 0.3:
                 await self.order(order, 4)
         await self.order(order, self._draw_patience())

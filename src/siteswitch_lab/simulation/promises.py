@@ -299,7 +299,11 @@ class Promises:
 
     def _acknowledged_before_the_loss(self, line: Finding, versions: set[Version]) -> Iterator[Version]:
         """A restore does not end the epoch, and a write made after it does not undo the loss. A write that was in
-        flight is listed as its database restarts, by what that holds then."""
+        flight is listed as its database restarts, by what that holds then.
+
+        An earlier write dates the loss only if it is of the same shard. The others go on answering until the restart
+        is noticed, and a write that gets its place in that time counts as in flight too.
+        """
         storage = self._world.storage
         moments = storage.restored_at
         if line.finding == "maybe_lost":

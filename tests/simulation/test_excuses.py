@@ -1,0 +1,159 @@
+"""Each of the simulator's excuses holds in its own case, and not just outside it.
+
+The product gives no such cause, so the record of a sound run is altered before it is judged.
+"""
+
+import asyncio
+import copy
+from dataclasses import replace as changed
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+from steps import FILE, PAGE, write
+from test_false_alarms import abandon_a_put, restore_a_site_whose_failover_was_overruled
+
+from siteswitch.protocol.cases import Failover, Finding, Reconcile
+from siteswitch.protocol.journal import Intent, Loss
+from siteswitch_lab.simulation import run
+from siteswitch_lab.simulation.application import KIND, transact, watch_tables
+from siteswitch_lab.simulation.clients import PAGES
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.promises import Promises
+from siteswitch_lab.simulation.servers import at_once
+
+ROW = KIND, "row-0"
+
+
+@pytest.fixture
+def offences(monkeypatch):
+    def offences(script, alter=lambda *_: None, **layout):
+        def judge(world, record, *rest):
+            alter(world, record)
+            return Promises(world, record, *rest)
+
+        monkeypatch.setattr(run, "Promises", judge)
+        return "\n".join(why for _, why in run.run_script(script, Layout(**layout), verbosity=0).offences)
+
+    return offences
+
+
+async def write_a_row_and_a_page_twice(world, clients, faults, operator):
+    await asyncio.sleep(2)
+    for _ in range(2):
+        assert (await transact(world, "east-web-0", [ROW[1]])).outcome == "acknowledged"
+        await write(clients, PAGE)
+
+
+@pytest.mark.parametrize(
+    ("key", "committed", "finding", "offence"),
+    [
+        (ROW, False, "maybe_lost", None),
+        (ROW, False, "lost", "never committed"),
+        (ROW, True, "maybe_lost", "had replaced it"),
+        (PAGE, False, "maybe_lost", "had replaced it"),
+    ],
+)
+def test_only_a_row_that_never_committed_may_be_listed_beneath_a_later_one(offences, key, committed, finding, offence):
+    def list_the_first(world, _):
+        storage, east = world.storage, world.storage.sites["east"]
+        version = min(version for version, write in storage.committed.items() if write.revision.key == key)
+        east.rows[0].tables.losses[version] = Loss(Intent(key, version=version), certain=False)
+        at_once(east.casebook.record([Finding("failover", key, version, finding, ("rows",))]))
+        if not committed:
+            del storage.committed[version]
+
+    found = offences(write_a_row_and_a_page_twice, list_the_first)
+    assert offence in found if offence else "failover lists" not in found
+
+
+def alter_the_lines(world, _, **changes):
+    for site in world.storage.sites.values():
+        lines = [replace(line, **changes) for line in site.findings(each=True)]
+        site.findings = lambda each=False, lines=lines: lines
+
+
+def test_only_an_ended_line_of_a_voided_failover_s_real_loss_may_name_a_write_that_arrived(offences):
+    judged = partial(offences, restore_a_site_whose_failover_was_overruled, witness=False)
+    assert judged() == ""
+    assert "though it arrived" in judged(lambda world, _: world.storage.ever_lost.clear())
+    assert "though it arrived" in judged(partial(alter_the_lines, operation="op2"))
+    for state in ("open", "given_up"):
+        assert "though it arrived" in judged(partial(alter_the_lines, state=state))
+
+
+async def serve_a_page_whose_file_was_given_up(world, clients, faults, operator):
+    await write(clients, FILE)
+    assert (await clients.read(FILE, "east")).found
+    await write(clients, FILE, deleted=True)
+    await asyncio.sleep(2)
+    with faults.lagging("rows", 30):
+        await write(clients, FILE)
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+            await write(clients, PAGE, "west", links=(FILE,))
+            assert (await operator.order(Reconcile(give_up_on="east"))).outcome == "done"
+            await clients.read(FILE, "west", await clients.read(PAGE, "west"))
+            await asyncio.sleep(0.1)
+            await write(clients, PAGE, "west")
+
+
+def test_a_page_may_list_a_lost_file_only_once_that_is_written_off_and_absent(offences):
+    def write_it_off_later(world, record):
+        [version], page = world.storage.written_off_at, record.reads[1]
+        world.storage.written_off_at[version] = page.end + 0.001
+
+    def serve_its_older_version(_, record):
+        record.reads[2] = changed(record.reads[2], outcome="found", found=record.reads[0].found)
+
+    judged = partial(offences, serve_a_page_whose_file_was_given_up)
+    assert judged() == ""
+    for alter in (write_it_off_later, serve_its_older_version, lambda world, _: world.storage.written_off_at.clear()):
+        assert ", listing " in judged(alter)
+
+
+async def abandon_a_put_before_a_restore_is_noticed(world, clients, faults, operator):
+    faults.loses_data, east = True, world.storage.sites["east"]
+    rows = east.shard(FILE)
+    await write(clients)
+    await asyncio.sleep(2)
+    backup = copy.deepcopy(rows.tables)
+    await write(clients)
+    rows.restore(backup)
+    await asyncio.sleep(0.001)
+    await write(clients, next(key for key in PAGES if east.shard(key) is not rows))
+    await abandon_a_put(world, clients, faults)
+    for _ in range(8):
+        await clients.write(clients.new_put(FILE), "east")
+        await asyncio.sleep(0.3)
+    await asyncio.sleep(10)
+
+
+def test_a_damage_line_may_lie_beneath_a_write_only_if_that_followed_its_shard_s_restart(offences):
+    def restart_later(world, _):
+        world.storage.sites["east"].shard(FILE).restarted_at = [world.loop.now]
+
+    judged = partial(offences, abandon_a_put_before_a_restore_is_noticed, shards=2)
+    assert judged() == ""
+    assert "as maybe_lost, though its own site had replaced it" in judged(restart_later)
+
+
+async def hide_half_of_an_unanswered_transaction(seconds, world, clients, faults, operator):
+    """It was decided long before the void range."""
+    watching = asyncio.create_task(watch_tables(world))
+    await asyncio.sleep(2)
+    assert (await transact(world, "east-web-0", [ROW[1], "row-1"], tells=False)).outcome == "unknown"
+    await asyncio.sleep(10)
+    with faults.stopped("east"):
+        await operator.order(Failover("west", confirm_down=("east",)))
+        [rows] = world.storage.sites["west"].rows
+        assert world.state().voids and rows.head(ROW)
+        rows.head = lambda key, head=rows.head: None if seconds and key == ROW else head(key)
+        await asyncio.sleep(seconds)
+        del rows.head
+    watching.cancel()
+
+
+def test_a_void_range_excuses_no_passing_tear_in_an_earlier_transaction(offences):
+    assert offences(partial(hide_half_of_an_unanswered_transaction, 0), witness=False) == ""
+    assert "is kept without row-0" in offences(partial(hide_half_of_an_unanswered_transaction, 0.2), witness=False)
