@@ -1,8 +1,10 @@
 """Waiting for a condition, with a deadline, and doing several things at once."""
 
+import socket
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor, as_completed
+from pathlib import Path
 from typing import TypeVar
 
 from siteswitch_lab import processes
@@ -42,6 +44,13 @@ def wait_for(
         if time.monotonic() > deadline:
             raise LabError(f"Waited {seconds:.0f} s in vain for {what}.{problem} The logs are in {folder.logs}.")
         time.sleep(pause_seconds)
+
+
+def has_read_everything(host: str, port: int) -> bool:
+    """Whether the kernel holds nothing unread for the server at this address."""
+    own = f"{socket.inet_aton(host)[::-1].hex()}:{port:04x}".upper()
+    sockets = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+    return all(fields[4].endswith(":00000000") for fields in sockets if fields[1] == own)
 
 
 def in_parallel(action: Callable[[T], object], items: list[T]) -> None:

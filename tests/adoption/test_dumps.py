@@ -1,17 +1,28 @@
 """A restore from a dump makes each table anew, and leaves whatever the dump lacks."""
 
+import asyncio
 import subprocess
+from functools import partial
 
 import pytest
 
 from siteswitch import guard
 from siteswitch_lab.binaries import program
 
+REMEDY = "DROP SCHEMA siteswitch_tables"
+
 
 def run(app, site, name, *words, feed=None):
     url, password = app.login(site)
     command = [program(name), f"--dbname={url}", "--no-subscriptions", *words]
     return subprocess.run(command, env={"PGPASSWORD": password}, input=feed, stdout=subprocess.PIPE, check=True).stdout
+
+
+async def is_refused_for_the_dump(attempt):
+    """It must be refused each time, though a lapsed lease may be the cause at first."""
+    with pytest.raises(guard.Unavailable) as raised:
+        await attempt()
+    return REMEDY in str(raised.value.__cause__) or "items has been made anew" in str(raised.value)
 
 
 async def test_a_dump_from_before_the_first_adoption_is_not_served(app):
@@ -23,17 +34,18 @@ async def test_a_dump_from_before_the_first_adoption_is_not_served(app):
     for site, dump in dumps.items():
         await app.agree("items")
         async with app.guard(site) as opened, app.connect(site) as connection:
-            run(app, site, "pg_restore", "--clean", "--if-exists", feed=dump)
+            await asyncio.to_thread(run, app, site, "pg_restore", "--clean", "--if-exists", feed=dump)
 
             async def is_named():
-                return "DROP SCHEMA siteswitch_tables" in str(app.lab.run("check")[1]["problems"])
+                return REMEDY in str((await asyncio.to_thread(app.lab.run, "check"))[1]["problems"])
 
-            await app.until(is_named)
-            with pytest.raises(guard.Unavailable):
-                await opened.expect_read()
-            with pytest.raises(guard.Unavailable):
+            async def insert(opened=opened, connection=connection):
                 async with opened.transaction(connection):
                     await connection.execute("INSERT INTO items VALUES ('never copied')")
+
+            await app.until(is_named)
+            for attempt in (opened.expect_read, insert):
+                await app.until(partial(is_refused_for_the_dump, attempt))
 
         async def adopted():
             return app.adopt("--overwrite-standby")["outcome"] == "done"

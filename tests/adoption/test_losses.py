@@ -156,7 +156,7 @@ async def leave_two_undecided(app, statements, later, **options):
             patch.setattr(Transactions, "conclude", conclude)
             waiting = asyncio.create_task(commit(healthy, later))
             await asyncio.wait_for(concluding.wait(), 60)
-        assert not waiting.done()
+        assert not (await asyncio.wait([waiting], timeout=0.5))[0]
         await asyncio.to_thread(lose_the_writer, app, **options)
         await waiting
 

@@ -106,18 +106,22 @@ async def test_a_stopped_first_copy_is_never_caught_up_and_resumes_under_writes(
     with subprocess.Popen(app.command("--overwrite-standby"), stdout=subprocess.DEVNULL) as first:
         await app.until(lambda: app.rows("east", "SELECT FROM siteswitch.heads WHERE key >= 'table:users' LIMIT 1"))
         first.kill()
-    app.lab.unstall("rows")
+
+    async def status_knows():
+        return "first copy" in ((await asyncio.to_thread(app.must, "status"))["sites"]["west"]["note"] or "")
 
     async def all_that_was_copied_has_arrived():
         count = "SELECT count(*) FROM siteswitch.heads WHERE key >= 'table:users'"
         arrived = await app.rows("west", count) == await app.rows("east", count)
         status = await asyncio.to_thread(app.must, "status")
-        return arrived and "first copy" in (status["sites"]["west"]["note"] or "") and status
+        assert status["at_risk_keys"] is None
+        assert status["sites"]["west"]["stores"]["rows"]["behind_keys"] is None
+        assert "first copy" in status["sites"]["west"]["note"]
+        return arrived
 
-    status = await app.until(all_that_was_copied_has_arrived)
-    assert status["at_risk_keys"] is None
-    assert status["sites"]["west"]["stores"]["rows"]["behind_keys"] is None
-    assert "first copy" in status["sites"]["west"]["note"]
+    await app.until(status_knows)
+    app.lab.unstall("rows")
+    await app.until(all_that_was_copied_has_arrived)
     assert "first copy" in (await asyncio.to_thread(app.lab.run, "switch", "--to", "west"))[1]["reason"]
     async with app.guard("west") as standby:
         with pytest.raises(guard.Unavailable, match="first copy"):

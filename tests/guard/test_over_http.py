@@ -3,6 +3,7 @@
 import http.client
 import json
 import os
+import resource
 import shutil
 import ssl
 import subprocess
@@ -17,7 +18,7 @@ import pytest
 
 from siteswitch.guard import Payload, connect_sync
 from siteswitch_lab.guards import TOKEN, http_guard
-from siteswitch_lab.waiting import wait_for
+from siteswitch_lab.waiting import has_read_everything, wait_for
 
 DATA, LINKS = "Siteswitch-Data-Length", "Siteswitch-Links-Length"
 
@@ -160,15 +161,17 @@ def secure_connection(lab, served):
 
 def test_uploads_that_stall_over_tls_stay_within_the_limit(module_lab):
     headers = {"Authorization": f"Bearer {TOKEN}", "Content-Length": 900_000}
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with http_guard(module_lab, "east") as served, ExitStack() as stack:
         Path(f"/proc/{served.pid}/clear_refs").write_text("5")
-        before = peak_mib(served)
+        before, at, sent = peak_mib(served), urlsplit(served.url), 0
         for _ in range(800):
-            with suppress(OSError):  # One that is refused may be cut off.
-                stack.enter_context(secure_connection(module_lab, served)).request(
-                    "PUT", "/v1/media/Half", bytes(400 << 10), headers
-                )
-        assert peak_mib(served) - before < 288
+            (client := stack.enter_context(secure_connection(module_lab, served))).connect()
+            with suppress(ConnectionError, ssl.SSLEOFError):  # One that is refused may be cut off.
+                client.request("PUT", "/v1/media/Half", bytes(400 << 10), headers)
+                sent += 1
+        wait_for(module_lab.folder, "the uploads to be read", partial(has_read_everything, at.hostname, at.port))
+        assert peak_mib(served) - before < 288 < sent * 400 >> 10
 
 
 def test_a_slow_download_over_tls_outlasts_the_closing_of_its_connection(module_lab, ask):

@@ -19,6 +19,22 @@ async def damage(lab):
     return counts
 
 
+async def begin_puts(site, bodies):
+    """Returns what awaits their receipts, once the journal has every intent and they need no scribe any more."""
+    intend, intended = Admission.intend, asyncio.Queue()
+
+    async def note(*arguments):
+        intended.put_nowait(version := await intend(*arguments))
+        return version
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Admission, "intend", note)
+        puts = asyncio.gather(*(site.put("media", name, body=Payload(body)) for name, body in bodies.items()))
+        for _ in bodies:
+            await asyncio.wait_for(intended.get(), 60)
+    return puts
+
+
 async def test_a_put_whose_fate_never_reached_the_scribe_is_reported(lab, monkeypatch):
     auditors, scribes = ([node.name for node in lab.nodes("east", role)] for role in ("auditor", "scribe"))
     async with guard.connect(lab.config(), "east") as east:
@@ -29,8 +45,7 @@ async def test_a_put_whose_fate_never_reached_the_scribe_is_reported(lab, monkey
         await asyncio.sleep(0.5)
         monkeypatch.setattr(Admission, "settle", lambda *_: None)  # As if the process died as it answered.
         lab.pause("east-blobs-0")
-        put = asyncio.create_task(east.put("media", "Film", body=Payload(b"second")))
-        await asyncio.sleep(1)
+        put = await begin_puts(east, {"Film": b"second"})
         lab.kill(*scribes)  # Or one would see the row.
         lab.resume("east-blobs-0")
         await put
@@ -68,8 +83,7 @@ async def test_puts_that_commit_while_no_scribe_is_in_office_outlive_a_restore(l
     async with guard.connect(lab.config(), "east") as east:
         await east.put("media", "Film", body=Payload(b"first"))
         lab.pause("east-blobs-0")
-        puts = asyncio.gather(*(east.put("media", name, body=Payload(name.encode())) for name in names))
-        await asyncio.sleep(1)
+        puts = await begin_puts(east, {name: name.encode() for name in names})
         lab.kill(*scribes)
         await asyncio.to_thread(lab.snapshot, "east-rows-0")
         lab.resume("east-blobs-0")

@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from siteswitch_lab.lab import Lab
+from siteswitch_lab.waiting import has_read_everything
 
 MIB = 1 << 20
 LARGE_TEXT = '"' * (2 * MIB - 100)
@@ -49,11 +50,7 @@ class Web:
 
     def wait_until_it_has_read_everything(self):
         """Until then, the stalled clients look to it like any other."""
-        own = f"{socket.inet_aton(self._node.host)[::-1].hex()}:{self._node.port():04x}".upper()
-        while any(
-            fields[1] == own and not fields[4].endswith(":00000000")
-            for fields in map(str.split, Path("/proc/net/tcp").read_text().splitlines())
-        ):
+        while not has_read_everything(self._node.host, self._node.port()):
             time.sleep(0.2)
 
     def stall(self, sent):

@@ -31,6 +31,7 @@ def test_a_quick_round_does_not_hide_a_large_file_that_is_left():
 def test_it_waits_a_second_or_two_for_a_quicker_round_than_the_last():
     assert fenced_after([*steady(0.3)[:3], *steady(0.15)]) == pytest.approx(1.05)
     assert 1 < fenced_after(steady(0.3)) < 2
+    assert fenced_after(steady(0.2)) == pytest.approx(0.8)
 
 
 def test_it_goes_on_while_rounds_shrink():
@@ -40,5 +41,6 @@ def test_it_goes_on_while_rounds_shrink():
 def test_the_longer_the_pause_the_later_it_is_accepted_and_never_above_what_is_allowed():
     waits = [fenced_after(steady(seconds)) for seconds in (0.8, 3, 9, 30)]
     assert waits == sorted(waits)
-    assert waits[0] < 4 < 100 < waits[2]
+    assert waits[0] == pytest.approx(3.2)
+    assert waits[2] > 100
     assert fenced_after(steady(9), budget_s=10) is None

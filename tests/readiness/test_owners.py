@@ -3,11 +3,13 @@
 import asyncio
 import re
 import tomllib
+from contextlib import suppress
 
 import pytest
 import tomli_w
 from msgspec.structs import replace
 
+from siteswitch.guard import Unavailable, connect_sync
 from siteswitch.site.wiring import open_site
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.connect import connect
@@ -119,9 +121,21 @@ def test_a_backup_from_between_two_returns_to_the_same_backups_is_refused(make_l
         operator.until(lambda: operator.http("east", f"/media/{name}", "PUT", b"bytes")[0] in (200, 201))
         operator.until(lambda: operator.http("west", f"/media/{name}") == (200, "bytes"))
 
+    def ask(site, method, **options):
+        """Its key has no body, since the buckets are not restored."""
+
+        def answered():
+            with suppress(Unavailable):
+                return getattr(guard, method)("media", "Undeleted", **options)
+
+        with connect_sync(lab.config(site), site) as guard:
+            return operator.until(answered)
+
+    ask("east", "put", data=b"row")
     put("First")
     lab.snapshot(*stores)
     epoch = go_on_from_the_backups()
+    ask("east", "delete")
     put("Abandoned")
     first = snapshot.rename(snapshot.with_suffix(".first"))
     lab.snapshot("west-rows-0")
@@ -134,10 +148,14 @@ def test_a_backup_from_between_two_returns_to_the_same_backups_is_refused(make_l
     between.rename(snapshot)
     lab.restore("west-rows-0")
     operator.until(lambda: "a history that was given up" in operator.check())
-    assert operator.http("west", "/media/Abandoned")[0] == 503
+    assert [operator.http("west", f"/media/{name}")[0] for name in ("Abandoned", "Undeleted")] == [503, 503]
     assert lab.run("switch", "--to", "west")[0] == 3
 
     lab.wipe("west-rows-0")
     lab.start("west-rows-0")
     operator.until(lambda: operator.http("west", "/media/Kept") == (200, "bytes"), 90)
+    operator.until(lambda: operator.http("west", "/media/Abandoned")[0] == 404)
+    operator.sees_all_well()
+    assert lab.run("switch", "--to", "west")[0] == 0
+    assert [ask(site, "get").data for site in ("west", "east")] == [b"row", b"row"]
     operator.until(lambda: operator.http("west", "/media/Abandoned")[0] == 404)

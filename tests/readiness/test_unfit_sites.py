@@ -219,11 +219,13 @@ def test_a_switch_whose_new_site_then_takes_no_files_goes_back_and_loses_nothing
     with subprocess.Popen(command, stdout=subprocess.PIPE) as switch:
         operator.until(lambda: (doing := lab.run("status")[1]["operation"]) and doing["steps"][-1]["name"] == "drain")
         with fault(lab):
+            epoch = operator.until(lambda: lab.run("status")[1]["epoch"])
             lab.unstall("rows")
-            operator.until(lambda: lab.run("status")[1]["writer"] == "west")
+            operator.until(lambda: (lab.run("status")[1]["epoch"] or 0) > epoch)
             result = json.load(switch.stdout)
     assert (switch.returncode, result["outcome"], result["writer"]) == (4, "aborted", "east"), result["reason"]
-    assert cause in result["reason"]
+    for said in (cause, "west took over", "writes have been switched back"):
+        assert said in result["reason"]
     assert operator.http("east", f"/media/After-{cause[0]}", "PUT", b"bytes")[0] == 201
     assert "before" in operator.http("east", f"/pages/Before-{cause[0]}")[1]
 

@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 import struct
+import time
 from urllib.parse import urlsplit
 
 import asyncpg
 import pytest
 from msgspec.structs import replace
 
-from siteswitch.stores.base import StoreError
+from siteswitch.stores.base import NotSent, StoreError
 from siteswitch.stores.cassandra import CassandraBodies
 from siteswitch.stores.postgres import PostgresRows
 from siteswitch.stores.postgres.database import Database
@@ -71,8 +72,12 @@ async def test_a_pooler_that_drops_synchronous_commit_is_named(stores_lab, kind)
 async def test_a_slow_connection_takes_nothing_from_the_time_of_its_first_call(stores_lab):
     async with pooler(stores_lab.config().places["east"].rows[0], b"", delay_s=2) as far:
         database = Database(far.primary, far.password, "public")
+        began = time.monotonic()
         try:
-            assert await database.value("SELECT 1 FROM pg_sleep(4.1)", timeout_s=6) == 1
+            with pytest.raises(StoreError, match="no answer in 6") as raised:
+                await database.value("SELECT pg_sleep(600)", timeout_s=6)
+            assert time.monotonic() - began >= 2 + 6
+            assert not isinstance(raised.value, NotSent)
         finally:
             await database.close()
 

@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 from functools import partial
+from urllib.parse import quote
 
 import asyncpg
 import other_servers
@@ -127,6 +128,19 @@ async def make(tmp_path):
                 stack.callback(lambda: server.process and server.stop())
                 await server.start()
                 return server
+
+            async def synchronous_replica(self, name, primary):
+                server = Server(tmp_path / name)
+                await primary.sql("ALTER SYSTEM SET synchronous_standby_names = '*'")
+                primary.stop()
+                primary.copy_to(server.disk)
+                (server.disk / "standby.signal").touch()
+                with (server.disk / "postgresql.conf").open("a") as settings:
+                    settings.write(f"primary_conninfo = '{url(primary.port)}?password={quote(PASSWORD)}'\n")
+                stack.callback(lambda: server.process and server.stop())
+                await primary.start()
+                await server.start()
+                await until(lambda: primary.sql("SELECT true FROM pg_stat_replication WHERE sync_state = 'sync'"))
 
             def adapter(self, *ports, replica=None, kind=PostgresRows):
                 adapter = kind(RowsConfig(primary=url(*ports), password=Secret(PASSWORD), replica=replica))
@@ -570,11 +584,12 @@ async def test_only_a_call_that_never_left_is_not_sent(east):
 
 
 async def test_a_paused_node_hides_neither_the_primary_nor_its_revisions(make, east):
+    await make.synchronous_replica("replica", east)
     other = await make.server("other")
     other.pause()
     rows = make.adapter(other.port, east.port, replica=url(other.port))
     written = revision()
-    await commit(east.rows, written)
+    assert (await commit(rows, written))[0].committed
     assert await rows.fence(1, writable=True)
     for _ in range(500):  # A timeout for each would outlast the test.
         assert await rows.revisions([written.version]) == [written]
