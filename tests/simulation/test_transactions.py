@@ -5,6 +5,7 @@ import contextlib
 import copy
 
 import pytest
+from steps import until
 
 from siteswitch.auditor import auditor
 from siteswitch.guard import WrongSite, carrying
@@ -13,7 +14,8 @@ from siteswitch.protocol.cases import Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Revision, Write
 from siteswitch.protocol.messages.scribes import NoteTables
-from siteswitch.replication import follower
+from siteswitch.replication import backlog, follower
+from siteswitch.replication.rows import settle_absent_rows
 from siteswitch.replication.transactions import apply_transactions, share_keys
 from siteswitch.scribe.approach import Approaching
 from siteswitch.stores.base import StoreError
@@ -172,6 +174,38 @@ def test_a_restored_database_gets_back_an_acknowledged_transaction_before_a_late
         assert later.outcome == "acknowledged" and everywhere(world, earlier, later)
 
     run(script)
+
+
+@pytest.mark.parametrize("deletes", [0, 1])
+def test_a_restored_standby_serves_no_row_that_it_copied_ahead_of_its_transaction(deletes, monkeypatch):
+    """The writer has collected a row that the standby lacks, and has an undecided transaction's in its place."""
+
+    async def script(world, clients, faults, operator):
+        faults.loses_data = True
+        east, west = (world.storage.sites[site].rows[0] for site in SITES)
+        backup = copy.deepcopy(west.tables)
+        first, _ = [await transact(world, WEB, ["row-0"]) for _ in range(2)]
+        await until(lambda: first.revisions[0].version not in east.tables.revisions)
+        await asyncio.sleep(5)
+        world.kill("west-auditor-0")  # It still has the values in memory.
+        west.restore(backup)
+        world.start("west-auditor-0")
+        await until(lacking.is_set)
+        later = await transact(world, WEB, ["row-0", "row-1"], deletes=deletes, tells=False)
+        committed.set()
+        await until(lambda: any(shows(world, "west", later)))
+        assert shows(world, "west", later) == [True, False]
+        await until(west.serves)
+        assert everywhere(world, later)
+
+    async def settle_after_the_commit(*arguments, **options):
+        lacking.set()
+        await committed.wait()
+        await settle_absent_rows(*arguments, **options)
+
+    lacking, committed = asyncio.Event(), asyncio.Event()
+    monkeypatch.setattr(backlog, "settle_absent_rows", settle_after_the_commit)
+    run(script, revisions=1)
 
 
 @pytest.mark.parametrize("marks_fall", [True, False])

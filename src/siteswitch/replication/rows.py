@@ -7,6 +7,7 @@ from siteswitch.protocol.cases import DAMAGE, Finding
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.transactions import is_row
+from siteswitch.protocol.versions import Version
 from siteswitch.replication.adoptions import unreleased
 from siteswitch.replication.source import peer_source
 from siteswitch.replication.tombstones import discard_bodies, lose, objects_of, undeleted
@@ -43,6 +44,7 @@ async def settle_absent_rows(site: Site, cell: Cell, intents: Sequence[Intent], 
     if peer:
         heads = await peer.heads(intent.key for intent in lacking)
         newer = {i.key: heads[i.key] for i in lacking if i.key in heads and heads[i.key].version >= i.version}
+        await _owe_transactions(cell, max((head.version for head in newer.values() if is_row(head.key)), default=0))
         await copy(peer_source(site, cell), cell, [Wanted.row(head) for head in newer.values()])
     await site.stores.copy_in(
         Revision(i.key, i.version, True, conditional=bool(i.expected)) for i in intents if i.deleted
@@ -52,6 +54,15 @@ async def settle_absent_rows(site: Site, cell: Cell, intents: Sequence[Intent], 
     await discard_bodies(site.stores, [i for i in lacking if i.key in heads and heads[i.key].version > i.version])
     if gone := [i for i in lacking if i.key not in heads or heads[i.key].version < i.version]:
         await _record_lost(site, peer, gone)
+
+
+async def _owe_transactions(cell: Cell, through: Version) -> None:
+    """A restored database is about to get adopted rows without the rest of their transactions, which may be later than
+    all that it owes. It must not serve before the journal has brought those too."""
+    if through and (record := await cell.rows.record()).mark("rows") < record.owed["rows"] < through:
+        if not record.admitted:
+            raise Fault("the database has restarted, and has not been checked yet")
+        await cell.rows.admit(record.life, record.incarnations["rows"], through)
 
 
 async def _record_lost(site: Site, peer: Stores | None, gone: list[Intent]) -> None:
