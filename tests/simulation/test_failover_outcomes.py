@@ -10,6 +10,7 @@ from siteswitch.protocol.messages.moves import Seize
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.servers import at_once
 
 
 async def cut_off_as_the_failover_opens(world, clients, faults, operator):
@@ -66,6 +67,33 @@ async def freeze_the_scribe_as_it_seals(world, clients, faults, operator):
 
 def test_a_failover_whose_scribe_is_frozen_is_not_called_refused():
     assert run_script(freeze_the_scribe_as_it_seals, Layout()).offences == []
+
+
+async def freeze_the_controller_after_its_check(world, clients, faults, operator):
+    """The spare's own check fails. The first controller wakes, and sends the order before it hears of that."""
+    await asyncio.sleep(3)
+    call, frozen = world.network.call, []
+
+    async def freezing(node, message, timeout_s):
+        if isinstance(message, Seize) and not frozen:
+            [operation] = at_once(world.storage.sites["west"].casebook.operations(1))
+            frozen.append(world.process(operation.controller))
+            cuts.enter_context(faults.isolated("west"))
+            world.loop.after(0, world.loop.outside, world.loop.pause, frozen[0])
+            await asyncio.sleep(0.001)
+        return await call(node, message, timeout_s)
+
+    world.network.call = freezing
+    with contextlib.ExitStack() as cuts:
+        answer = await operator.order(Failover("west"))
+    assert "Too few places answer" in answer.reason
+    world.loop.resume(frozen[0])
+    await asyncio.sleep(5)
+    assert (world.state().writer, answer.outcome) == ("west", "unknown")
+
+
+def test_a_failover_that_a_frozen_controller_may_yet_begin_is_not_called_refused():
+    assert run_script(freeze_the_controller_after_its_check, Layout(controllers=2)).offences == []
 
 
 async def wipe_the_only_keeper_of_an_epochs_base(world, clients, faults, operator):

@@ -43,7 +43,7 @@ async def start_over_if_unbegun(run: Run) -> None:
         if len(told) < len(scribes) or any(told.values()):
             return
     if await run.unattended_s() is not None and site.journal.state.epoch == epoch_of(operation.position):
-        run.resumed = False
+        run.resumed, run.has_rival = False, checked
     elif not checked:
         why = "Its controller stopped before it began, and nothing shows that the order still holds."
         raise Ended("refused", why, "See `status` before you decide again.")

@@ -43,6 +43,8 @@ class Run:
     def __init__(self, site: Site, operation: Operation, colleagues: Colleagues) -> None:
         self.site, self.operation, self.colleagues = site, operation, colleagues
         self.resumed = bool(operation.steps)
+        self.has_rival = False
+        """It started over after its first controller had passed the check. If that one wakes, it begins the move."""
         self._left_at = float(operation.resume.get("tended", -math.inf))
         self.holder = operation if operation.revision or operation.order.dry_run else None
         """The record that has this id in the casebook, once that is known: this one, or another copy's."""
@@ -133,6 +135,9 @@ class Run:
             except FAULTS:
                 unsure = "That could not be recorded, so another controller may yet carry the order out."
                 return Ended("unknown", f"{ending.happened} {unsure}", "Ask `status`.")
+        if self.has_rival and ending.outcome == "refused":
+            unsure = "But the controller that first had the order may only be frozen, and carry it out when it wakes."
+            return Ended("unknown", f"{ending.happened} {unsure}", f"Ask `status`. {ending.next_step}".rstrip())
         return ending
 
     async def unattended_s(self) -> float | None:
