@@ -13,13 +13,13 @@
 
 **Cost.** A keeper whose folder is copied to another disk while a place is away waits for that place, or for `--confirm-down`. Its site's puts that were in flight before then need `--give-up-on`.
 
-**What stays open.** A snapshot of the whole disk keeps the file's birth, and so do bytes that are written over the file itself. Every disk in all three places is then exactly as a power cut at that moment would have left it, so no rule can treat the two differently. Each rule that is right for the snapshot breaks a promise for the power cut:
+**What stays open.** A snapshot of the whole disk keeps the file's birth, and so do bytes that are written over the file itself. Every disk in all three places is then exactly as a power cut at that moment would have left it, so no rule can treat the two differently. Each rule that is right for the snapshot has a price when there is none:
 
 | Rule | What it breaks |
 | --- | --- |
 | A keeper that has restarted vouches for no receipt | Every power cut under load ends in `--give-up-on`, for puts that nobody was promised. |
 | Every keeper that restarts waits for a place that is away | A failover after the standby's keeper has restarted needs `--confirm-down`, and its report is incomplete, though there is a witness. |
-| Acknowledge a put only once its outcome is safe | It would close the first case, at a second round trip between the sites for every put. It does nothing for the second. It was not built. |
+| Acknowledge a put only once its outcome is safe | No promise that we could find. It closes the first case and does nothing for the second. It was [tried and not kept](../acknowledging-later.md). |
 
 So never put a keeper's disk back from a snapshot: start it empty.
 

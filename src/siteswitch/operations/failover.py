@@ -17,7 +17,7 @@ from siteswitch.protocol import cases, quorum
 from siteswitch.protocol.election import Mandate, Refusal, Undecided
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.keepers import Peek, Tip
-from siteswitch.protocol.messages.moves import Progress, Seize
+from siteswitch.protocol.messages.moves import Inquire, Progress, Seize
 from siteswitch.protocol.messages.scribes import Reported
 from siteswitch.protocol.tips import remembering
 from siteswitch.protocol.versions import ORIGIN
@@ -80,10 +80,32 @@ async def _fail_over(
             operation.resume["after"] = site.journal.state.operation
         await run.save()
     seize = partial(Seize, operation.id, order.confirm_down, order.expect_epoch)
-    progress = await follow(run, partial(seize, accept_backup=bool(order.accept_backup)), OPEN_S)
+    hand_to_a_scribe = partial(follow, run, partial(seize, accept_backup=bool(order.accept_backup)), OPEN_S)
+    progress = await hand_to_a_scribe()
+    while progress and not (progress.outcome or run.resumed or order.accept_backup) and await _is_dropped(run):
+        # A keeper may hold the first scribe's opening, so nobody can say any more that nothing has changed.
+        with contextlib.suppress(Ended):
+            progress = await hand_to_a_scribe() or progress
+        if progress.outcome == "refused":
+            progress.outcome = "aborted"
     if progress and progress.outcome == "refused" and not (run.resumed or order.accept_backup or _has_moved(run)):
         await _check_failover(run, order)  # It knows better what to advise.
     return await _failure(run, progress) or await trial.after_failover(run, observer.survey, report())
+
+
+async def _is_dropped(run: Run) -> bool:
+    """Its scribe has ended before it opened an epoch. No other takes it up unasked, since the journal still names the
+    old site. This waits while no scribe answers, or one may still be at work on it."""
+    site, journal = run.site, run.site.journal
+    scribes = list(site.config.places[site.name].scribes)
+    while not await await_scribe(site, 1):
+        told = await journal.ask(Inquire(run.operation.id), 1.5, nodes=scribes)
+        if journal.decisive(await journal.survey()):
+            if journal.state.writer == site.name or journal.state.operation != run.operation.resume["after"]:
+                break
+            if told and not any(told.values()):
+                return True
+    return False
 
 
 def _has_moved(run: Run) -> bool:
