@@ -47,7 +47,8 @@ def _writes_of(batch: Batch) -> list[Intent]:
 
 
 def _hash(intent: Intent) -> int:
-    """It is odd for a row whose value is in the journal. The standby may trail by that, but no failover loses it."""
+    """It is odd for a row whose value is in the journal. The standby may trail by that, but no failover loses it, unless
+    the writer is alone with the journal."""
     return hash(intent.key) & ~1 | (intent.request == _CARRIED)
 
 
@@ -237,7 +238,7 @@ class Observer:
             and not self._flaws.get(standby)
             and all(self._marks(standby).get(store, 0) >= journal.tip.start for store in DURABLE)
         ):
-            at_risk = {key for store in DURABLE for key in keys(standby, store) if key % 2 == 0}
+            at_risk = {key for store in DURABLE for key in keys(standby, store) if key % 2 == 0 or state.alone}
             status.at_risk_keys = len(at_risk) + max(self._backlogs[standby][store].spilled for store in DURABLE)
         return status
 
