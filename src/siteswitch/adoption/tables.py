@@ -24,6 +24,7 @@ from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.tasks import each, together
 from siteswitch.stores.postgres.columns import from_key, stripe
+from siteswitch.stores.postgres.tables import Description
 
 _PAGE = 5_000
 _CHUNKS = 10
@@ -109,6 +110,9 @@ async def adopt(job: Job, plan: Plan) -> None:
     described = {site: await patiently(tables.descriptions) for site, tables in job.sites.items()}
     await chosen_tables(job, both=True)
     for kind in (TABLE + name for name in chosen[writer]):
+        if _has_repeated_a_migration(described[writer][kind], described[standby][kind]):
+            async for _, differing, _ in job.here.compared(kind, patiently):
+                await job.here.place(kind, differing, patiently)
         await _copy(job, kind, rekeyed=described[writer][kind].rekeyed and table_of(kind) in plan.from_writer)
     job.tell(f"Waiting for {standby} to hold the copy")
     await job.await_standby()
@@ -128,6 +132,13 @@ async def adopt(job: Job, plan: Plan) -> None:
         await patiently(tables.place_again)
         if misfit := (await tables.standing()).misfit:
             job.problems.append(f"At {site}, {misfit}.")
+
+
+def _has_repeated_a_migration(here: Description, there: Description) -> bool:
+    """The sites were compared in this very shape, and the writer was then restored to an earlier one. Its heads were
+    refilled with what the migration had made of the rows, so whatever it has done to them since is wrong."""
+    forgotten = here.compared_shape not in (None, here.shape) and there.compared_shape == here.shape
+    return forgotten and not here.rekeyed
 
 
 async def _take(job: Job, site: str, table: Table, *, enforce: bool, source: bool = False) -> None:

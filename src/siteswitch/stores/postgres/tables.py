@@ -113,6 +113,8 @@ class Description(Struct, frozen=True):
     text: str
     rekeyed: bool
     unwatched: bool
+    shape: str | None
+    compared_shape: str | None
 
 
 class Tables:
@@ -308,10 +310,14 @@ class Tables:
         return {row[0]: row[1] for row in rows}
 
     async def descriptions(self) -> dict[str, Description]:
-        sql = f"""SELECT kind, present, rekeyed, verified @> '{{"unwatched": true}}'
+        sql = f"""SELECT kind, present, rekeyed, verified @> '{{"unwatched": true}}',
+                         present->>'shape', verified->>'shape'
                   FROM {_SCHEMA}.changes JOIN {_SCHEMA}.adopted USING (kind)"""
         rows = await self.database.fetch(sql, timeout_s=6 * TIMEOUT_S)
-        return {kind: Description(text, rekeyed, bool(unwatched)) for kind, text, rekeyed, unwatched in rows}
+        return {
+            kind: Description(text, rekeyed, bool(unwatched), *shapes)
+            for kind, text, rekeyed, unwatched, *shapes in rows
+        }
 
     async def mark_verified(self, kind: str, description: Description) -> None:
         sql = f"UPDATE {_SCHEMA}.adopted SET verified = $2, leads = false WHERE kind = $1"
