@@ -67,3 +67,46 @@ async def test_a_table_that_is_made_anew_takes_no_commit(app):
                     await connection.execute("INSERT INTO remade VALUES (1)")
     app.must("adopt", "--remove", "remade")
     await app.write("INSERT INTO remade VALUES (1)")
+
+
+async def test_a_dump_from_before_a_table_was_made_is_restored_by_the_runbook_s_steps(app):
+    later = "CREATE TABLE later (name text PRIMARY KEY REFERENCES items)"
+    dump = await asyncio.to_thread(run, app, app.writer, "pg_dump", "-Fc")
+    await app.everywhere(later)
+    app.configure('\n[adopt]\ntables = ["items", "later"]\n')
+    app.must("adopt")
+    await app.write("INSERT INTO later VALUES ('kept')")
+    await app.agree("later")
+
+    await app.sql(app.writer, "DROP TABLE later")
+    await asyncio.to_thread(run, app, app.writer, "pg_restore", "--clean", "--if-exists", feed=dump)
+    await app.sql(app.writer, later)
+
+    async def adopted():
+        return app.adopt()["outcome"] == "done"
+
+    await app.until(adopted, 180)
+    assert await app.agree("later") == ["(kept)"]
+
+
+async def test_a_migration_that_is_run_again_on_a_restored_writer_converts_no_row_twice(app):
+    to_cents = "ALTER TABLE prices ALTER price TYPE bigint USING price * 100"
+    await app.everywhere("CREATE TABLE prices (price numeric(9, 2), id int PRIMARY KEY)")
+    await app.sql(app.writer, "INSERT INTO prices VALUES (10, 1)")
+    app.configure('\n[adopt]\ntables = ["items", "later", "prices"]\n')
+    app.must("adopt")
+    dump = await asyncio.to_thread(run, app, app.writer, "pg_dump", "-Fc")
+    await app.everywhere(to_cents)
+    app.must("adopt")
+    await asyncio.to_thread(run, app, app.writer, "pg_restore", "--clean", "--if-exists", feed=dump)
+
+    async def is_refilled():
+        return await app.rows(app.writer, "SELECT price FROM prices") == [(1000,)]
+
+    async def adopted():
+        return app.adopt()["outcome"] == "done"
+
+    await app.until(is_refilled)
+    await app.sql(app.writer, to_cents)
+    await app.until(adopted, 180)
+    assert await app.agree("prices") == ["(1000,1)"]

@@ -73,6 +73,32 @@ def test_another_deployments_stores_are_refused_though_its_sites_have_the_same_n
     assert operator_of(module_lab).check() == ""
 
 
+def test_a_bucket_serves_again_though_a_sync_replaced_its_record_while_no_auditor_ran(module_lab, operator_of):
+    operator = operator_of(module_lab)
+
+    def at(site, call):
+        async def ask():
+            stores = connect(module_lab.config().places[site])
+            try:
+                return await call(stores)
+            finally:
+                await stores.close()
+
+        return asyncio.run(ask())
+
+    def record(site):
+        return at(site, lambda stores: stores.bodies["blobs"].owner())
+
+    operator.until(lambda: any(name.startswith("owner of") for name in at("west", lambda s: s.rows[0].bookmarks())))
+    own, theirs = record("west"), operator.until(lambda: record("east"))
+    auditors = [node.name for node in module_lab.nodes("west", "auditor")]
+    module_lab.kill(*auditors)
+    at("west", lambda stores: stores.bodies["blobs"].set_owner(theirs))
+    module_lab.start(*auditors)
+    operator.until(lambda: record("west") == own)
+    operator.sees_all_well()
+
+
 async def remove_record(lab, site):
     stores = connect(lab.config().places[site])
     try:
