@@ -47,8 +47,8 @@ def _writes_of(batch: Batch) -> list[Intent]:
 
 
 def _hash(intent: Intent) -> int:
-    """It is odd for a row whose value is in the journal. The standby may trail by that, but no failover loses it, unless
-    the writer is alone with the journal."""
+    """It is odd for a row whose value is in the journal. The standby may trail by that, but no failover loses it,
+    unless the writer is alone with the journal."""
     return hash(intent.key) & ~1 | (intent.request == _CARRIED)
 
 
