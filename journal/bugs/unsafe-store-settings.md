@@ -6,7 +6,7 @@
 
 **Cause.** Only `check` looked at the settings. We had thought that [refusing would turn another team's change into an outage](../defaults.md). But an acknowledgement that may be false is worse.
 
-**Fix.** Each commit reads `fsync` and `synchronous_standby_names` itself, and sets `synchronous_commit`. The Cassandra adapter asks each listed node at least every 5 s while it writes, and refuses if any is unsafe or may not be asked. The trial writes fail in the same way, so `status` names the setting and a switch is refused. Behind one address nothing shows whether a replica can take over, except Patroni's own file, so that case is only reported, and only under Patroni. A takeover that loses writes is still found and listed like any restore.
+**Fix.** Each commit reads `fsync` itself, and sets `synchronous_commit`. The Cassandra adapter asks each listed node at least every 5 s while it writes, and refuses if any is unsafe or may not be asked. The trial writes fail in the same way, so `status` names the setting and a switch is refused. A missing synchronous replica is only reported: [refusing was tried, and undone](one-database-node-stops-writes.md). Behind one address nothing shows whether a replica can take over, except Patroni's own file, so that case is only reported, and only under Patroni. A takeover that loses writes is still found and listed like any restore.
 
 **Cost.** A site with such a setting takes no writes until it is mended. A Cassandra node that is not in `hosts`, or is silent, is not asked.
 

@@ -9,7 +9,6 @@ import signal
 import socket
 import subprocess
 from functools import partial
-from urllib.parse import quote
 
 import asyncpg
 import other_servers
@@ -128,19 +127,6 @@ async def make(tmp_path):
                 stack.callback(lambda: server.process and server.stop())
                 await server.start()
                 return server
-
-            async def synchronous_replica(self, name, primary):
-                server = Server(tmp_path / name)
-                await primary.sql("ALTER SYSTEM SET synchronous_standby_names = '*'")
-                primary.stop()
-                primary.copy_to(server.disk)
-                (server.disk / "standby.signal").touch()
-                with (server.disk / "postgresql.conf").open("a") as settings:
-                    settings.write(f"primary_conninfo = '{url(primary.port)}?password={quote(PASSWORD)}'\n")
-                stack.callback(lambda: server.process and server.stop())
-                await primary.start()
-                await server.start()
-                await until(lambda: primary.sql("SELECT true FROM pg_stat_replication WHERE sync_state = 'sync'"))
 
             def adapter(self, *ports, replica=None, kind=PostgresRows):
                 adapter = kind(RowsConfig(primary=url(*ports), password=Secret(PASSWORD), replica=replica))
@@ -584,7 +570,6 @@ async def test_only_a_call_that_never_left_is_not_sent(east):
 
 
 async def test_a_paused_node_hides_neither_the_primary_nor_its_revisions(make, east):
-    await make.synchronous_replica("replica", east)
     other = await make.server("other")
     other.pause()
     rows = make.adapter(other.port, east.port, replica=url(other.port))
@@ -631,11 +616,11 @@ async def test_no_write_commits_while_fsync_is_off(east):
     assert (await until(lambda: commit(east.rows, revision())))[0].committed
 
 
-async def test_no_write_commits_without_a_synchronous_replica_if_another_node_can_take_over(make, east):
+async def test_writes_go_on_while_the_replica_is_away_and_check_says_that_none_is_synchronous(make, east):
     rows = make.adapter(east.port, Server(None).port)
-    for write in (commit(rows, revision()), rows.try_write()):
-        with pytest.raises(NotSent, match="no replica is synchronous"):
-            await write
+    assert (await commit(rows, revision()))[0].committed
+    await rows.try_write()
+    assert "No replica is synchronous" in str(await rows.problems())
 
 
 async def test_a_replica_that_patroni_runs_must_be_synchronous_behind_one_address_too(east):

@@ -273,13 +273,12 @@ class Database:
         # asyncpg sends any option that it does not know to the server, which refuses the connection.
         base, _, query = url.partition("?")
         known = "&".join(option for option in query.split("&") if not option.startswith(_LIBPQ_ONLY))
-        replaceable = {"siteswitch.replaceable": "on"} if len(self.urls) > 1 else {}
         return await asyncpg.connect(
             f"{base}?{known}",
             port=urlsplit(base).port,  # Or it would first try to match the application's `PGPORT` to the host.
             password=self.password.reveal(),
             target_session_attrs=self._role,
-            server_settings={**_SETTINGS, **replaceable, "search_path": self._schema},
+            server_settings={**_SETTINGS, "search_path": self._schema},
             max_cached_statement_lifetime=0,
         )
 

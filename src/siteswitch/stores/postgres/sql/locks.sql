@@ -20,14 +20,11 @@ BEGIN
     PERFORM lock_stripe(s) FROM (SELECT DISTINCT stripe(k) AS s FROM unnest(keys) k) stripes ORDER BY s;
 END $$;
 
--- A session is `replaceable` if its URL lists other nodes, which may take over from this one.
+-- It cannot ask for a synchronous replica: Patroni names none while the replica is away, and then promotes none.
 CREATE FUNCTION expect_lasting_commits() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     IF current_setting('fsync') = 'off' THEN
         RAISE 'fsync is off, so a power cut could lose a write. Set fsync = on' USING ERRCODE = 'SW001';
-    ELSIF current_setting('siteswitch.replaceable', true) = 'on' AND current_setting('synchronous_standby_names') = '' THEN
-        RAISE 'no replica is synchronous, so a takeover could lose a write. Set synchronous_standby_names'
-            USING ERRCODE = 'SW001';
     END IF;
 END $$;
 
