@@ -545,6 +545,18 @@ def a_repair_does_not_bring_back_replaced_bytes():
     assert not files.exists("avatar")
 
 
+def a_replacement_that_was_given_up_leaves_no_old_bytes():
+    files.save("avatar", ContentFile("old"))
+    with mock.patch.object(storage._Change, "settle"), mock.patch.object(storage, "_REPLACING_S", 0):
+        replace("new")  # Its process dies.
+        [name] = staged()
+        guard().delete("media", name)  # As giving it up does.
+        assert name.endswith("avatar") and not files.exists("avatar")
+        other = files.save("avatar", ContentFile("other"))
+        assert other != "avatar"
+        files.delete(other), files.delete("avatar")
+
+
 def a_delete_voids_what_a_replacement_read_of_itself():
     def view(request):
         files.delete("avatar"), files.save("avatar", ContentFile("new"))

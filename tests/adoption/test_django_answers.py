@@ -209,6 +209,9 @@ async def test_a_step_that_fails_at_the_standby_is_not_passed_over_unless_it_onl
 FILL = """from django.core.files import base, storage
     pages.update(slug="filled", text=models.functions.Concat("text", "text"))
     storage.default_storage.save("migrated.txt", base.ContentFile("once"))"""
+SAVE_AGAIN = """from answering import ContentFile, files
+files.delete("sitemap.xml")
+print(files.save("sitemap.xml", ContentFile("x")))"""
 MIGRATED = """from siteswitch.django import guard
 print([key.name for key in guard().keys("media").keys if key.name.startswith("migrated")])"""
 
@@ -223,6 +226,8 @@ async def test_a_failover_between_the_two_runs_of_a_migration_changes_no_row_twi
     third = DATA.format(step='pages.update(text=models.functions.Concat("text", models.Value("b")))', first="")
     (folder / "0003_part.py").write_text(third := third.replace("0001_initial", second))
     django_site.manage(app.writer, "migrate")
+    app.lab.stall("rows")
+    django_site.shell(app.writer, SAVE_AGAIN)
     for other in (app.standby, "witness"):
         app.lab.cut(app.writer, other)
     app.fail_over("needs_attention")
@@ -232,11 +237,15 @@ async def test_a_failover_between_the_two_runs_of_a_migration_changes_no_row_twi
     (folder / "0003_all.py").write_text(third + '    replaces = [("wiki", "0003_part")]')
     assert "0003_all... " in django_site.manage(app.writer, "migrate")
     app.lab.heal()
+    app.lab.unstall("rows")
     app.rejoin()
     app.must("adopt")
     for site in ("east", "west"):
         assert await app.rows(site, "SELECT DISTINCT text, slug FROM wiki_page") == [("aab", "filled")]
     assert django_site.shell(app.writer, MIGRATED) == "['migrated.txt']"
+    restored = "SELECT FROM siteswitch.endings JOIN siteswitch.losses USING (version) WHERE key LIKE '%sitemap.xml'"
+    await app.until(lambda: app.rows(app.writer, restored))
+    assert django_site.shell(app.writer, SAVE_AGAIN) == "sitemap.xml"
 
 
 REPLACE = """if True:
@@ -269,6 +278,19 @@ DELETE_LOST_LATE = """if True:
         with stalled(guard(), "delete", name, meanwhile), transaction.atomic():
             files.delete(name)
         print(files.exists(name) and read(name))"""
+RESENT = """if True:
+    from answering import ContentFile, HttpResponse, add, ask, files, titles
+
+    def upload(request):
+        add("Resent" if files.exists("scan.txt") else files.save("scan.txt", ContentFile("x")))
+        return HttpResponse()
+
+    def overwrite(request):
+        if files.exists("overwritten.txt"):
+            files.delete("overwritten.txt")
+        return HttpResponse(files.save("overwritten.txt", ContentFile("new")))
+
+    print(ask(upload), "Resent" in titles(), ask(overwrite))"""
 LOST_FILE = """if True:
     from django.core.files.storage import default_storage as files
     from siteswitch.django import guard
@@ -307,7 +329,7 @@ async def test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_giv
     save = (
         "from django.core.files import base, storage; print(storage.default_storage.save({!r}, base.ContentFile('x')))"
     )
-    lost = ["scan.txt", "repaired.txt", "unwanted.txt", "uploaded.txt", "returned.txt"]
+    lost = ["scan.txt", "repaired.txt", "unwanted.txt", "uploaded.txt", "returned.txt", "overwritten.txt"]
     django_site.shell(writer, "; ".join(map(save.format, lost)))
     django_site.shell(writer, REPLACE.format("new"))
     assert "Missing" in django_site.shell(standby, PORTRAIT, check=False)
@@ -324,6 +346,7 @@ async def test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_giv
             await opened.absence.settle(("media", "scan.txt"))
     await failing_over
     assert "Missing" in django_site.shell(standby, PORTRAIT, check=False)
+    assert django_site.shell(standby, RESENT).splitlines()[-1] == "503 False 200"
     assert django_site.shell(standby, DELETE_LOST) == "False"
     assert django_site.shell(standby, DELETE_LOST_LATE).split() == ["new", "False"]
     assert django_site.shell(standby, LOST_FILE) == "8"

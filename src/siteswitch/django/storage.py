@@ -42,7 +42,7 @@ from siteswitch.guard import (
 )
 from siteswitch.payload import CHUNK_BYTES
 from siteswitch.protocol.journal import Fate
-from siteswitch.protocol.keys import Head
+from siteswitch.protocol.keys import MAX_NAME_BYTES, Head
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.postgres.replacements import Replacement
 
@@ -112,8 +112,15 @@ def _version(key: Key) -> Version:
     return guard().run(lambda opened: opened.version_to_change(*key))
 
 
-def _lost_digests(key: Key) -> list[bytes | None]:
+def _lost_digests(key: Key) -> list[bytes]:
     return guard().run(lambda opened: opened.absence.lost_digests(key))
+
+
+def _stays_taken(key: Key) -> bool:
+    """A file that is not found may have been given up, or have only the bytes that a lost replacement has deleted."""
+    return bool((head := _head(key)) and not head.deleted) or guard().run(
+        lambda opened: opened.absence.stays_taken(key)
+    )
 
 
 def _replacements(key: Key) -> list[Replacement]:
@@ -205,7 +212,9 @@ class _Change(Effect):
         if self.body is not None and (not connection.try_lock(self.key) or self._is_overtaken()):
             raise Overtaken("Another request has replaced this file meanwhile. Try again.")
         if self.body is not None and connection.takes_notes():
-            self.staged = f".siteswitch-{secrets.token_hex(16)}"
+            # A report that lists it must say which file it is.
+            staged = f".siteswitch-{secrets.token_hex(16)}-{self.key[1]}"
+            self.staged = staged.encode()[:MAX_NAME_BYTES].decode(errors="ignore")
             _put_unseen(self.key[0], self.staged, body=self.body)
             digests = {(head := _head(self.key)) and head.body and head.body.digest, *_lost_digests(self.key)}
             old = [digest.hex() for digest in digests if digest and digest != self.body.digest]
@@ -276,6 +285,20 @@ class _Change(Effect):
             raise _Taken("Another file has been given its name.")
 
 
+@dataclass
+class _Need(Effect):
+    """A transaction was told that a missing file exists. It may commit only if it has then deleted or replaced that."""
+
+    key: Key
+    error: Missing
+
+    def prepare(self, connection: HoldingWrapper) -> None:
+        raise self.error
+
+    def settle(self, fate: Fate) -> None:
+        pass
+
+
 @deconstructible(path="siteswitch.django.storage.Storage")
 class Storage(storage.Storage):
     def __init__(self, kind: str, url_seconds: int | None = _URL_SECONDS, gzip: bool = False) -> None:
@@ -292,11 +315,17 @@ class Storage(storage.Storage):
                 with contextlib.suppress(FileNotFoundError):  # It goes once the key has been written.
                     return self._read_key(read, noted[0].staged, staged=True)
             try:
-                return self._read_key(read, name)
+                found = self._read_key(read, name)
             except FileNotFoundError:
                 before, noted = noted, _replacements((self.kind, name))
                 if noted[:1] == before[:1]:  # Or else a replacement has deleted it meanwhile.
                     raise
+                continue
+            if not (noted and noted[0].stands_in):
+                return found
+            before, noted = noted, _replacements((self.kind, name))
+            if noted[:1] == before[:1]:  # These are the old bytes, and the new ones were given up.
+                raise FileNotFoundError(name)
 
     def _read_key(self, read: Callable[[str, str], T], name: str, *, staged: bool = False) -> T:
         try:
@@ -318,7 +347,7 @@ class Storage(storage.Storage):
         self._catch_up(name)
         if (max_length and len(name) > max_length) or self._is_taken(name):
             return False
-        return max_length is None if self._change(name) else not _lost_digests((self.kind, name))
+        return max_length is None if self._change(name) else not _stays_taken((self.kind, name))
 
     def _open(self, name: str, mode: str = "rb") -> "File[Any]":
         if set(mode) - set("rbt"):
@@ -381,7 +410,23 @@ class Storage(storage.Storage):
 
     def exists(self, name: str) -> bool:
         self._catch_up(name)
-        return self._is_taken(name) and self._keep(name)
+        try:
+            self._size(name)
+        except FileNotFoundError:
+            return False
+        except Missing as error:
+            self._count_on(name, error)
+            return True
+        return self._keep(name)
+
+    def _count_on(self, name: str, error: Missing) -> None:
+        """A missing file may turn out never to have existed, so nobody may skip an upload because of it."""
+        (scope := current()).forbid_caching()
+        if scope.lists_files or (scope.request and scope.request.is_safe):
+            return
+        if not (connection := open_transaction()):
+            raise error
+        connection.effects.append(_Need((self.kind, name), error))
 
     def _catch_up(self, name: str) -> None:
         """A request that only reads has waited for no lock, and may see a file until its delete is acknowledged."""

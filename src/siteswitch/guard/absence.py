@@ -31,12 +31,16 @@ class Absence:
             await self._reader.freshness.look_up(key, use_cache=False)
             return (tables := self._stores.tables(key)) is not None and await tables.is_lost(key)
 
-    async def lost_digests(self, key: Key) -> list[bytes | None]:
-        """Of each put that was ever lost. Even if it was given up, a row may still name the key."""
+    async def stays_taken(self, key: Key) -> bool:
+        """Whether its newest lost put was never restored. Even if that was given up, a row may still name the key."""
         from siteswitch.stores.postgres import absence  # It loads the driver.
 
         with asking_the_database():
-            return await absence.lost_digests(tables, key) if (tables := self._stores.tables(key)) else []
+            return (tables := self._stores.tables(key)) is not None and await absence.stays_taken(tables, key)
+
+    async def lost_digests(self, key: Key) -> list[bytes]:
+        with asking_the_database():
+            return await tables.lost_digests(key) if (tables := self._stores.tables(key)) else []
 
     async def head(self, key: Key) -> Head | None:
         """For a write's condition. It may be a tombstone."""

@@ -8,9 +8,10 @@ from siteswitch.stores.postgres.columns import from_key
 from siteswitch.stores.postgres.tables import Tables
 
 
-async def lost_digests(tables: Tables, key: Key) -> list[bytes | None]:
-    sql = "SELECT DISTINCT digest FROM losses WHERE key = $1 AND NOT deleted"
-    return [row[0] for row in await tables.database.fetch(sql, from_key(key))]
+async def stays_taken(tables: Tables, key: Key) -> bool:
+    sql = """SELECT (SELECT state IS DISTINCT FROM 'restored' FROM losses l LEFT JOIN endings USING (version)
+                     WHERE key = $1 AND NOT deleted ORDER BY l.version + 0 DESC LIMIT 1)"""
+    return bool(await tables.database.value(sql, from_key(key)))
 
 
 async def newest_transaction(tables: Tables, above: Version) -> Version:
