@@ -56,7 +56,7 @@ class Walks:
         return [
             replace(self.terms, walk=walk, part=part, store=store, keys_per_s=each_rate)
             for part in range(parts)
-            for store in (stores.bodies if walk in ("names", "bytes", "strays") else [None])
+            for store in (stores.bodies if walk in ("names", "unstamped", "bytes", "strays") else [None])
         ]
 
     async def _walk(self, place: str, call: Scrub) -> None:

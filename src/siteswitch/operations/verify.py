@@ -120,6 +120,9 @@ async def _verify(site: Site, operation: Operation) -> bool:
     operation.resume.setdefault(_ROLLED_BACK, str(site.journal.state.sites[site.name].rolled_back))
     horizon = pack(operation.epoch or site.journal.state.epoch, 0)
     walks = await _compare(site, operation.id, horizon, operation.resume, save)
+    await walks.take(["unstamped"], [site.name])  # Last, since after an upgrade or a bulk load it reads every file.
+    if walks.total("spoiled"):
+        await Walks(site, walks.terms, {}, save).take(["links"], [site.name])
     counts = cases.by_finding(await casebook.counts(operation.id))
     listed = sum(operation.counts.values())
     added = counted(max(counts.total() - listed, 0), "key")
@@ -128,6 +131,8 @@ async def _verify(site: Site, operation: Operation) -> bool:
         f" Bodies compared by name: {walks.total('name'):,}; by size: {walks.total('size'):,}; by the ETag that they "
         f"had when last verified: {walks.total('stamp'):,}. Reads of their bytes: {walks.total('bytes'):,}."
     )
+    if unstamped := walks.total("unstamped"):
+        operation.reason += f" Files that were read because they had no recorded ETag: {unstamped:,}."
     if walks.total("unread"):
         operation.reason += " Some bodies could not be read. Their keys are listed, and their bytes may yet be whole."
     operation.counts, operation.stores_verified = dict(+counts), True

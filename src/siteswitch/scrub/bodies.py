@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 from siteswitch.config import BodyStore
 from siteswitch.protocol.keys import Head
+from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import together
 from siteswitch.scrub.compare import RANGES, Inventory, Sampler
@@ -133,6 +134,21 @@ async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDa
         yield cursor, keys
     async for reached, keys in read_all(job, store, cursor.removeprefix(_READING), on_damage):
         yield f"{_READING}{reached}", keys
+
+
+async def read_unstamped(job: Job, store: BodyStore, cursor: str, on_damage: OnDamage) -> Walk:
+    """A listing says nothing of the bytes of a body with no recorded stamp. Reading it records one."""
+    if not has_stamps(job.cell, store):
+        return
+    pace = Pace(job.busy, len(job.site.stores.cells))
+    async for page in pages(job.cell.rows, key_of(cursor), job.page_size):
+        heads = judged(job, store, page)
+        records = await job.cell.rows.stamps([head.version for head in heads])
+        for part in batches([head for head in heads if head.version not in records], _READ_PAGE):
+            await on_damage(job, damage := await examine(job, wanted := await job.unreported(part)))
+            job.compared.update(unstamped=len(wanted), spoiled=len(damage.gone + damage.unreadable))
+        await pace.rest(len(page))
+        yield cursor_of(page[-1].key), len(heads)
 
 
 async def read_all(job: Job, store: BodyStore, cursor: str, on_damage: OnDamage) -> Walk:

@@ -23,7 +23,7 @@ from siteswitch.runtime.batcher import batches, runs_of
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
-from siteswitch.scrub.bodies import compare_names, examine, judged, read_all
+from siteswitch.scrub.bodies import compare_names, examine, judged, read_all, read_unstamped
 from siteswitch.scrub.caches import check_cache
 from siteswitch.scrub.compare import period_s
 from siteswitch.scrub.links import check_links
@@ -236,4 +236,5 @@ def _walk(job: Job, call: Scrub) -> Walk:
     assert call.store
     if call.walk == "strays":
         return clear_strays(job, call.store, call.cursor)
-    return (compare_names if call.walk == "names" else read_all)(job, call.store, call.cursor, mend)
+    walk = {"names": compare_names, "unstamped": read_unstamped, "bytes": read_all}[call.walk]
+    return walk(job, call.store, call.cursor, mend)

@@ -9,7 +9,7 @@ from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.versions import Version
 
-WalkName = Literal["rows", "names", "bytes", "links", "strays", "cache"]
+WalkName = Literal["rows", "names", "unstamped", "bytes", "links", "strays", "cache"]
 
 
 class Suspect(Call[list[Key]]):
