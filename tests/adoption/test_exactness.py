@@ -192,6 +192,13 @@ async def test_rows_that_a_migration_has_changed_travel_in_the_journal(app):
     assert (await app.rows(app.standby, replicated))[0][0] <= before
 
 
+def as_shop(app):
+    login = conninfo_to_dict(app.login(app.writer)[0]) | {"user": "shop", "password": "shop"}
+    names = {"host": "PGHOST", "port": "PGPORT", "dbname": "PGDATABASE", "user": "PGUSER", "password": "PGPASSWORD"}
+    environment = {variable: login[name] for name, variable in names.items()}
+    return login, environment | {"PATH": f"{Path(binaries.program('pg_dump')).parent}:{os.environ['PATH']}"}
+
+
 async def test_an_ordinary_user_dumps_and_restores_its_tables_as_the_manual_says(app, tmp_path):
     await app.everywhere(
         """CREATE ROLE shop LOGIN PASSWORD 'shop';
@@ -204,10 +211,7 @@ async def test_an_ordinary_user_dumps_and_restores_its_tables_as_the_manual_says
     app.must("adopt")
     manual = (Path(__file__).parents[2] / "docs" / "adoption.md").read_text()
     steps = manual.split("## Dumps")[1].split("```sh")[1].split("```")[0]
-    login = conninfo_to_dict(app.login(app.writer)[0]) | {"user": "shop", "password": "shop"}
-    names = {"host": "PGHOST", "port": "PGPORT", "dbname": "PGDATABASE", "user": "PGUSER", "password": "PGPASSWORD"}
-    environment = {variable: login[name] for name, variable in names.items()}
-    environment["PATH"] = f"{Path(binaries.program('pg_dump')).parent}:{os.environ['PATH']}"
+    login, environment = as_shop(app)
     await app.write("DELETE FROM app_checked")  # Its check needs another schema.
     subprocess.run(["sh", "-ec", steps], env=environment, cwd=tmp_path, check=True)
 
@@ -216,6 +220,12 @@ async def test_an_ordinary_user_dumps_and_restores_its_tables_as_the_manual_says
         copy.execute("INSERT INTO app_orders DEFAULT VALUES")
     with psycopg.connect(**login) as own, pytest.raises(psycopg.errors.InsufficientPrivilege):
         own.execute("TABLE siteswitch.sealing_keys")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`pg_dump` reads the harness's schemas too.")
+async def test_that_user_s_plain_dump_is_not_stopped_by_the_harness(app):
+    dump = subprocess.run(["pg_dump", "--schema-only"], env=as_shop(app)[1], capture_output=True, text=True)
+    assert "permission denied for schema siteswitch" not in dump.stderr
 
 
 async def test_a_failover_s_report_is_incomplete_while_a_table_is_forgotten(app):
