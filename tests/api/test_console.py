@@ -169,6 +169,18 @@ def test_pages_that_differ_only_in_their_files_are_shown_to_differ(page, pair):
     expect(page.locator("del, ins")).to_have_text(["media new.png", "media old.png"])
 
 
+def test_files_that_differ_only_in_their_data_are_shown_to_differ(page, pair):
+    pair.east.lose(["Cats"], state="conflict")
+
+    async def conflict(key, version):
+        return Sides(*(Side(pack(3, 7), Payload(b"same"), (), data) for data in (b"old", b"new")))
+
+    pair.east.conflict = conflict
+    open_screen(page, pair, "Conflicts")
+    page.get_by_role("button", name="Cats").click()
+    expect(page.locator("del, ins")).to_have_text(["new", "old"])
+
+
 @pytest.mark.parametrize(
     ("stranded", "current", "text", "may_be_kept"),
     [

@@ -50,15 +50,17 @@ class Link(Struct):
     key: str
 
 
-class Side(Struct):
+class Side(Struct, omit_defaults=True):
     """`text` is null unless the bytes are UTF-8 and at most 4 MiB. `links` are the keys that it lists. A stranded
-    write that is a delete is `deleted`, and has no bytes."""
+    write that is a delete is `deleted`, and has no bytes. If the bytes are a body, `data` is the row's own data, if any,
+    with backslash escapes for what is not UTF-8."""
 
     size: int
     sha256: str
     text: str | None
     links: list[Link]
     deleted: bool
+    data: str = ""
 
     @classmethod
     def of(cls, side: operation.Side) -> Self:
@@ -68,7 +70,9 @@ class Side(Struct):
             text = payload.read().decode() if payload.size <= _MAX_SHOWN_BYTES else None
         except UnicodeDecodeError:
             text = None
-        return cls(payload.size, payload.digest.hex(), text, [Link(*key) for key in side.links], side.payload is None)
+        links, data = [Link(*key) for key in side.links], side.data.replace(b"\\", b"\\\\")
+        deleted = side.payload is None
+        return cls(payload.size, payload.digest.hex(), text, links, deleted, data.decode(errors="backslashreplace"))
 
 
 class Conflict(Struct):

@@ -233,6 +233,7 @@ def comparison(conflict: Json) -> str:
         if side is None:
             return []
         body = side["text"].split("\n") if as_text else [f"({_plural(side['size'], 'byte')}, SHA-256 {side['sha256']})"]
+        body += [f"(data: {escaping.name(side['data'])})"] if side.get("data") else []
         return [*body, *(f"(lists {link['kind']} {escaping.name(link['key'])})" for link in side["links"])]
 
     changes = list(unified_diff(lines(current), lines(stranded), lineterm=""))[2:] or ["The two are the same."]

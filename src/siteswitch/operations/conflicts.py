@@ -36,6 +36,8 @@ class Side(NamedTuple):
     """The row's data for a kind that is rendered from it, and otherwise the body. None if the key does not exist,
     or the write is a delete."""
     links: tuple[Key, ...] = ()
+    data: bytes = b""
+    """The row's data, where the payload is its body."""
 
 
 class Sides(NamedTuple):
@@ -76,17 +78,18 @@ async def _body(stores: Stores, revision: Revision) -> Payload | None:
 
 
 async def show_conflict(site: Site, key: Key, version: Version | None) -> Sides:
-    def shown(revision: Revision, body: Payload | None) -> Payload | None:
-        return Payload(revision.data) if not revision.body or site.config.kinds[key[0]].render else body
+    def side(listed: Version, revision: Revision, body: Payload | Literal["missing"]) -> Side:
+        links = tuple(link.key for link in revision.links)
+        if not revision.body or site.config.kinds[key[0]].render:
+            return Side(listed, Payload(revision.data), links)
+        return Side(listed, body, links, revision.data)
 
     listed, revision, body = await _stranded(site, key, version)
     current = await site.stores.newest(key)
-    contents = None if revision.deleted else shown(revision, body) or Payload()
-    stranded = Side(listed, contents, tuple(link.key for link in revision.links))
+    stranded = Side(listed, None) if revision.deleted else side(listed, revision, body or Payload())
     if not current or current.deleted:
         return Sides(stranded, Side(current.version if current else 0, None))
-    payload = shown(current, await _body(site.stores, current))
-    return Sides(stranded, Side(current.version, payload or "missing", tuple(link.key for link in current.links)))
+    return Sides(stranded, side(current.version, current, await _body(site.stores, current) or "missing"))
 
 
 async def resolve(run: Run, order: cases.Resolve) -> Ended:

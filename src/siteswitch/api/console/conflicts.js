@@ -42,6 +42,12 @@ function linkComparison({ current, stranded }) {
   return [h("div.fold", "The files that they list differ"), column(left, right, "del"), column(right, left, "ins")];
 }
 
+/** The rows' own data beside their bodies, if it differs. */
+function dataComparison({ current, stranded }) {
+  const [left, right] = [current, stranded].map((side) => side?.data ?? "");
+  return left === right ? [] : [h("div.fold", "Their data differs"), h("del", visible(left)), h("ins", visible(right))];
+}
+
 export function conflicts(session) {
   const [list, detail] = [h("section.card.choices", { "aria-label": "Conflicts" }), h("div")];
   const isDue = every(REFRESH_MS);
@@ -76,7 +82,7 @@ export function conflicts(session) {
       conflict.stranded.deleted && notice("warn", `The stranded write is a delete, and ${conflict.current ? "keeping it deletes the key" : "the key does not exist now"}.`),
       isDeleted && !conflict.stranded.deleted && notice("warn", "This key was deleted since, and a delete is never undone. You can download the stranded copy."),
       h("div.diff", h("h3", `${trails ? `At ${session.site}` : "Current"} (${conflict.current_version})`), h("h3", `Stranded (${which.version})`),
-        describe(conflict.current, isNew ? "Does not exist" : "Deleted"), describe(conflict.stranded), comparison(conflict), linkComparison(conflict)),
+        describe(conflict.current, isNew ? "Does not exist" : "Deleted"), describe(conflict.stranded), comparison(conflict), linkComparison(conflict), dataComparison(conflict)),
       field("Why (for the history)", why), choices, outcome);
   });
 
