@@ -248,6 +248,26 @@ async def test_a_failover_between_the_two_runs_of_a_migration_changes_no_row_twi
     assert django_site.shell(app.writer, SAVE_AGAIN) == "sitemap.xml"
 
 
+async def test_a_second_run_rewrites_no_column_twice_and_stops_at_rows_that_were_written_since_the_first(
+    app, django_site, shell, add_migration, tmp_path, monkeypatch
+):
+    django_site.shell(app.writer, "Page.objects.all().delete(); Page.objects.create(title='Before', text='a')")
+    add_migration("pass", """migrations.RunSQL("ALTER TABLE wiki_page ALTER text TYPE text USING text || 'x'"), """)
+    django_site.manage(app.writer, "migrate")
+    app.must("adopt")
+    app.switch()
+    django_site.shell(app.writer, "Page.objects.create(title='Since', text='b')")
+    assert "written after the other site ran it" in django_site.manage(app.writer, "migrate", check=False)
+    monkeypatch.setenv("SITESWITCH_LEAVE_ROWS", f"wiki.0002_{tmp_path.name}")
+    django_site.manage(app.writer, "migrate")
+    app.must("adopt")
+    for site in ("east", "west"):
+        assert await app.rows(site, "SELECT title, text FROM wiki_page ORDER BY 1") == [
+            ("Before", "ax"),
+            ("Since", "b"),
+        ]
+
+
 REPLACE = """if True:
     from django.core.files.base import ContentFile
     from django.core.files.storage import default_storage as files

@@ -52,7 +52,7 @@ class Link(Struct):
 
 class Side(Struct, omit_defaults=True):
     """`text` is null unless the bytes are UTF-8 and at most 4 MiB. `links` are the keys that it lists. A stranded
-    write that is a delete is `deleted`, and has no bytes. If the bytes are a body, `data` is the row's own data, if any,
+    write that is a delete is `deleted`, and has no bytes. If the bytes are a body, `data` is the row's own data,
     with backslash escapes for what is not UTF-8."""
 
     size: int
