@@ -75,3 +75,12 @@ The sequence `restore_the_only_rows` now plays it in some seeds.
 
 Two rules were wrong, and each now allows one case. A transaction that never committed must be listed even if a later one changed its row.
 And a voided failover's line was true when it was written, though a restore has since taken the record of its loss.
+
+## The limits of the excuses
+
+A review found one excuse too wide, and no test for the limits of others. `tests/simulation/test_excuses.py` alters the record of a sound run to just outside each, and requires the offence.
+
+- A void range had excused a passing tear in any earlier unanswered transaction. Now the row must lie inside the range, or be on record as lost.
+- A `damage` line's loss is dated by the writes of its own shard only. We took that out, and a sound script then failed: another shard answered between a restore and its discovery. So it stays.
+- One rule was wrong, and now allows one more case. In seed 310560 a restore took a delete from the new site, the report rightly listed the row beneath it, and the rejoin brought the delete back.
+  Such a write no longer counts as having arrived, if the site still lacked it as the line was written.

@@ -67,6 +67,20 @@ def test_only_a_row_that_never_committed_may_be_listed_beneath_a_later_one(offen
     assert offence in found if offence else "failover lists" not in found
 
 
+@pytest.mark.parametrize("still_lacking", [True, False])
+def test_a_failover_may_list_a_write_only_while_a_restore_has_taken_its_replacement(offences, still_lacking):
+    def list_the_first(world, _):
+        east = world.storage.sites["east"]
+        [rows], first, second = east.rows, *sorted(east.rows[0].tables.versions[PAGE])
+        rows.tables.losses[first] = Loss(Intent(PAGE, version=first), certain=True)
+        rows.taken.add(second)
+        if still_lacking:
+            rows.tables.versions[PAGE].clear()
+        at_once(east.casebook.record([Finding("failover", PAGE, first, "lost", ("rows",))]))
+
+    assert ("had replaced it" in offences(write_a_row_and_a_page_twice, list_the_first)) != still_lacking
+
+
 def alter_the_lines(world, _, **changes):
     for site in world.storage.sites.values():
         lines = [replace(line, **changes) for line in site.findings(each=True)]

@@ -265,6 +265,8 @@ class Promises:
             in_its_epoch = (v for v in in_its_epoch if not self._is_void(v) and v not in self._gone)
             if line.operation == cases.DAMAGE:
                 in_its_epoch = self._acknowledged_before_the_loss(line, set(in_its_epoch))
+            elif taken := self._world.storage.taken_when_listed.get((line.operation, line.version)):
+                in_its_epoch = iter(set(in_its_epoch) - taken)  # So may one that a restore had taken.
             if line.version not in self._lost:
                 if not self._was_withdrawn(line):
                     yield "true_report", f"{said}, though it arrived"

@@ -135,9 +135,9 @@ class _WatchedRows(MemoryRows):
 
 
 class _WatchedCasebook(MemoryCasebook):
-    def __init__(self, storage: "Storage") -> None:
+    def __init__(self, site: "SiteStorage", storage: "Storage") -> None:
         super().__init__()
-        self._storage = storage
+        self._site, self._storage = site, storage
 
     async def record(self, findings: Sequence[Finding]) -> None:
         await super().record(findings)
@@ -147,6 +147,9 @@ class _WatchedCasebook(MemoryCasebook):
                 self._storage.written_off_at.setdefault(finding.version, self._storage.now)
             knew = (finding.key, DAMAGE, finding.version) in self._findings
             self._storage.listed_by.setdefault(finding.version, {}).setdefault(finding.operation, knew)
+            if (listing := (finding.operation, finding.version)) not in self._storage.taken_when_listed:
+                head = (rows := self._site.shard(finding.key)).head(finding.key)
+                self._storage.taken_when_listed[listing] = {v for v in rows.taken if not head or head.version < v}
 
 
 class SiteStorage:
@@ -157,7 +160,7 @@ class SiteStorage:
         self.content = MemoryContent()
         self.bodies: dict[BodyStore, MemoryBlobs] = {"content": self.content, "blobs": MemoryBlobs()}
         self.caches = [MemoryCache() for _ in range(caches)]
-        self.casebooks = [_WatchedCasebook(storage) for _ in range(shards)]
+        self.casebooks = [_WatchedCasebook(self, storage) for _ in range(shards)]
         self.casebook = self.casebooks[0]
         by_role: dict[str, Sequence[object]] = {
             "rows": self.rows,
@@ -206,6 +209,8 @@ class Storage:
         """When a lost write's finding first said that it will not come back."""
         self.listed_by: dict[Version, dict[str, bool]] = {}
         """The operations that have listed each write, in order, and whether that site had it as damage by then."""
+        self.taken_when_listed: dict[tuple[str, Version], set[Version]] = {}
+        """As an operation first listed a write: what a restore had taken from that site, above the key's head there."""
         self.on_release: Callable[[str, Version], None] = lambda _site, _version: None
         self.sites = {site: SiteStorage(site, layout.shards, layout.caches, self) for site in SITES}
         self._hints: list[tuple[str, ObjectId, int, Payload | None]] = []
