@@ -18,6 +18,7 @@ from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.sequences import Stage
 
 FILE = FILES[0]
 
@@ -369,3 +370,28 @@ async def resend_a_delete_to_a_site_that_writes_alone(world, clients, faults, op
 
 def test_a_site_confirms_no_resent_delete_until_a_second_place_is_back():
     assert run_script(resend_a_delete_to_a_site_that_writes_alone, Layout()).offences == []
+
+
+async def restore_a_lone_site_before_it_rejoins(world, clients, faults, operator):
+    """Only its keeper still names the put."""
+    stage = Stage(world, clients, faults, operator)
+    await asyncio.sleep(2)
+    with contextlib.ExitStack() as west_is_down:
+        with faults.stopped("east"):
+            await asyncio.sleep(2)
+            await stage.fail_over("west")
+            restore = stage.back_up("west")
+            version = await write(clients, "west")
+            await asyncio.sleep(1)
+            west_is_down.enter_context(faults.stopped("west"))
+        await asyncio.sleep(2)
+        await stage.fail_over("east")
+        await restore()
+    await asyncio.sleep(5)
+    assert await stage.order(Rejoin("west")) and world.state().writer == "east"
+    return version in {line.version for line in world.storage.sites["east"].findings(each=True)}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="A keeper drops a voided history unread.")
+def test_a_lone_site_s_write_is_listed_though_its_database_was_restored_before_the_rejoin():
+    assert holds(restore_a_lone_site_before_it_rejoins, Layout(witness=False))
