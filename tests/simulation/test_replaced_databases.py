@@ -96,6 +96,24 @@ def test_a_row_lists_no_version_that_a_takeover_may_undo():
     assert run_script(list_a_file_whose_new_version_is_not_durable, Layout(shards=2, web_processes=1)).offences == []
 
 
+async def list_a_file_while_the_watermarks_pass_the_look(world, clients, faults, operator):
+    async def hold(label):
+        if label == "content.put":
+            await asyncio.sleep(1)
+
+    version, guard = await write(clients, FILE), world.services["east-web-0"]
+    world.storage.weather.hold = hold
+    await world.ask("east-web-0", guard.put("page", "Lists", body=Payload(b"text"), links=[FILE]), 10)
+    world.storage.weather.hold = None
+    [rows] = world.storage.sites["east"].rows
+    assert [link.version for link in rows.head(("page", "Lists")).links] == [version]
+    await world.ask("east-web-0", guard.delete("page", "Lists"), 10)
+
+
+def test_a_slow_write_that_lists_a_file_is_not_refused_because_the_watermarks_moved():
+    assert run_script(list_a_file_while_the_watermarks_pass_the_look, Layout(web_processes=1)).offences == []
+
+
 async def seed_the_standby(world, clients, faults, operator):
     faults.loses_data = True
     east, west = (world.storage.sites[name] for name in ("east", "west"))

@@ -233,7 +233,7 @@ class Writer:
         """A head above its shard's mark may be a commit that the replica lacks. Were a takeover to undo it, the row
         would ask for a version that no site will ever have."""
         if not all(self._is_current(key, floors) for key, (floors, _) in zip(keys, found, strict=True)):
-            raise StoreError("the database of a key that it lists is not whole")
+            found = await together(map(self._whole_head, keys))  # The floors may only have risen since the first look.
         recent = [(head.key, head.version) for floors, head in found if head and head.version > floors.rows]
         if not all(await together(self._holds[self._stores.shard_index(one[0])].submit(one) for one in recent)):
             raise StoreError("a write to a key that it lists has been undone")
@@ -243,8 +243,15 @@ class Writer:
         versions |= {link.key: link.version for link in await links_to_losses(self._stores, absent)}
         return tuple(Link(key, versions.get(key, 0)) for key in keys)
 
-    def _is_current(self, key: Key, reached: Floors) -> bool:
-        floors = self.floors(self._stores.shard_index(key))
+    async def _whole_head(self, key: Key) -> tuple[Floors, Head | None]:
+        known = self.floors(self._stores.shard_index(key))
+        reached, head = await self._head(key)
+        if not self._is_current(key, reached, known):
+            raise StoreError("the database of a key that it lists is not whole")
+        return reached, head
+
+    def _is_current(self, key: Key, reached: Floors, known: Floors | None = None) -> bool:
+        floors = known or self.floors(self._stores.shard_index(key))
         return reached.rows >= floors.rows and reached.tombstones >= floors.tombstones
 
     def _head(self, key: Key) -> asyncio.Future[tuple[Floors, Head | None]]:
