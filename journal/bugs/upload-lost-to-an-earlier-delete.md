@@ -6,8 +6,8 @@
 
 **Cause.** The lock goes at the commit, and the key is deleted two round trips later. A plain delete left nothing that others could wait for.
 
-**Fix.** Each change of a file leaves a bookmark from before its commit until it is carried out. A request that may write, or a job, waits for it before it looks at the file. A delete marks its bookmark once its commit is safe. After 10 s a waiter finishes a marked delete, and calls off any other, which then answers 504. Finishing an unmarked one could remove a file whose transaction a failover leaves out. A lock held by the session would have gone with a connection whose process lives on.
+**Fix.** Each change of a file leaves a bookmark from before its commit until it is carried out. A request that may write, or a job, waits for it before it looks at the file. After 10 s a waiter calls a delete off, by taking its bookmark away or, if the delete has begun, by storing the file again. That delete answers 504. A lock held by the session would have gone with a connection whose process lives on.
 
-**Cost.** Three local writes for each delete. A `GET` does not wait, so one that takes the lock and writes is not covered.
+**Cost.** Three local writes for each delete. A `GET` waits only if it has locked a row.
 
 **Test.** `tests/adoption/test_django_answers.py`, `an_upload_is_not_lost_to_a_delete_that_has_committed`.

@@ -492,14 +492,32 @@ def an_upload_is_not_lost_to_a_delete_that_has_committed():
     def delete():
         add(str(len(titles()))), files.delete("shared")
 
+    def locking_get(request):
+        list(Page.objects.select_for_update())
+        return upload() or HttpResponse()
+
     upload()
-    with stalled(guard(), "delete", "shared", upload):
-        delete()
-    assert read("shared") == "bytes"
-    with stalled(storage._Change, "settle", Fate.COMMITTED, upload), contextlib.suppress(OutcomeUnknown):
-        delete()
-        raise AssertionError("A delete that was called off has been acknowledged.")
-    assert read("shared") == "bytes"
+    for late in (
+        stalled(guard(), "delete", "shared", upload),
+        stalled(guard(), "delete", "shared", lambda: read("shared")),  # Its process may as well have died long ago.
+        stalled(storage._Change, "settle", Fate.COMMITTED, lambda: ask(locking_get, method="GET")),
+    ):
+        with late, contextlib.suppress(OutcomeUnknown):
+            delete()
+            raise AssertionError("A delete that was called off has been acknowledged.")
+        assert read("shared") == "bytes"
+
+
+def unnoted_replacement():
+    """Its process dies just after the commit. Until `adopt` enforces the tables, no row carries a note."""
+    files.save("avatar", ContentFile("old"))
+    with mock.patch.object(connection, "note"), mock.patch.object(storage._Change, "settle"):
+        replace("new")
+    with mock.patch.object(storage, "_REPLACING_S", 0):
+        found = read("avatar")
+    for name in staged():
+        guard().delete("media", name)
+    assert found == "new"
 
 
 def a_delete_waits_for_a_replacement_that_has_no_note():

@@ -39,6 +39,11 @@ def test_case(shell, case, atomic_requests):
     assert not failure, failure
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only an adopted row can carry a replacement's note.")
+def test_a_replacement_outlasts_its_process_before_the_tables_are_adopted(shell):
+    test_case(shell, "unnoted_replacement", False)
+
+
 async def test_an_eviction_reaches_the_standby_s_cache(app, django_site, shell):
     read = (
         "from django.core.cache import cache; print(cache.get_or_set('text', lambda: Page.objects.get(title='E').text))"

@@ -134,7 +134,7 @@ def _unfinished(noted: list[Replacement]) -> Replacement | None:
 def _await_changes(key: Key, deadline: float | None = None) -> None:
     """A transaction's locks go at its commit, before its files have changed. So whoever gets them next waits here.
 
-    A delete that takes too long is finished if its commit is known to be safe, and is otherwise called off.
+    A delete that takes too long is called off. It is never finished, since the other site may have used the file since.
     """
 
     def owners() -> set[str]:
@@ -144,16 +144,28 @@ def _await_changes(key: Key, deadline: float | None = None) -> None:
     while late and not _unfinished(_replacements(key)):  # A staged file gives the right answer meanwhile.
         if time.monotonic() > deadline:
             for owner in late:
-                _take_over(key, owner)
+                _call_off(key, owner)
             return
         time.sleep(0.05)
         late &= owners()
 
 
-def _take_over(key: Key, owner: str) -> None:
+def _call_off(key: Key, owner: str) -> None:
     if version := guard().run(lambda opened: opened.absence.spare(key, owner, change=True)):
-        _remove(_delete_unseen, *key, version)
-        guard().run(lambda opened: opened.absence.forget_unsettled(owner))
+        with contextlib.suppress(Missing):
+            _store_again(key, [version])
+    guard().run(lambda opened: opened.absence.forget_unsettled(owner))
+
+
+def _store_again(key: Key, condemned: list[Version]) -> None:
+    """A removal that is under way is conditional on its version, and so leaves the new one."""
+
+    def attempt() -> None:
+        if (found := guard().get(*key)).version in condemned:
+            _put_unseen(*key, body=found.body, condition=Condition(one_of=(found.version,)))
+
+    with contextlib.suppress(NotFound):
+        _until_unraced(attempt)
 
 
 def _finish_replacements(key: Key) -> list[str]:
@@ -262,6 +274,8 @@ class _Change(Effect):
             _remove(delete, self.key[0], staged)
         if self.body is not None:
             _until_unraced(partial(self._put, put))
+        elif (head := _head(self.key)) and not head.deleted and head.last_delete < self.version:
+            raise _Taken("The file has been stored again meanwhile.")
 
     def _is_new(self, head: Head) -> bool:
         return self.body is not None and head.body is not None and head.body.digest == self.body.digest
@@ -429,9 +443,11 @@ class Storage(storage.Storage):
         connection.effects.append(_Need((self.kind, name), error))
 
     def _catch_up(self, name: str) -> None:
-        """A request that only reads has waited for no lock, and may see a file until its delete is acknowledged."""
-        request = current().request
-        if not (request and request.is_safe) and not self._change(name) and guard().writable():
+        """A request that only reads, and has waited for no lock, may see a file until its delete is acknowledged."""
+        request, connection = current().request, open_transaction()
+        if request and request.is_safe and not (connection and connection.has_locked_rows()):
+            return
+        if not self._change(name) and guard().writable():
             _await_changes((self.kind, name))
 
     def _found(self, read: Callable[[str], T], name: str) -> T:
@@ -452,13 +468,8 @@ class Storage(storage.Storage):
             return [await opened.absence.spare(key, owner) for owner in await opened.absence.owners(key) - {own}]
 
         if any(condemned := guard().run(spare)):
-            with contextlib.suppress(NotFound):
-                _until_unraced(partial(self._store_again, name, condemned))
+            _store_again(key, condemned)
         return self._is_taken(name)  # That request may have ended just now.
-
-    def _store_again(self, name: str, condemned: list[Version]) -> None:
-        if (found := guard().get(self.kind, name)).version in condemned:
-            _put_unseen(self.kind, name, body=found.body, condition=Condition(one_of=(found.version,)))
 
     def _is_taken(self, name: str) -> bool:
         try:

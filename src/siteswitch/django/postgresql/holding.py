@@ -137,6 +137,9 @@ class HoldingWrapper(base.DatabaseWrapper):
         if not self.wrote and self._status() == TransactionStatus.INTRANS:
             self.wrote = self._has_written()
 
+    def has_locked_rows(self) -> bool:
+        return self.wrote or (self._status() == TransactionStatus.INTRANS and self._has_written())
+
     def _has_written(self) -> bool:
         return self._send("SELECT pg_current_xact_id_if_assigned()").fetchone()[0] is not None
 
