@@ -569,3 +569,17 @@ def test_a_line_about_a_key_that_no_client_used_is_true_only_of_a_planted_loss(s
     assert failures(Run().play(before_failover=plant)).get("few_false_alarms") == (
         None if is_true else ["media/Unread"]
     )
+
+
+@pytest.mark.parametrize(
+    ("finding", "moment", "is_false"),
+    [("dangling", "after_failover", False), ("dangling", "after_repair", True), ("lost", "after_failover", True)],
+)
+def test_only_a_resend_before_the_survey_explains_a_body_that_is_back(finding, moment, is_false):
+    def resend(run):
+        first = run.shown["victim"]
+        answer = {"status": 200, "write": first.write, "version": first.version, "epoch": run.epoch}
+        run.call("PUT", "victim", run.writer, attempt=1, **answer)
+
+    hooks = {"before_failover": lambda run: run.list(run.write("victim"), finding, "restored"), moment: resend}
+    assert ("few_false_alarms" in failures(Run().play(**hooks))) == is_false

@@ -145,6 +145,9 @@ def _false_alarm(
         return False
     if line.finding == "dangling" and any(_mended(history, failover, name, read.end) for name in read.media or ()):
         return False
+    resends = (call for call in key_history.acknowledged if call.version == version and call.site == failover.site)
+    if line.finding == "dangling" and any(failover.step.start < c.end and c.sent < read.end for c in resends):
+        return False  # A resend brings the body with it.
     # A repair gives a lost write a new version, so this one was never lost. A missing body may have come since.
     return line.finding in ("lost", "maybe_lost") or (line.finding == "dangling" and untouched)
 
