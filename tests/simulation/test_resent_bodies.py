@@ -7,7 +7,7 @@ from functools import partial
 from unittest.mock import patch
 
 import pytest
-from steps import FILE, write
+from steps import FILE, holds, write
 
 from siteswitch.protocol.cases import Audit, Failover, Reconcile, Rejoin
 from siteswitch.recovery.repair.means import Means
@@ -150,3 +150,37 @@ async def lose_the_giving_up(when, world, clients, faults, operator):
 @pytest.mark.parametrize("when", ["never", "before the rejoin", "amid the replay"])
 def test_a_lost_rollback_is_not_replayed_over_a_body_that_has_come_back(when):
     assert run_script(partial(lose_the_giving_up, when), Layout()).offences == []
+
+
+async def resend_beneath_a_lost_giving_up(edit, world, clients, faults, operator):
+    """East gives up two uploads while it is cut off from west, which takes over without its findings."""
+    if edit:
+        await write(clients)
+    await asyncio.sleep(2)
+    earlier, later = (replace(clients.new_put(FILE), idempotent=True) for _ in range(2))
+    with contextlib.ExitStack() as disaster:
+        disaster.enter_context(faults.lagging("blobs", 60))
+        versions = [(await clients.write(change, "east")).version for change in (earlier, later)]
+        await asyncio.sleep(1)
+        disaster.enter_context(faults.lagging("rows", 60))
+        disaster.enter_context(faults.cut([("east", "west"), ("west", "east")]))
+        faults.loses_data = True
+        world.storage.sites["east"].bodies["blobs"].lose([(FILE, version) for version in versions])
+        await asyncio.sleep(5)
+        assert (await operator.order(Reconcile(give_up_on="west"))).counts == {"given_up": 1}
+        disaster.enter_context(faults.stopped("east"))
+        world.links._held.clear()
+        assert (await operator.order(Failover("west"))).writer == "west"
+        resend = await clients.write(earlier, "west", resend=True)
+    await operator.order(Rejoin("east"))
+    await operator.order(Reconcile(give_up_on="east"))
+    return resend.outcome != "acknowledged" or await served(clients, "west") == earlier.body
+
+
+def test_a_lost_rollback_is_not_replayed_over_an_earlier_upload_that_was_resent():
+    assert holds(partial(resend_beneath_a_lost_giving_up, True), Layout())
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Only the lost site knows what its removal passed over.")
+def test_a_resend_is_not_acknowledged_beneath_a_removal_that_a_failover_applied():
+    assert holds(partial(resend_beneath_a_lost_giving_up, False), Layout())

@@ -31,7 +31,7 @@ async def complete_first_try(site: Site, resend: Write, body: Payload) -> Write 
         raise StoreError("its first try has been set aside meanwhile")
     if head := (await stores.heads([key])).get(key):
         await _put_back(stores, head, first, named, body)
-    if await _may_be_given_up(site, key, first):
+    if await _may_be_given_up(site, key, head.version if head else first):
         raise OutcomeUnknown("An earlier try was committed, but a repair may be giving it up. Send it again.")
     if given_up := (await rows.remembered([giving_up(first)])).get(giving_up(first)):
         return replace(resend, condition=Condition(below=given_up + 1), request=request_for("send again", first))
@@ -58,7 +58,7 @@ async def _put_back(stores: Stores, head: Head, first: Version, named: Body, bod
     await undeleted(stores, [head])  # A delete may have removed the bytes while they were being put back.
 
 
-async def _may_be_given_up(site: Site, key: Key, first: Version) -> bool:
+async def _may_be_given_up(site: Site, key: Key, head: Version) -> bool:
     """By a repair that is running: on an operator's word, or by replaying a rollback that a failover lost."""
     if not (unended := await site.stores.findings_of([key], "open")):
         return False
@@ -69,6 +69,6 @@ async def _may_be_given_up(site: Site, key: Key, first: Version) -> bool:
     if any(isinstance(order, Reconcile) and order.give_up_on for order in orders):
         return True
     return any(isinstance(order, Reconcile | Rejoin) for order in orders) and any(
-        loss.intent.request == giving_up(first)
+        loss.intent.request == giving_up(head)
         for loss in await site.stores.shard(key).lost([line.version for line in unended])
     )

@@ -161,10 +161,14 @@ async def _settle(means: Means, finding: Finding, evidence: _Evidence, replay: R
 
 
 async def _gives_up_what_is_back(means: Means, lost: Intent, head: Head | None) -> bool:
-    """It rolled the key back for want of the head's body. A resend returns a body without changing the key."""
+    """It rolled the key back for want of the newer revisions' bodies. A resend returns one without changing the key."""
     if not head or lost.request != giving_up(head.version):
         return False
-    return any([await means.body_of(one) for one in await means.site.stores.revisions([(head.key, head.version)])])
+    stores = means.site.stores
+    history = await stores.shard(head.key).history(head.key, data=False)
+    floor = max(head.last_delete, next((r.version for r in history[1:] if r.body == lost.body), 0))
+    passed_over = await stores.revisions((head.key, r.version) for r in history if r.version > floor)
+    return any([await means.body_of(revision) for revision in passed_over])
 
 
 def _is_nowhere(finding: Finding, evidence: _Evidence) -> bool:
