@@ -508,6 +508,33 @@ def an_upload_is_not_lost_to_a_delete_that_has_committed():
         assert read("shared") == "bytes"
 
 
+def a_long_delete_that_makes_progress_is_not_called_off():
+    """Each time the waiter looks at the transaction, that then deletes one more file."""
+
+    def look(owner, real=storage._changes_left):
+        left = real(owner)
+        may_delete.release()
+        assert has_deleted.acquire(timeout=60)
+        return left
+
+    def settle(change, fate, real=storage._Change.settle):
+        if not waiting:
+            waiting.append(POOL.submit(files.exists, "shared"))
+        assert may_delete.acquire(timeout=60)
+        try:
+            real(change, fate)
+        finally:
+            has_deleted.release()
+
+    may_delete, has_deleted, waiting = threading.Semaphore(0), threading.Semaphore(0), []
+    files.save("avatar", ContentFile("bytes")), files.save("shared", ContentFile("bytes"))
+    hasty = mock.patch.multiple(storage, _changes_left=look, _REPLACING_S=0)
+    with hasty, mock.patch.object(storage._Change, "settle", settle):
+        with transaction.atomic():
+            files.delete("avatar"), files.delete("shared")
+        assert not waiting[0].result()
+
+
 def unnoted_replacement():
     """Its process dies just after the commit. Until `adopt` enforces the tables, no row carries a note."""
     files.save("avatar", ContentFile("old"))

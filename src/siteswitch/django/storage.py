@@ -134,20 +134,32 @@ def _unfinished(noted: list[Replacement]) -> Replacement | None:
 def _await_changes(key: Key, deadline: float | None = None) -> None:
     """A transaction's locks go at its commit, before its files have changed. So whoever gets them next waits here.
 
-    A delete that takes too long is called off. It is never finished, since the other site may have used the file since.
+    A delete whose transaction has stopped making progress is called off. It is never finished, since the other site may
+    have used the file since.
     """
 
     def owners() -> set[str]:
         return guard().run(lambda opened: opened.absence.owners(key, change=True))
 
     late, deadline = owners(), deadline or time.monotonic() + _REPLACING_S
+    left = {owner: _changes_left(owner) for owner in late}
     while late and not _unfinished(_replacements(key)):  # A staged file gives the right answer meanwhile.
         if time.monotonic() > deadline:
+            before, left = left, {owner: _changes_left(owner) for owner in late}
             for owner in late:
-                _call_off(key, owner)
-            return
+                if left[owner] == before[owner]:
+                    _call_off(key, owner)
+            deadline = time.monotonic() + _REPLACING_S
         time.sleep(0.05)
         late &= owners()
+
+
+def _transaction_of(owner: str) -> str:
+    return owner.partition("-")[0]
+
+
+def _changes_left(owner: str) -> int:
+    return guard().run(lambda opened: opened.absence.count_changes(_transaction_of(owner)))
 
 
 def _call_off(key: Key, owner: str) -> None:
@@ -231,7 +243,8 @@ class _Change(Effect):
             digests = {(head := _head(self.key)) and head.body and head.body.digest, *_lost_digests(self.key)}
             old = [digest.hex() for digest in digests if digest and digest != self.body.digest]
             connection.note(self.key, {"over": self.version, "old": old, "staged": self.staged})
-        self._owner = secrets.token_hex(8)
+        others = (one._owner for one in connection.effects if isinstance(one, _Change) and one._owner)
+        self._owner = f"{_transaction_of(next(others, secrets.token_hex(8)))}-{secrets.token_hex(8)}"
         guard().run(lambda opened: opened.absence.note_unsettled(self.key, self._owner, change=True))
 
     def _is_overtaken(self) -> bool:
@@ -358,7 +371,8 @@ class Storage(storage.Storage):
         A model's field, which gives a `max_length`, keeps whatever name it gets. So it never takes that of a file whose
         delete is waiting: its row would name the old bytes from the commit until they were replaced.
         """
-        self._catch_up(name)
+        if max_length is None:
+            self._catch_up(name)
         if (max_length and len(name) > max_length) or self._is_taken(name):
             return False
         return max_length is None if self._change(name) else not _stays_taken((self.kind, name))

@@ -75,6 +75,13 @@ class Absence:
         with asking_the_database():
             return await absence.owners(tables, key, change=change) if (tables := self._stores.tables()) else set()
 
+    async def count_changes(self, beginning: str) -> int:
+        """Of any key, whose owners' names begin so."""
+        from siteswitch.stores.postgres import absence
+
+        with asking_the_database():
+            return await absence.count_changes(tables, beginning) if (tables := self._stores.tables()) else 0
+
     async def condemn(self, key: Key, owner: str, version: Version, *, change: bool = False) -> bool:
         """Whether the owner may remove that version, since nobody has called `spare`."""
         from siteswitch.stores.postgres import absence

@@ -43,6 +43,11 @@ async def owners(tables: Tables, key: Key, *, change: bool) -> set[str]:
     return {row[0].removeprefix(prefix) for row in rows}
 
 
+async def count_changes(tables: Tables, beginning: str) -> int:
+    sql = "SELECT count(*) FROM bookmarks WHERE name LIKE 'unsettled change % ' || $1 || '%'"
+    return int(await tables.database.value(sql, beginning))
+
+
 async def condemn(tables: Tables, key: Key, owner: str, version: Version, *, change: bool) -> bool:
     sql = "UPDATE bookmarks SET value = now()::text || $2 WHERE name = $1 RETURNING true"
     return bool(await tables.database.fetch(sql, _unsettled(key, change=change) + owner, f"|{version}"))
