@@ -6,9 +6,10 @@
 
 **Cause.** The second run was undone in every row, as if all had been through the first.
 
-**Fix.** `migrate` stops, and names the rows, if it would change one that was written in a later epoch than the first run, or after a restore.
+**Fix.** The first run notes the adopted tables that its statements name. The second stops before any step, and names some rows, if one of those tables has a row from a later epoch, or from after a restore.
+We first stopped only after a step had changed such a row. A second check showed three holes: a migration that is not atomic had already undone the change, or had committed its rewrite and then ran it again, and a step that only copies from the row was not seen.
 Keeping the step's change for those rows was no answer. The code that wrote them may be the new one, or may have edited another column of a converted row, and then they would be converted twice.
 
-**Cost.** The operator decides: correct the rows so that the step leaves them alone, or set `SITESWITCH_LEAVE_ROWS` to the migration's name. A row that the first site wrote after its scribe was replaced can stop it needlessly.
+**Cost.** The operator decides: correct the rows, and set `SITESWITCH_LEAVE_ROWS` to the migration's name. A table that is reached only through a view or a function is not noted. A row that the first site wrote after its scribe was replaced can stop it needlessly.
 
 **Test.** `test_a_second_run_rewrites_no_column_twice_and_stops_at_rows_that_were_written_since_the_first` in tests/adoption/test_django_answers.py.

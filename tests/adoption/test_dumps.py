@@ -1,6 +1,7 @@
 """A restore from a dump makes each table anew, and leaves whatever the dump lacks."""
 
 import asyncio
+import contextlib
 import subprocess
 from functools import partial
 
@@ -16,6 +17,15 @@ def run(app, site, name, *words, feed=None):
     url, password = app.login(site)
     command = [program(name), f"--dbname={url}", "--no-subscriptions", *words]
     return subprocess.run(command, env={"PGPASSWORD": password}, input=feed, stdout=subprocess.PIPE, check=True).stdout
+
+
+async def restore(app, site, dump):
+    """The runbook says to run it again if it exits with errors, as it may after a deadlock with an auditor."""
+    once = partial(asyncio.to_thread, run, app, site, "pg_restore", "--clean", "--if-exists", feed=dump)
+    for _ in range(2):
+        with contextlib.suppress(subprocess.CalledProcessError):
+            return await once()
+    return await once()
 
 
 async def is_refused_for_the_dump(attempt):
@@ -34,7 +44,7 @@ async def test_a_dump_from_before_the_first_adoption_is_not_served(app):
     for site, dump in dumps.items():
         await app.agree("items")
         async with app.guard(site) as opened, app.connect(site) as connection:
-            await asyncio.to_thread(run, app, site, "pg_restore", "--clean", "--if-exists", feed=dump)
+            await restore(app, site, dump)
 
             async def is_named():
                 return REMEDY in str((await asyncio.to_thread(app.lab.run, "check"))[1]["problems"])
@@ -79,7 +89,7 @@ async def test_a_dump_from_before_a_table_was_made_is_restored_by_the_runbook_s_
     await app.agree("later")
 
     await app.sql(app.writer, "DROP TABLE later")
-    await asyncio.to_thread(run, app, app.writer, "pg_restore", "--clean", "--if-exists", feed=dump)
+    await restore(app, app.writer, dump)
     await app.sql(app.writer, later)
 
     async def adopted():
@@ -98,7 +108,7 @@ async def test_a_migration_that_is_run_again_on_a_restored_writer_converts_no_ro
     dump = await asyncio.to_thread(run, app, app.writer, "pg_dump", "-Fc")
     await app.everywhere(to_cents)
     app.must("adopt")
-    await asyncio.to_thread(run, app, app.writer, "pg_restore", "--clean", "--if-exists", feed=dump)
+    await restore(app, app.writer, dump)
 
     async def is_refilled():
         return await app.rows(app.writer, "SELECT price FROM prices") == [(1000,)]

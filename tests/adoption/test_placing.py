@@ -222,11 +222,16 @@ async def test_no_read_passes_once_a_restore_has_dropped_a_trigger_that_places_r
     table = "siteswitch_tables.pending"
     sql = f"SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgrelid = '{table}'::regclass AND tgname = 'finish'"
     [(definition,)] = await app.rows(app.standby, sql)
+
+    async def is_refused_for_it():
+        """It must be refused each time, though a lapsed lease may be the cause at first."""
+        with pytest.raises(guard.Unavailable) as refusal:
+            await opened.expect_read()
+        return "lacks a trigger" in f"{refusal.value} {refusal.value.__cause__}"
+
     async with app.guard(app.standby) as opened:
         await app.sql(app.standby, f"DROP TRIGGER finish ON {table}")
         try:
-            with pytest.raises(guard.Unavailable) as refusal:
-                await opened.expect_read()
+            await app.until(is_refused_for_it)
         finally:
             await app.sql(app.standby, f"{definition}; ALTER TABLE {table} ENABLE ALWAYS TRIGGER finish")
-    assert "lacks a trigger" in f"{refusal.value} {refusal.value.__cause__}"

@@ -349,8 +349,12 @@ def test_a_failover_in_the_middle_of_an_upgrade_lists_every_shard_s_keys(release
             shutil.rmtree(lab.folder.path / part, ignore_errors=True)
 
 
+class ListedAsLost(Exception):
+    pass
+
+
 @pytest.mark.long
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="Its guard gives the journal no row's values.")
+@pytest.mark.xfail(raises=ListedAsLost, strict=True, reason="Its guard gives the journal no row's values.")
 @pytest.mark.parametrize("release", ["0.3.0"])
 def test_a_failover_keeps_what_an_application_of_0_3_0_committed_under_upgraded_nodes(old):
     lab, new = old.lab, Release(old.lab, os.environ)
@@ -362,4 +366,4 @@ def test_a_failover_keeps_what_an_application_of_0_3_0_committed_under_upgraded_
         old.commit("west", transfer(6, 7))
     if balances(lab, "east")[6] != 99:
         assert any(lines.keys() >= {"6", "7"} for lines in new.reports().values())
-        pytest.fail("The transaction is listed as lost.")
+        raise ListedAsLost

@@ -96,7 +96,8 @@ def test_no_move_ends_well_on_a_site_that_cannot_write(script):
 async def write_a_minute_after_a_database_was_lost(world, clients, faults, operator):
     await asyncio.sleep(5)
     with once_open(world, faults.hung(world.storage.sites["west"].servers["rows"])):
-        await asyncio.gather(operator.order(Switch("west"), 70), asyncio.sleep(65))
+        ended, _ = await asyncio.gather(operator.order(Switch("west"), 70), asyncio.sleep(65))
+        assert (ended.outcome, ended.writer) in {("needs_attention", "west"), ("aborted", "east")}
         return (await clients.write(clients.new_put(PAGES[0]), operator.writer)).outcome == "acknowledged"
 
 

@@ -31,7 +31,10 @@ _TARGET = re.compile(
         \s+(?:ONLY\s+|TABLE\s+)?((?:"[^"]+"|\w+)(?:\.(?:"[^"]+"|\w+))?)""",
     re.IGNORECASE | re.VERBOSE,
 )
+_NAME = re.compile(r'"([^"]+)"|([\w$]+)')
 _NOT_CODE = re.compile(r"'[^']*'|--[^\n]*|/\*.*?\*/", re.DOTALL)
+_ADOPTED_AMONG = """SELECT DISTINCT relname::text FROM pg_class c JOIN pg_trigger ON tgrelid = c.oid
+                    WHERE tgname = 'siteswitch_insert' AND relname::text = ANY (%s::text[])"""
 _ALL_ADOPTED = """SELECT NOT EXISTS (SELECT FROM unnest(%s::text[]) name WHERE NOT EXISTS (
                       SELECT FROM pg_trigger WHERE tgrelid = to_regclass(name) AND tgname = 'siteswitch_insert'))"""
 
@@ -68,11 +71,13 @@ def _data_steps(operations: Iterable[Any]) -> Iterator[Any]:
 
 def _migrate(migration: migrations.Migration, backwards: bool, run: Callable[..., Any], state: Any, editor: Any) -> Any:
     connection, key = editor.connection, _key(migration.app_label, migration.name)
-    note = {"backwards": backwards, "rows_only": (rows_only := list[int]())}
+    rows_only: list[int] = []
+    note: dict[str, object] = {"backwards": backwards, "rows_only": rows_only}
     if connection.follows_writer:  # For its lock, so that no rows arrive that the note does not speak of.
         connection.take_writers_rows(arrived_too=False)
     theirs = _their_note(connection, key, backwards) or _their_note_of_parts(connection, migration, backwards)
     if theirs and not connection.migrates_standby:
+        _expect_none_written_since(migration, theirs, connection)
         log.warning("The adopted rows have already been through %s, so it leaves them as they are.", migration)
         connection.follows_writer = True
         connection.take_writers_rows(arrived_too=False)  # For its lock, which must come before any table's.
@@ -80,26 +85,36 @@ def _migrate(migration: migrations.Migration, backwards: bool, run: Callable[...
     files = _values(connection, "table_files()")[0] if theirs else []
     for number, step in enumerate(steps):
         if connection.follows_writer:
-            around = partial(_follow, migration, theirs, number in theirs.get("rows_only", ()))
+            around = partial(_follow, migration, number in theirs.get("rows_only", ()))
         else:
             around = partial(_lead, partial(rows_only.append, number))
         setattr(step, method, partial(around, getattr(step, method)))
+    names = set[str]()
     try:
-        state = run(state, editor)
+        with connection.execute_wrapper(partial(_collect_names, connection, names)):
+            state = run(state, editor)
     finally:
         for step in steps:
             vars(step).pop(method, None)
     if theirs and _values(connection, "table_files()")[0] != files:
         with transaction.atomic(connection.alias, savepoint=False):
             _values(connection, "note_rewritten(%s::oid[], %s)", files, theirs["version"])
-            _expect_none_written_since(migration, theirs, connection)
             connection.take_writers_rows(arrived_too=True)
     if not connection.follows_writer and connection.takes_notes():
         with transaction.atomic(connection.alias, savepoint=False):
+            with connection.cursor() as cursor:
+                cursor.execute(_ADOPTED_AMONG, [list(names)])
+                note["tables"] = [name for (name,) in cursor.fetchall()]
             connection.note(key, note)
             for part in migration.replaces:  # The other site may run these in its place.
                 connection.note(_key(*part), note | {"rows_only": []})
     return state
+
+
+def _collect_names(connection: Any, names: set[str], execute: Callable[..., Any], sql: Any, *rest: Any) -> Any:
+    text = sql if isinstance(sql, str) else sql.as_string(connection.connection)
+    names.update(quoted or plain.lower() for quoted, plain in _NAME.findall(text))
+    return execute(sql, *rest)
 
 
 def _values(connection: Any, call: str, *arguments: object) -> list[Any]:
@@ -109,13 +124,18 @@ def _values(connection: Any, call: str, *arguments: object) -> list[Any]:
 
 
 def _expect_none_written_since(migration: object, theirs: dict[str, Any], connection: Any) -> None:
-    """Such a row has not been through the other site's run. Both to leave it and to change it could be wrong."""
-    if connection.migrates_standby or not theirs or os.environ.get(_LEAVE_ROWS) == str(migration):
+    """Such a row has not been through the other site's run. Both to leave it and to change it could be wrong.
+
+    This comes before any step, since a migration need not be atomic, and may copy from a row that it leaves alone.
+    """
+    if os.environ.get(_LEAVE_ROWS) == str(migration):
         return
-    first_run = theirs["version"]
-    if rows := _values(connection, "written_since(%s, %s)", first_run, pack(epoch_of(first_run) + 1, 0)):
+    tables, first_run = theirs.get("tables", []), theirs["version"]
+    if rows := _values(
+        connection, "written_since(%s::text[], %s, %s)", tables, first_run, pack(epoch_of(first_run) + 1, 0)
+    ):
         raise CommandError(
-            f"{migration} would change rows that were written after the other site ran it, such as {', '.join(rows)}. "
+            f"{migration} uses rows that were written after the other site ran it, such as {', '.join(rows)}. "
             f"To leave those as they are, and correct them yourself, run `migrate` with {_LEAVE_ROWS}={migration}."
         )
 
@@ -142,7 +162,8 @@ def _their_note_of_parts(connection: Any, migration: migrations.Migration, backw
                 f"The adopted rows have been through a part of {migration}, but perhaps not through {'.'.join(part)}. "
                 "Run `migrate` with the migrations that it replaces, and without it."
             )
-    return {"rows_only": [], "version": max(done.values())}
+    tables = [table for note in notes.values() for table in note.get("tables", [])]
+    return {"rows_only": [], "version": max(done.values()), "tables": tables}
 
 
 def _lead(on_rows_only: Callable[[], None], run: Callable[..., None], label: str, editor: Any, *states: Any) -> None:
@@ -166,7 +187,6 @@ def _lead(on_rows_only: Callable[[], None], run: Callable[..., None], label: str
 
 def _follow(
     migration: object,
-    theirs: dict[str, Any],
     rows_only: bool,
     run: Callable[..., None],
     label: str,
@@ -184,5 +204,4 @@ def _follow(
         if not rows_only:
             raise
         log.warning("%s: the other site's rows stand in for a step that failed here: %s", migration, error)
-    _expect_none_written_since(migration, theirs, connection)
     connection.take_writers_rows(arrived_too=True)

@@ -233,17 +233,17 @@ BEGIN
     END IF;
 END $$;
 
--- Some of the rows that a second run has changed, and that this site may have written since the first: in a later epoch,
--- or after a restore. Nothing says whether the code that wrote them came before the migration or after it.
-CREATE FUNCTION written_since(first_run bigint, next_epoch bigint) RETURNS SETOF text LANGUAGE plpgsql
+-- Some of these tables' rows that this site may have written since a migration's first run: in a later epoch, or after a
+-- restore. Nothing says whether the code that wrote them came before the migration or after it.
+CREATE FUNCTION written_since(tables text[], first_run bigint, next_epoch bigint) RETURNS SETOF text LANGUAGE plpgsql
 SECURITY DEFINER WITH SETTINGS AS $$
 DECLARE
     since bigint := least(next_epoch, (SELECT owed FROM store_states WHERE store = 'rows' AND owed > first_run));
 BEGIN
-    RETURN QUERY SELECT format('%s of %s', c.name, substr(c.kind, 7)) FROM changed() c
-    WHERE head_version(c.kind, c.name) >= since
-      AND (c.image IS NULL OR EXISTS (
-          SELECT FROM jsonb_each_text(c.image) WHERE value IS DISTINCT FROM head_image(c.kind, c.name)->>key))
+    RETURN QUERY SELECT format('%s of %s', name_in(key), substr(kind, 7))
+    FROM adopted JOIN pg_class ON oid = relation, heads
+    WHERE relname = ANY (tables) AND NOT deleted AND version >= since
+      AND key > key_of(kind, '') AND key < convert_to(kind, 'UTF8') || '\x01'::bytea
     LIMIT 10;
 END $$;
 
