@@ -257,13 +257,17 @@ async def test_a_second_run_rewrites_no_column_twice_and_stops_at_rows_that_were
     app, django_site, shell, add_migration, tmp_path, monkeypatch
 ):
     django_site.shell(app.writer, "Page.objects.all().delete(); Page.objects.create(title='Before', text='a')")
-    add_migration("pass", """migrations.RunSQL("ALTER TABLE wiki_page ALTER text TYPE text USING text || 'x'"), """)
+    add_migration("list(pages.all())")  # It might copy from them.
+    rewrite = """migrations.RunSQL("ALTER TABLE wiki_page ALTER text TYPE text USING text || 'x'"), """
+    rewrite = DATA.format(step="pass", first=rewrite).replace("0001_initial", second := f"0002_{tmp_path.name}")
+    (django_site.code / "wiki/migrations/0003_rewrite.py").write_text(f"{rewrite}    atomic = False")
     django_site.manage(app.writer, "migrate")
     app.must("adopt")
     app.switch()
     django_site.shell(app.writer, "Page.objects.create(title='Since', text='b')")
-    assert "written after the other site ran it" in django_site.manage(app.writer, "migrate", check=False)
-    monkeypatch.setenv("SITESWITCH_LEAVE_ROWS", f"wiki.0002_{tmp_path.name}")
+    for name in (f"wiki.{second}", "wiki.0003_rewrite"):
+        assert f"SITESWITCH_LEAVE_ROWS={name}." in django_site.manage(app.writer, "migrate", check=False)
+        monkeypatch.setenv("SITESWITCH_LEAVE_ROWS", name)
     django_site.manage(app.writer, "migrate")
     app.must("adopt")
     for site in ("east", "west"):
