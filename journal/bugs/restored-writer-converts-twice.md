@@ -8,7 +8,8 @@
 
 **Fix.** A second run notes which tables got a new file. Their rows go back to their heads, if those are from after the first run. An earlier head has yet to be taken in by `adopt`, so its row is rightly converted.
 
-That covers only a Django migration with a `RunSQL` or `RunPython` step. So `adopt` also puts the writer's rows back as their heads say, if the standby was last compared in the shape that the writer's table now has, and the writer in an earlier one.
+That covers only a Django migration with a `RunSQL` or `RunPython` step. So `adopt` also puts the writer's rows back as their heads say, if the standby was last compared in the shape that the writer's table now has, and the writer earlier, in another.
+At first it did not ask which comparison was the later. A second check restored the standby and took the migration back at the writer, and `adopt` undid that. Each comparison now records its version.
 
 **Cost.** Such a table's heads are read, and its rows written once more.
 

@@ -105,18 +105,25 @@ async def test_a_migration_that_is_run_again_on_a_restored_writer_converts_no_ro
     await app.sql(app.writer, "INSERT INTO prices VALUES (10, 1)")
     app.configure('\n[adopt]\ntables = ["items", "later", "prices"]\n')
     app.must("adopt")
-    dump = await asyncio.to_thread(run, app, app.writer, "pg_dump", "-Fc")
+    dump, standbys = [await asyncio.to_thread(run, app, site, "pg_dump", "-Fc") for site in (app.writer, app.standby)]
     await app.everywhere(to_cents)
     app.must("adopt")
     await restore(app, app.writer, dump)
 
-    async def is_refilled():
-        return await app.rows(app.writer, "SELECT price FROM prices") == [(1000,)]
+    async def is_refilled(site):
+        return await app.rows(site, "SELECT price FROM prices") == [(1000,)]
 
     async def adopted():
         return app.adopt()["outcome"] == "done"
 
-    await app.until(is_refilled)
+    await app.until(partial(is_refilled, app.writer))
     await app.sql(app.writer, to_cents)
     await app.until(adopted, 180)
     assert await app.agree("prices") == ["(1000,1)"]
+
+    # The mirror image, in which the writer's rewrite is new and must stand.
+    await restore(app, app.standby, standbys)
+    await app.until(partial(is_refilled, app.standby))
+    await app.sql(app.writer, "ALTER TABLE prices ALTER price TYPE numeric(9, 2) USING price / 100")
+    await app.until(adopted, 180)
+    assert await app.agree("prices") == ["(10.00,1)"]

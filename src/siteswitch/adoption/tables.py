@@ -116,6 +116,7 @@ async def adopt(job: Job, plan: Plan) -> None:
         await _copy(job, kind, rekeyed=described[writer][kind].rekeyed and table_of(kind) in plan.from_writer)
     job.tell(f"Waiting for {standby} to hold the copy")
     await job.await_standby()
+    compared_at = job.site.journal.tip.last
     for name in chosen[writer]:
         there = described[standby][kind := TABLE + name]
         # A new key gives the standby's copies of the rows names of its own making.
@@ -123,7 +124,7 @@ async def adopt(job: Job, plan: Plan) -> None:
         if await _audit(job, kind, spare=not (name in plan.overwritten or (renamed and name in plan.from_writer))):
             for site, tables in job.sites.items():
                 await patiently(partial(tables.mark_whole, kind))
-                await patiently(partial(tables.mark_verified, kind, described[site][kind]))
+                await patiently(partial(tables.mark_verified, kind, described[site][kind], compared_at))
     await job.publish(raised=False)
     for name in chosen[writer]:  # Only now, since the audits may have put their parents back.
         for constraint, rows in (await job.here.orphans(TABLE + name)).items():
@@ -136,9 +137,12 @@ async def adopt(job: Job, plan: Plan) -> None:
 
 def _has_repeated_a_migration(here: Description, there: Description) -> bool:
     """The sites were compared in this very shape, and the writer was then restored to an earlier one. Its heads were
-    refilled with what the migration had made of the rows, so whatever it has done to them since is wrong."""
+    refilled with what the migration had made of the rows, so whatever it has done to them since is wrong.
+
+    If it is the standby's comparison that is the older, that site was restored, and the writer has taken a change back.
+    """
     forgotten = here.compared_shape not in (None, here.shape) and there.compared_shape == here.shape
-    return forgotten and not here.rekeyed
+    return forgotten and there.compared_at > here.compared_at and not here.rekeyed
 
 
 async def _take(job: Job, site: str, table: Table, *, enforce: bool, source: bool = False) -> None:

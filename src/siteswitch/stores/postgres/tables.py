@@ -115,6 +115,7 @@ class Description(Struct, frozen=True):
     unwatched: bool
     shape: str | None
     compared_shape: str | None
+    compared_at: Version
 
 
 class Tables:
@@ -311,7 +312,7 @@ class Tables:
 
     async def descriptions(self) -> dict[str, Description]:
         sql = f"""SELECT kind, present, rekeyed, verified @> '{{"unwatched": true}}',
-                         present->>'shape', verified->>'shape'
+                         present->>'shape', verified->>'shape', coalesce((verified->>'at')::bigint, 0)
                   FROM {_SCHEMA}.changes JOIN {_SCHEMA}.adopted USING (kind)"""
         rows = await self.database.fetch(sql, timeout_s=6 * TIMEOUT_S)
         return {
@@ -319,9 +320,10 @@ class Tables:
             for kind, text, rekeyed, unwatched, *shapes in rows
         }
 
-    async def mark_verified(self, kind: str, description: Description) -> None:
-        sql = f"UPDATE {_SCHEMA}.adopted SET verified = $2, leads = false WHERE kind = $1"
-        await self.database.fetch(sql, kind, description.text)
+    async def mark_verified(self, kind: str, description: Description, at: Version) -> None:
+        sql = f"""UPDATE {_SCHEMA}.adopted SET verified = $2::jsonb || jsonb_build_object('at', $3::bigint),
+                         leads = false WHERE kind = $1"""
+        await self.database.fetch(sql, kind, description.text, at)
 
     async def note_standby(self) -> None:
         """No transaction that is open now may commit a change."""

@@ -70,7 +70,7 @@ BEGIN
             noted := c.verified || jsonb_build_object('storage', c.present->'storage');
         ELSE
             noted := c.present || jsonb_build_object(
-                'shape', c.verified->'shape', 'unwatched', c.verified->'unwatched',
+                'shape', c.verified->'shape', 'unwatched', c.verified->'unwatched', 'at', c.verified->'at',
                 'rewritten_columns', is_rewritten(c.verified, c.present, 'columns'),
                 'rewritten_key_columns', is_rewritten(c.verified, c.present, 'key_columns'));
         END IF;
