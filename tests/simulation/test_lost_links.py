@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import copy
+from dataclasses import replace
 from functools import partial
 from unittest.mock import patch
 
@@ -85,7 +86,8 @@ async def roll_back_to_a_lost_link(world, clients, faults, operator):
             earlier = await write(clients, DOCUMENT, links=(IMAGE,))
             await asyncio.sleep(3)
             disaster.enter_context(faults.lagging("blobs", 30))
-            await write(clients, DOCUMENT, links=(IMAGE,))
+            edit = replace(clients.new_put(DOCUMENT), links=(IMAGE,), idempotent=True)
+            assert (await clients.write(edit, "east")).outcome == "acknowledged"
             await asyncio.sleep(1)
             disaster.enter_context(faults.stopped("east"))
         assert (await operator.order(Failover("west"))).counts == {"lost": 1, "dangling": 1}
@@ -93,6 +95,8 @@ async def roll_back_to_a_lost_link(world, clients, faults, operator):
         assert (await clients.read(DOCUMENT, "west")).outcome == "found"
         [line] = [line for line in world.storage.sites["west"].findings() if line.key == DOCUMENT]
         assert line.note == f"rolled back to {show(earlier)}"
+        assert (await clients.write(edit, "west", resend=True)).outcome == "acknowledged"
+        assert (await clients.read(DOCUMENT, "west")).found.data == edit.data
 
 
 def test_a_key_is_not_left_at_a_revision_that_lists_a_lost_write():

@@ -10,7 +10,7 @@ from siteswitch.guard.errors import ConditionFailed, OutcomeUnknown
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Reconcile, Rejoin
 from siteswitch.protocol.keys import Body, Condition, Head, Key, Write
-from siteswitch.protocol.requests import giving_up, request_for
+from siteswitch.protocol.requests import giving_up, relinking, request_for
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.tombstones import undeleted
 from siteswitch.site import Site
@@ -34,6 +34,7 @@ async def complete_first_try(site: Site, resend: Write, body: Payload) -> Write 
     if await _may_be_given_up(site, key, head.version if head else first):
         raise OutcomeUnknown("An earlier try was committed, but a repair may be giving it up. Send it again.")
     if given_up := (await rows.remembered([giving_up(first)])).get(giving_up(first)):
+        given_up = (await rows.remembered([relinking(given_up)])).get(relinking(given_up), given_up)
         return replace(resend, condition=Condition(below=given_up + 1), request=request_for("send again", first))
     if any(
         line.version == first and named.store in line.stores for line in await stores.findings_of([key], "given_up")

@@ -12,3 +12,8 @@ def request_for(action: str, version: Version) -> bytes:
 def giving_up(version: Version) -> bytes:
     """Of the write that rolls a key back or removes it, because no site has that version's body."""
     return request_for("give up", version)
+
+
+def relinking(version: Version) -> bytes:
+    """Of the write that repeats that version, with links to what exists now."""
+    return request_for("relink", version)

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from siteswitch.guard.errors import ConditionFailed
 from siteswitch.protocol.cases import Finding, newest_by_key
 from siteswitch.protocol.keys import Condition, Head, Key, Link, Write
+from siteswitch.protocol.requests import relinking
 from siteswitch.recovery.repair.means import Means
 from siteswitch.recovery.repair.page import Repaired, repair_keys
 from siteswitch.stores.sharded import Stores
@@ -24,7 +25,7 @@ async def unlink(means: Means, findings: Sequence[Finding]) -> Repaired:
     for revision in await stores.revisions((head.key, head.version) for head in stuck):
         with contextlib.suppress(ConditionFailed):
             if (body := await means.body_of(revision)) or not revision.body:
-                write = Write(revision, Condition(one_of=(revision.version,)))
+                write = Write(revision, Condition.unchanged(heads[revision.key]), relinking(revision.version))
                 await means.write(write, body, [link.key for link in revision.links])
     rewritten = {head.key for head in stuck}
     return Repaired(await repair_keys(means, [f for f in findings if means.give_up or f.key in rewritten]))
