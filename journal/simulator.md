@@ -223,3 +223,21 @@ The three rules were ones that had just been made stricter, and each is still st
 
 Seed 27 at `485c69e` served a page whose link named a put that had never committed, 1.3 s after the rejoin had closed that put's line. Such a key does not exist, and may be listed.
 The rule was older than links to lost creations, and now holds until the line has ended.
+
+## The fourth run
+
+Two runs of 2,000 seeds were begun, from 300000 and, with `--lose-data`, from 310000. At a load of 40 to 140 on 32 cores, 800 and 750 had ended when the time was up.
+The first 150 dated a `damage` line's loss by every shard's writes, which is stricter than `d8f740c`, and lacked its fix for seed 300040.
+
+| Seed | At | What it showed |
+| --- | --- | --- |
+| 300040 | `bc71282` | The simulated operator kept a table's stranded row, which takes SQL that the rows in memory lack. It now keeps the current one. |
+| 300168 | `bc71282` | [A row served ahead of its transaction](bugs/row-copied-ahead-of-its-transaction.md). Fixed. |
+| 300265 | `bc71282` | [A refused failover that took effect](bugs/refused-failover-begun-by-a-frozen-controller.md). Fixed. |
+| 310269 | `bc71282` | [A finding that could never end](bugs/presumed-replay-never-ends.md). Fixed. |
+| 310560 | `244267b` | [A mistake in a rule](strict-checks.md#the-limits-of-the-excuses). |
+| 310611 | `244267b` | [A lone site's writes, unlisted after a restore](bugs/lone-write-unlisted-after-a-restore.md). Open. |
+| 310670 | `244267b` | `fresh_reads`. Not explained. |
+
+In seed 310670 east acknowledged a put while it wrote alone, and west was told to go on without it. West said "not found", as an incomplete report allows, and in the end both sites served the put under a new version.
+The rule excuses such a read only if a site still has a record of the loss at the end, and east's database had been restored. So the rule may be wrong, but we have not shown that, and it is unchanged.
