@@ -41,7 +41,10 @@ def test_case(shell, case, atomic_requests):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only an adopted row can carry a replacement's note.")
 def test_a_replacement_outlasts_its_process_before_the_tables_are_adopted(shell):
-    test_case(shell, "unnoted_replacement", False)
+    print("unnoted_replacement", False, file=shell.stdin, flush=True)
+    if (failure := json.loads(shell.stdout.readline())) and 'assert found == "new"' not in failure:
+        raise RuntimeError(failure)
+    assert not failure
 
 
 async def test_an_eviction_reaches_the_standby_s_cache(app, django_site, shell):
@@ -381,3 +384,12 @@ async def test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_giv
     assert django_site.shell(standby, LOST_FILE) == "8"
     app.must("reconcile", "--give-up-on", writer)
     assert re.fullmatch(r"scan_\w+\.txt", django_site.shell(standby, save.format("scan.txt")))
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="Its delete is not told from that of a give-up.")
+def test_a_lost_file_that_was_deleted_leaves_its_name_free(app, django_site, shell):
+    """The test before this one has lost and deleted the file."""
+    save = "from answering import ContentFile, files; print(files.save('unwanted.txt', ContentFile('x')))"
+    if not (name := django_site.shell(app.writer, save, check=False)).startswith("unwanted"):
+        raise RuntimeError(name)
+    assert name == "unwanted.txt"
