@@ -572,14 +572,19 @@ def test_a_line_about_a_key_that_no_client_used_is_true_only_of_a_planted_loss(s
 
 
 @pytest.mark.parametrize(
-    ("finding", "moment", "is_false"),
-    [("dangling", "after_failover", False), ("dangling", "after_repair", True), ("lost", "after_failover", True)],
+    ("finding", "moment", "attempt", "is_false"),
+    [
+        ("dangling", "after_failover", 1, False),
+        ("dangling", "after_failover", 0, True),
+        ("dangling", "after_repair", 1, True),
+        ("lost", "after_failover", 1, True),
+    ],
 )
-def test_only_a_resend_before_the_survey_explains_a_body_that_is_back(finding, moment, is_false):
+def test_only_a_resend_before_the_survey_explains_a_body_that_is_back(finding, moment, attempt, is_false):
     def resend(run):
         first = run.shown["victim"]
         answer = {"status": 200, "write": first.write, "version": first.version, "epoch": run.epoch}
-        run.call("PUT", "victim", run.writer, attempt=1, **answer)
+        run.call("PUT", "victim", run.writer, attempt=attempt, **answer)
 
     hooks = {"before_failover": lambda run: run.list(run.write("victim"), finding, "restored"), moment: resend}
     assert ("few_false_alarms" in failures(Run().play(**hooks))) == is_false

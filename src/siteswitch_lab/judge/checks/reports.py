@@ -145,7 +145,7 @@ def _false_alarm(
         return False
     if line.finding == "dangling" and any(_mended(history, failover, name, read.end) for name in read.media or ()):
         return False
-    resends = (call for call in key_history.acknowledged if call.version == version and call.site == failover.site)
+    resends = (c for c in key_history.acknowledged if c.attempt and c.version == version and c.site == failover.site)
     if line.finding == "dangling" and any(failover.step.start < c.end and c.sent < read.end for c in resends):
         return False  # A resend brings the body with it.
     # A repair gives a lost write a new version, so this one was never lost. A missing body may have come since.
