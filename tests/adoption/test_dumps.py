@@ -116,9 +116,25 @@ async def test_a_migration_that_is_run_again_on_a_restored_writer_converts_no_ro
     async def adopted():
         return app.adopt()["outcome"] == "done"
 
+    async def wrote(statement):
+        await app.write(statement)
+        return True
+
     await app.until(partial(is_refilled, app.writer))
+    await app.until(partial(wrote, "INSERT INTO prices VALUES (7, 2) ON CONFLICT DO NOTHING"))
     await app.sql(app.writer, to_cents)
+
+    async def has_answered():
+        answer = app.adopt()
+        return answer["outcome"] == "done" or "migrated again" in str(answer)
+
+    await app.until(has_answered, 180)
+    assert await app.rows(app.writer, "SELECT price FROM prices WHERE id = 2") == [(700,)]
+    await app.until(partial(wrote, "UPDATE prices SET price = price WHERE id = 2"))
     await app.until(adopted, 180)
+    assert sorted(await app.agree("prices")) == ["(1000,1)", "(700,2)"]
+    await app.until(partial(wrote, "DELETE FROM prices WHERE id = 2"))
+    await app.until(partial(is_refilled, app.standby))
     assert await app.agree("prices") == ["(1000,1)"]
 
     # The mirror image, in which the writer's rewrite is new and must stand.

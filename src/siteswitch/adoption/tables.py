@@ -109,8 +109,12 @@ async def adopt(job: Job, plan: Plan) -> None:
     # As they are before the copy, so that a table which changes meanwhile stays unverified.
     described = {site: await patiently(tables.descriptions) for site, tables in job.sites.items()}
     await chosen_tables(job, both=True)
-    for kind in (TABLE + name for name in chosen[writer]):
-        if _has_repeated_a_migration(described[writer][kind], described[standby][kind]):
+    kinds = [TABLE + name for name in chosen[writer]]
+    repeated = [kind for kind in kinds if _has_repeated_a_migration(described[writer][kind], described[standby][kind])]
+    for kind in repeated:
+        await _expect_none_written_since_the_restore(job, kind, described[standby][kind].compared_at)
+    for kind in kinds:
+        if kind in repeated:
             async for _, differing, _ in job.here.compared(kind, patiently):
                 await job.here.place(kind, differing, patiently)
         await _copy(job, kind, rekeyed=described[writer][kind].rekeyed and table_of(kind) in plan.from_writer)
@@ -143,6 +147,17 @@ def _has_repeated_a_migration(here: Description, there: Description) -> bool:
     """
     forgotten = here.compared_shape not in (None, here.shape) and there.compared_shape == here.shape
     return forgotten and there.compared_at > here.compared_at and not here.rekeyed
+
+
+async def _expect_none_written_since_the_restore(job: Job, kind: str, compared_at: Version) -> None:
+    """Such a row may hold values of the old shape, converted ones, or both. Neither it nor its head is surely right."""
+    async for _, differing, _ in job.here.compared(kind, patiently):
+        if names := await patiently(partial(job.here.written_since_restore, kind, differing, compared_at)):
+            raise Refusal(
+                f"{table_of(kind)} has rows that were written after {job.site.name} was restored, and before it was "
+                f"migrated again, such as {', '.join(names[:10])}. They may have been converted twice. Update each "
+                "through the guard, even if its values are right, and run `adopt` again."
+            )
 
 
 async def _take(job: Job, site: str, table: Table, *, enforce: bool, source: bool = False) -> None:

@@ -320,6 +320,12 @@ class Tables:
             for kind, text, rekeyed, unwatched, *shapes in rows
         }
 
+    async def written_since_restore(self, kind: str, names: list[str], known_before: Version) -> list[str]:
+        """Those of the rows whose heads may be from after the latest restore, which came after `known_before`."""
+        sql = f"""SELECT name FROM unnest($2::text[]) name WHERE {_SCHEMA}.head_version($1, name)
+                  > greatest($3::bigint, (SELECT owed FROM store_states WHERE store = 'rows'))"""
+        return [row[0] for row in await self.database.fetch(sql, kind, names, known_before)]
+
     async def mark_verified(self, kind: str, description: Description, at: Version) -> None:
         sql = f"""UPDATE {_SCHEMA}.adopted SET verified = $2::jsonb || jsonb_build_object('at', $3::bigint),
                          leads = false WHERE kind = $1"""
