@@ -264,11 +264,16 @@ async def test_a_second_run_rewrites_no_column_twice_and_stops_at_rows_that_were
     rewrite = """migrations.RunSQL("ALTER TABLE wiki_page ALTER text TYPE text USING text || 'x'"), """
     rewrite = DATA.format(step="pass", first=rewrite).replace("0001_initial", second := f"0002_{tmp_path.name}")
     (django_site.code / "wiki/migrations/0003_rewrite.py").write_text(f"{rewrite}    atomic = False")
+    # This one writes some of the rows that it has rewritten, and only the last of those carries its note.
+    django_site.shell(app.writer, "[Page.objects.create(title=title, text='o') for title in ('Own 1', 'Own 2')]")
+    own = "ALTER TABLE wiki_page ALTER text TYPE text USING CASE WHEN title ~ 'Own' THEN text || 'y' ELSE text END"
+    own = DATA.format(step='pages.filter(text="oxy").update(text="set")', first=f"migrations.RunSQL({own!r}), ")
+    (django_site.code / "wiki/migrations/0004_own.py").write_text(own.replace("0001_initial", "0003_rewrite"))
     django_site.manage(app.writer, "migrate")
     app.must("adopt")
     app.switch()
     django_site.shell(app.writer, "Page.objects.create(title='Since', text='b')")
-    for name in (f"wiki.{second}", "wiki.0003_rewrite"):
+    for name in (f"wiki.{second}", "wiki.0003_rewrite", "wiki.0004_own"):
         assert f"SITESWITCH_LEAVE_ROWS={name}." in django_site.manage(app.writer, "migrate", check=False)
         monkeypatch.setenv("SITESWITCH_LEAVE_ROWS", name)
     django_site.manage(app.writer, "migrate")
@@ -276,6 +281,8 @@ async def test_a_second_run_rewrites_no_column_twice_and_stops_at_rows_that_were
     for site in ("east", "west"):
         assert await app.rows(site, "SELECT title, text FROM wiki_page ORDER BY 1") == [
             ("Before", "ax"),
+            ("Own 1", "set"),
+            ("Own 2", "set"),
             ("Since", "b"),
         ]
 

@@ -98,17 +98,23 @@ def _migrate(migration: migrations.Migration, backwards: bool, run: Callable[...
             vars(step).pop(method, None)
     if theirs and _values(connection, "table_files()")[0] != files:
         with transaction.atomic(connection.alias, savepoint=False):
-            _values(connection, "note_rewritten(%s::oid[], %s)", files, theirs["version"])
+            _values(connection, "note_rewritten(%s::oid[], %s)", files, _first_version(theirs))
             connection.take_writers_rows(arrived_too=True)
     if not connection.follows_writer and connection.takes_notes():
         with transaction.atomic(connection.alias, savepoint=False):
             with connection.cursor() as cursor:
                 cursor.execute(_ADOPTED_AMONG, [list(names)])
                 note["tables"] = [name for (name,) in cursor.fetchall()]
+            note["first"] = _values(connection, "latest_version()")[0] + 1
             connection.note(key, note)
             for part in migration.replaces:  # The other site may run these in its place.
                 connection.note(_key(*part), note | {"rows_only": []})
     return state
+
+
+def _first_version(note: dict[str, Any]) -> int:
+    """Where the rows of the note's transaction begin. The note itself has the version of the last."""
+    return int(min(note["version"], note.get("first", note["version"])))
 
 
 def _collect_names(connection: Any, names: set[str], execute: Callable[..., Any], sql: Any, *rest: Any) -> Any:
@@ -163,7 +169,8 @@ def _their_note_of_parts(connection: Any, migration: migrations.Migration, backw
                 "Run `migrate` with the migrations that it replaces, and without it."
             )
     tables = [table for note in notes.values() for table in note.get("tables", [])]
-    return {"rows_only": [], "version": max(done.values()), "tables": tables}
+    first = max(_first_version(note) for note in notes.values() if note)
+    return {"rows_only": [], "version": max(done.values()), "first": first, "tables": tables}
 
 
 def _lead(on_rows_only: Callable[[], None], run: Callable[..., None], label: str, editor: Any, *states: Any) -> None:

@@ -219,6 +219,12 @@ BEGIN
     RETURN ARRAY(SELECT relfilenode FROM adopted JOIN pg_class ON oid = relation);
 END $$;
 
+-- A transaction keeps the tables that it has rewritten locked. So their rows of a later version are its own, or follow it.
+CREATE FUNCTION latest_version() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
+BEGIN
+    RETURN (SELECT coalesce(max(version), 0) FROM revisions);
+END $$;
+
 -- In a migration's second run, a rewrite counts as having changed the rows whose heads are from after the first. The
 -- earlier heads wait for `adopt`, so those rows have yet to be converted.
 CREATE FUNCTION note_rewritten(files_before oid[], first_run bigint) RETURNS void LANGUAGE plpgsql
