@@ -251,6 +251,44 @@ async def test_an_object_that_old_code_rolls_back_to_an_earlier_revision_is_name
     old.delete("prices")
 
 
+async def test_no_object_is_removed_because_its_file_was_given_up(app, old):
+    names = "read again", "not read again", "made anew", "refilled"
+    for name in names:
+        old.put(name, b"original")
+        assert await served(app, name) == b"original"
+    await through_the_guard(app, "made anew", None, b"another")
+
+    async def has_crossed():
+        return [await served(app, name, app.standby) for name in names[2:]] == [b"another", b"original"]
+
+    await app.until(has_crossed)
+    async with open_site(app.lab.config(), app.writer) as site:
+        heads = await site.stores.heads([("media", name) for name in names])
+
+        async def is_given_up():
+            for stores in (site.stores, site.peer):
+                await stores.bodies["blobs"].remove([(head.key, head.version) for head in heads.values()])
+            app.lab.run("audit")
+            app.lab.run("reconcile", "--give-up-on", app.standby)
+            return all(head.deleted for head in (await site.stores.heads(heads)).values())
+
+        await app.until(is_given_up, 180)
+    # As a full copy leaves it.
+    await app.everywhere(
+        r"""SET search_path = siteswitch; SELECT allow_changes();
+            UPDATE revisions SET data = '' WHERE key = 'media\000refilled';
+            UPDATE revisions r SET checksum = checksum(r) WHERE key = 'media\000refilled'"""
+    )
+    assert [await served(app, name) for name in names[::2]] == [b"original", None]
+    for arguments in (("--remove",), ()):
+        problems = app.adopt(*arguments)["problems"]
+        assert [old.get(name) for name in names] == [b"original"] * 4
+        assert len(problems) == 1 and "given up" in problems[0] and "such as 'made anew', 'refilled'." in problems[0]
+    assert [await served(app, name) for name in names] == [b"original", b"original", None, None]
+    for name in names[2:]:
+        old.delete(name)
+
+
 async def test_a_corrected_prefix_has_a_first_copy_of_its_own(app, old):
     old.put("public/banner", b"banner")
     source = '\n[adopt]\nbuckets.media = {{ site = "east", bucket = "uploads", prefix = "{}" }}\n'

@@ -10,8 +10,10 @@ from functools import partial
 
 from siteswitch.adoption.job import Job, Refusal, patiently
 from siteswitch.guard.originals import Originals
+from siteswitch.protocol.cases import newest_by_key
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.originals import FINISHED, GIVEN_BACK, SOURCE, Original, beacon_of
+from siteswitch.protocol.requests import giving_up
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.tasks import together
 from siteswitch.stores.base import Bodies
@@ -29,6 +31,13 @@ class File:
     """What the bucket held when the two last agreed. An object that was written back may have two ETags."""
     changed: bool
     """Through the guard, since then. A file with no agreement on record counts as changed."""
+    given_up: bool
+    """`--give-up-on` removed it, which is nobody's delete. That is no change if only the object's copy was lost."""
+
+    def is_in_doubt(self, *, finished: bool) -> bool:
+        """Its object may be wanted, or have been deleted. Once the first copy has finished, the guard no longer fetches
+        it, and so a delete leaves no record."""
+        return self.given_up and (self.changed or finished)
 
     def agreed_on(self, etag: str) -> bool:
         return any(original.etag == etag for original in self.agreed)
@@ -92,16 +101,26 @@ class Files:
         for entry in (entry for record in records for entry in record if entry[2].source == self.bucket.source):
             by_key.setdefault(entry[0], []).append(entry)
         files, newest = [], []
+        requests, removed = await self.originals.given_up(heads), await self._removed(heads)
         for head in heads:
             entries = [entry for entry in by_key.get(head.key, ()) if entry[1] <= head.version]
             version = max((entry[1] for entry in entries), default=0)
             entries = [entry for entry in entries if entry[1] == version]
-            files.append(File(head, [entry[2] for entry in entries], changed=version != head.version))
+            if version < head.version and (head.key in requests or removed.get(head.key, -1) >= version):
+                files.append(File(head, [], changed=requests.get(head.key) != giving_up(version), given_up=True))
+            else:
+                files.append(File(head, [e[2] for e in entries], changed=version != head.version, given_up=False))
             newest += entries[-1:]
         for site, record in zip(sites, records, strict=True):
             held = {entry[:2] for entry in record}
             await self._record(site, [entry for entry in newest if entry[:2] not in held])
         return files
+
+    async def _removed(self, heads: Collection[Head]) -> dict[Key, Version]:
+        """The newest version of each deleted key that was given up with nothing to go back to. A full copy and a
+        failover make tombstones with no request."""
+        findings = await self._job.site.stores.findings_of([head.key for head in heads if head.deleted], "given_up")
+        return newest_by_key(finding for finding in findings if finding.note == "removed")
 
     async def _read(self, site: str, keys: Sequence[Key]) -> list[Entry]:
         parts = await self._job.site.stores_of(site).by_shard(

@@ -35,6 +35,10 @@ CLASH = (
     "{names}. Both are left as they are, and the guard serves its own change, which may be a delete. Save the bucket's "
     "object through the guard if you want it, and remove it from the bucket either way."
 )
+GIVEN_UP = (
+    "files of {kind} were given up, and the bucket has objects of their names, such as {names}. Both are left as they "
+    "are. Save the object through the guard if you want it, and remove it from the bucket either way."
+)
 
 
 class FirstCopy:
@@ -82,6 +86,9 @@ class FirstCopy:
 
     async def _follow(self, item: Listed, file: File | None) -> None:
         """For an object that is not the one on record."""
+        if file and file.is_in_doubt(finished=self._finished):
+            self._troubles.note(GIVEN_UP, item.name)
+            return
         try:
             found = await self._bucket.read(item.name)
         except Archived:

@@ -5,7 +5,7 @@ from contextlib import suppress
 from functools import partial
 
 from siteswitch.adoption.files import File, Files, Troubles
-from siteswitch.adoption.first_copy import ARCHIVED, CLASH
+from siteswitch.adoption.first_copy import ARCHIVED, CLASH, GIVEN_UP
 from siteswitch.adoption.job import Job, patiently
 from siteswitch.guard.errors import ConditionFailed, NotFound, Overtaken
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
@@ -59,7 +59,9 @@ class GiveBack:
     async def _give_back(self, file: File) -> None:
         name = file.head.key[1]
         listed = await self._bucket.find(name)
-        if not file.changed:
+        if listed and file.is_in_doubt(finished=self._finished):
+            self._troubles.note(GIVEN_UP, name)
+        elif not file.changed:
             # Old code may have replaced or deleted the object, but a bucket is emptied only after its first copy.
             if not listed and file.head.body and (self._finished or self._files.may_have_been_finished(file)):
                 await self._write(file, is_listed=False)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Iterable
 
 from siteswitch.guard.errors import (
     ConditionFailed,
@@ -17,6 +18,7 @@ from siteswitch.guard.writes import Writer
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Body, Condition, Head, Key, Revision, Write
 from siteswitch.protocol.originals import FINISHED, GIVEN_BACK, Original, beacon_of
+from siteswitch.protocol.requests import giving_up
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
@@ -46,9 +48,10 @@ class Originals:
                 return
             head = (await stores.heads([key])).get(key)
             etags = await self._etags_given_back(head) if head else []
+            copy_was_given_up = head and await self._was_copy_given_up(head)
         try:
-            if not head:
-                await self._fetch(key)
+            if not head or copy_was_given_up:
+                await self._fetch(key, head.version if head else 0)
             elif etags:
                 await self._follow(head, etags, to_write=to_write)
         except Archived as error:
@@ -60,18 +63,29 @@ class Originals:
         if found := await self.buckets[key[0]].read(key[1]):
             await self.put(key, *found, over=over)
 
-    async def _etags_given_back(self, head: Head) -> list[str]:
-        """What the bucket had, if the key is as `adopt --remove` left it. The bucket has been in use since."""
+    async def given_up(self, heads: Iterable[Head]) -> dict[Key, bytes]:
+        """The keys that `--give-up-on` has removed, with its request. No other tombstone has data."""
+        tombstones = await self._site.stores.revisions([(head.key, head.version) for head in heads if head.deleted])
+        return {tombstone.key: tombstone.data for tombstone in tombstones if tombstone.data}
+
+    async def _was_copy_given_up(self, head: Head) -> bool:
+        request = (await self.given_up([head])).get(head.key)
+        return bool(request) and any(request == giving_up(version) for version, _ in await self._records(head.key))
+
+    async def _records(self, key: Key) -> list[tuple[Version, Original]]:
         from siteswitch.stores.postgres.originals import originals_of  # It loads the driver.
 
-        stores, source = self._site.stores, self.buckets[head.key[0]].source
+        entries = await originals_of(own.database, [key]) if (own := self._site.stores.tables(key)) else []
+        return [(version, one) for _, version, one in entries if one.source == self.buckets[key[0]].source]
+
+    async def _etags_given_back(self, head: Head) -> list[str]:
+        """What the bucket had, if the key is as `adopt --remove` left it. The bucket has been in use since."""
         if (kind := head.key[0]) not in self._given_back:
-            blobs = stores.cells[0].bodies["blobs"]
+            blobs = self._site.stores.cells[0].bodies["blobs"]
             finished, given_back = await together(blobs.beacon(beacon_of(kind, end)) for end in (FINISHED, GIVEN_BACK))
             self._given_back[kind] = given_back if given_back > finished else 0
-        own = stores.tables(head.key)
-        records = await originals_of(own.database, [head.key]) if own and head.version <= self._given_back[kind] else []
-        return [one.etag for _, version, one in records if (version, one.source) == (head.version, source)]
+        records = await self._records(head.key) if head.version <= self._given_back[kind] else []
+        return [one.etag for version, one in records if version == head.version]
 
     async def _follow(self, head: Head, etags: list[str], *, to_write: bool) -> None:
         """A read deletes nothing: only `adopt` can tell a deleted object from a bucket that was emptied by mistake."""
