@@ -130,14 +130,14 @@ class Release:
         eventually(lambda: self.run("rejoin", "--site", site)["outcome"] == "done")
 
     @contextmanager
-    def losing(self, site, *stores):
+    def losing(self, site, *stores, outcome="done"):
         """What the block writes does not reach those stores of the other site, which then takes over."""
         self.wait_until_copied()
         for store in stores:
             self.run("lab", "stall", store)
         yield
         self.run("lab", "kill", site)
-        assert self.run("failover", "--to", SITES[1 - SITES.index(site)])["outcome"] == "done"
+        assert self.run("failover", "--to", SITES[1 - SITES.index(site)])["outcome"] == outcome
         for store in stores:
             self.run("lab", "unstall", store)
 
@@ -361,9 +361,10 @@ def test_a_failover_keeps_what_an_application_of_0_3_0_committed_under_upgraded_
     for role in ORDER[:-1]:
         lab.restart(*(node.name for node in lab.nodes(role=role)))
         old.wait_until_sound("Upgrade the auditors")
-    with old.losing("west", "rows"):
+    with old.losing("west", "rows", outcome="needs_attention"):
         lab.kill(*(node.name for node in lab.nodes("east", "auditor")))  # That release's lab cannot stall these.
         old.commit("west", transfer(6, 7))
     if balances(lab, "east")[6] != 99:
         assert any(lines.keys() >= {"6", "7"} for lines in new.reports().values())
+        assert "may lack acknowledged transactions" in new.run("failover", "--to", "east")["reason"]
         raise ListedAsLost

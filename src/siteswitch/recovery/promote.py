@@ -80,6 +80,8 @@ class Promotion:
     async def _record(self, losses: list[Loss], fates: Sequence[tuple[Version, Fate]] = ()) -> Version:
         """Returns a safe entry that holds them."""
         site, state = self._site, self._task.state
+        if any(loss.intent.part for loss in losses):  # Only a guard of 0.3.0 journals a row without its value.
+            self._doubt = self._doubt or "the adopted tables may lack acknowledged transactions, or hold part of one"
         call = Decide(site.name, self._attempt, self._since, self._arrived, self._doubt, losses, list(fates))
         if not (version := await site.journal.amend(call, lambda: state)):
             raise Unreachable("another attempt has replaced this promotion")
