@@ -17,6 +17,8 @@
 
 The second is the one to try next. It was not kept, since one run shows little, and on a busy machine it would put off the removal of deleted bodies for 10 s after any late answer. It cannot help at 12%.
 
+**A rejoin beside such a store ends.** In the simulator, the old site's content store served 0.1, 2 or 10 bodies a second, with 60 pages to copy and about 2 more writes a second. The first two rejoins ended `needs_attention` after 181 and 196 s, naming the store, and were `done` once it was freed. The third was `done` in 16 s. tests/simulation/test_starved_rejoin.py keeps the second.
+
 **Cost.** None.
 
 **Test.** `test_the_auditors_catch_up_beside_writes_on_an_eighth_of_a_core`, in tests/drills/test_all.py, is expected to fail. `starved-content` stays at 35%.

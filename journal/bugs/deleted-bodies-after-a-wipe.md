@@ -6,6 +6,8 @@
 
 **What was tried.** In the simulator, the writer's database was wiped or restored, with the last 25 puts copied or not, and keys were deleted before and after. With the puts copied, no body stayed. Without, 20 did. Those were the bodies of lost writes, which an open finding keeps on purpose, and `reconcile` removed them all.
 
-**What stays.** By the code, a superseded body whose row the wipe took can also outlast a later delete, if the search for strays passed it while findings were open. The next search removes it, after a move or within a day. Removing it sooner would loosen the rule for destroying bytes just when a database has gone backwards, so that was left.
+**What stays.** A delete should remove its key's bodies at once, and those of lost writes were still there 80 s later. Only a repair may end a lost write, after it has asked both sites, and freeing its body any earlier would be a second rule for destroying a stranded write. We did not add one.
 
-**Test.** `test_the_bodies_of_lost_writes_to_deleted_keys_go_with_the_repair` in tests/simulation/test_full_copies.py. It needed no fix.
+By the code, a superseded body whose row the wipe took can also outlast a later delete, if the search for strays passed it while findings were open. The next search removes it, after a move or within a day. Removing it sooner would loosen the rule for destroying bytes just when a database has gone backwards, so that was left.
+
+**Test.** `test_the_bodies_of_lost_writes_to_deleted_keys_go_with_the_repair` in tests/simulation/test_full_copies.py. It needed no fix. `test_a_delete_removes_the_bodies_of_its_key_s_lost_writes` leaves out the repair, and is expected to fail.

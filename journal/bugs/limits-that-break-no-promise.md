@@ -15,3 +15,10 @@ A review of the project's own records listed these. We read each against the pro
 
 Catching up can get a starved writer's own writes refused (item 3.2). That does break a promise. We take it for [the same open bug](auditors-starve-a-weak-store.md), since the other site's copying reads that store too, but have not shown it:
 one switch from behind at 500 writes a second had 8,603 client errors, on a machine that was saturated without it.
+
+Two more were read in the same way:
+
+| What happens | Why it stays |
+| --- | --- |
+| A file rots on its store's disk, with the size and ETag that were listed, and nothing reads it. | The manual has always excepted it. Only reading the bytes can show it, which no failover can do for every file in five minutes. It is never served, since each read checks the digest. |
+| An upgrade marks a writer's tables as copied, though their first copy is unfinished. | That is how a repair knows that the site has kept no earlier form of its rows, and so replays them instead of undoing them. The changelog says to finish a first copy before the upgrade. |

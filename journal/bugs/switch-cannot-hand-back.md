@@ -8,8 +8,10 @@
 
 **Fix.** None can keep both halves of the promise. Suppose that west has acknowledged one write, and its database then falls silent for good before the row has crossed. Whoever opens east's writes loses that write, and whoever waits passes 60 s. Until the write's fate is in the journal, east cannot even tell this from a run in which it never committed. Only a failover may lose a write, and only an operator orders one.
 
-Going back when the new epoch has no intent at all would need the journal to be sealed first, which is a failover's first step, and under load there always is one. We did not build it.
+The simulator plays both choices on that run. West acknowledges a put, and its database hangs before the row has crossed. Going back lists the put as `lost`. Waiting keeps it, and writes stay down for as long as the database does.
+
+Going back would be safe only if the new epoch had no intent at all. The guards journal each write before they find the database silent, so that is never so under load. For an idle site it would take a second kind of handover, with no fence at the database. We did not build it: `failover` does the same there, with an empty report.
 
 **Cost.** Writes to that shard are down until the database is back or the operator fails over.
 
-**Test.** `lose_a_database`, in tests/simulation/test_first_writes.py, holds the command to 60 s and to naming the failover. `test_writes_are_back_within_a_minute_when_a_switch_s_new_site_loses_its_database` is expected to fail.
+**Test.** `lose_a_database`, in tests/simulation/test_first_writes.py, holds the command to 60 s and to naming the failover. `test_a_switch_does_not_go_back_without_a_write_that_only_its_new_site_has` plays the two choices. `test_writes_are_back_within_a_minute_when_a_switch_s_new_site_loses_its_database` is expected to fail.

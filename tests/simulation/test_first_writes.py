@@ -2,10 +2,11 @@
 
 import asyncio
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from unittest.mock import patch
 
 import pytest
-from steps import holds, refuse
+from steps import holds, lines, refuse, until, write
 
 from siteswitch.protocol.cases import Failover, Switch
 from siteswitch.protocol.messages.moves import Yield
@@ -104,6 +105,37 @@ async def write_a_minute_after_a_database_was_lost(world, clients, faults, opera
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="Going back could lose what the new site has committed.")
 def test_writes_are_back_within_a_minute_when_a_switch_s_new_site_loses_its_database():
     assert holds(write_a_minute_after_a_database_was_lost, Layout())
+
+
+async def lose_a_database_after_one_write(go_back, world, clients, faults, operator):
+    await asyncio.sleep(5)
+    call, opened, lost = world.network.call, asyncio.Event(), []
+
+    async def hold_the_trial(node, message, timeout_s):
+        if isinstance(message, Probe) and message.depth == "write":
+            opened.set()
+            await until(lambda: lost)
+        return await call(node, message, timeout_s)
+
+    world.network.call = hold_the_trial
+    switch = asyncio.create_task(operator.order(Switch("west"), 70))
+    await opened.wait()
+    with faults.lagging("rows", 600):
+        version = await write(clients, PAGES[0], "west", links=())
+    with faults.hung(world.storage.sites["west"].servers["rows"]):
+        lost.append(version)
+        ended = await switch
+        assert (ended.outcome, ended.writer) == ("needs_attention", "west"), ended.reason
+        if go_back:
+            assert lines(world, "east", await operator.order(Failover("east")), PAGES[0]) == [("lost", version)]
+            return
+    await asyncio.sleep(10)
+    assert (await clients.read(PAGES[0], "west")).found.version == version
+
+
+@pytest.mark.parametrize("go_back", [False, True], ids=["waiting keeps it", "going back loses it"])
+def test_a_switch_does_not_go_back_without_a_write_that_only_its_new_site_has(go_back):
+    assert run_script(partial(lose_a_database_after_one_write, go_back), Layout()).offences == []
 
 
 async def freeze_the_auditor(world, clients, faults, operator):

@@ -5,7 +5,7 @@ import copy
 from functools import partial
 
 import pytest
-from steps import until, write
+from steps import holds, until, write
 
 from siteswitch.protocol.cases import Reconcile
 from siteswitch.protocol.keys import Revision
@@ -77,7 +77,7 @@ def test_a_full_copy_goes_on_from_where_it_was_cut_short(monkeypatch):
     assert run_script(restart_more_often_than_a_copy_takes, Layout()).offences == []
 
 
-async def delete_after_the_rows_went_back(wiped, world, clients, faults, operator):
+async def delete_after_the_rows_went_back(wiped, world, clients, faults, operator, *, reconcile=True):
     east, west = world.storage.sites.values()
     faults.loses_data, [rows] = True, east.rows
     await write(clients, FILES[1])
@@ -92,11 +92,19 @@ async def delete_after_the_rows_went_back(wiped, world, clients, faults, operato
     await asyncio.sleep(5)
     for key in FILES[1], FILES[3]:
         await write(clients, key, deleted=True)
-    await operator.order(Reconcile())
+    if reconcile:
+        await operator.order(Reconcile())
     await asyncio.sleep(20)
-    assert [o for site in (east, west) for o in site.bodies["blobs"].objects if o[0] in FILES[1:4]] == []
+    left = [o for site in (east, west) for o in site.bodies["blobs"].objects if o[0] in FILES[1:4]]
+    assert not (left and reconcile)
+    return not left
 
 
 @pytest.mark.parametrize("wiped", [False, True])
 def test_the_bodies_of_lost_writes_to_deleted_keys_go_with_the_repair(wiped):
     assert run_script(partial(delete_after_the_rows_went_back, wiped), Layout()).offences == []
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Only a repair ends a lost write, and frees its body.")
+def test_a_delete_removes_the_bodies_of_its_key_s_lost_writes():
+    assert holds(partial(delete_after_the_rows_went_back, False, reconcile=False), Layout())
