@@ -236,7 +236,7 @@ The first 150 dated a `damage` line's loss by every shard's writes, which is str
 | 300265 | `bc71282` | [A refused failover that took effect](bugs/refused-failover-begun-by-a-frozen-controller.md). Fixed. |
 | 310269 | `bc71282` | [A finding that could never end](bugs/presumed-replay-never-ends.md). Fixed. |
 | 310560 | `244267b` | [A mistake in a rule](strict-checks.md#the-limits-of-the-excuses). |
-| 310611 | `244267b` | [A lone site's writes, unlisted after a restore](bugs/lone-write-unlisted-after-a-restore.md). Open. |
+| 310611 | `244267b` | [A lone site's writes, unlisted after a restore](bugs/lone-write-unlisted-after-a-restore.md). Fixed. |
 | 310670 | `244267b` | `fresh_reads`. Not explained. |
 
 In seed 310670 east acknowledged a put while it wrote alone, and west was told to go on without it. West said "not found", as an incomplete report allows, and in the end both sites served the put under a new version.

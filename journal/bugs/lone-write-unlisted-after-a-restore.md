@@ -1,14 +1,18 @@
-# A lone site's write is not listed if its database is restored before the rejoin
+# A lone site's write was not listed if its database was restored before the rejoin
 
-**Open.** No fix has been tried.
-
-**Found by** the simulator, in seed 310611 with `--lose-data` at `244267b`. It has not been shown on real stores.
+**Found by** the simulator, in seed 310611 with `--lose-data` at `244267b`.
 
 **How it showed.** West went on alone, acknowledged writes and stopped. East was told to go on without it. West's database was then restored to before those writes, and west rejoined.
-Seven keys were left at older versions, with no line for the lost writes. The failover's report was incomplete, and said that `rejoin` would add them.
+Seven keys were left at older versions, with no line for the lost writes, though the failover's report had said that `rejoin` would add them. With a witness, a delete that west and the witness had acknowledged was undone in the same way.
 
-**Cause.** `rejoin` finds the writes of a voided history in the rejoining site's rows. West's keeper still named them, but drops that history as soon as it meets the higher epoch.
+**Cause.** `rejoin` found the writes of a voided history only in the sites' rows. West's keeper still named them, but dropped that history as soon as it met the higher epoch.
 
-**A fix** cannot bring the rows back, but could list them. The keeper would have to keep the intents of a voided history until a rejoin has read them, which changes what it stores.
+**Fix.** A keeper moves the entries that leave its chain to a table of their own, and keeps the receipts of their puts. It forgets them once the journal has no voided range left.
+`rejoin` reads them from every keeper that answers (operations/voided.py). Each committed delete is applied. Each key's last put that neither site has set aside becomes a loss, and stays open until `--give-up-on`.
 
-**Test.** `test_a_lone_site_s_write_is_listed_though_its_database_was_restored_before_the_rejoin` in tests/simulation/test_going_alone.py is expected to fail. It passes without the restore.
+**What was tried.** A put with a receipt and no outcome was first recorded as an uncertain loss. The repair closed it as never acknowledged, because the journal had forgotten the voided range by then, so only east's keepers were asked. It is now a presumed write, which only an operator closes.
+The request is a field of `Read` and no new call, so a keeper of 0.4.0 answers it, with nothing, and holds up no rejoin.
+
+**Cost.** After an incomplete report, `rejoin` needs most keepers of each site. A keeper that is emptied or mended before the rejoin has lost these entries with the rest.
+
+**Tests.** `test_a_lone_site_s_write_is_listed_though_its_database_was_restored_before_the_rejoin` and `test_an_unseen_delete_stands_though_its_database_was_restored_before_the_rejoin`, in tests/simulation/test_going_alone.py.

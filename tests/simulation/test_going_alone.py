@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import copy
 from dataclasses import replace
+from functools import partial
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 from steps import holds
@@ -372,26 +374,57 @@ def test_a_site_confirms_no_resent_delete_until_a_second_place_is_back():
     assert run_script(resend_a_delete_to_a_site_that_writes_alone, Layout()).offences == []
 
 
-async def restore_a_lone_site_before_it_rejoins(world, clients, faults, operator):
-    """Only its keeper still names the put."""
-    stage = Stage(world, clients, faults, operator)
+@contextlib.asynccontextmanager
+async def unseen_and_restored(stage):
+    """East goes on without what west does in this block. West's databases then go back to before it."""
+    faults, others = stage.faults, ("west", "witness") if stage.world.layout.witness else ("west",)
     await asyncio.sleep(2)
     with contextlib.ExitStack() as west_is_down:
         with faults.stopped("east"):
             await asyncio.sleep(2)
             await stage.fail_over("west")
             restore = stage.back_up("west")
-            version = await write(clients, "west")
-            await asyncio.sleep(1)
-            west_is_down.enter_context(faults.stopped("west"))
+            yield
+            west_is_down.enter_context(faults.stopped(*others))
         await asyncio.sleep(2)
-        await stage.fail_over("east")
+        await stage.order(Failover("east", confirm_down=others, accept_missed_deletes=True))
         await restore()
     await asyncio.sleep(5)
-    assert await stage.order(Rejoin("west")) and world.state().writer == "east"
-    return version in {line.version for line in world.storage.sites["east"].findings(each=True)}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="A keeper drops a voided history unread.")
-def test_a_lone_site_s_write_is_listed_though_its_database_was_restored_before_the_rejoin():
-    assert holds(restore_a_lone_site_before_it_rejoins, Layout(witness=False))
+def east_s_lines(world):
+    return [(line.version, line.finding, line.state) for line in world.storage.sites["east"].findings(each=True)]
+
+
+async def restore_a_lone_site_before_it_rejoins(decided, world, *cast):
+    """Only its keeper still names the put. The put may have been acknowledged before its outcome was recorded."""
+    stage = Stage(world, *cast)
+    async with unseen_and_restored(stage):
+        await write(stage.clients, "west")
+        with contextlib.nullcontext() if decided else patch.object(Admission, "settle"):
+            version = await write(stage.clients, "west")
+        if decided:
+            await asyncio.sleep(1)
+    assert (await stage.order(Rejoin("west"))).outcome == "needs_attention"
+    assert (version, "lost" if decided else "maybe_lost", "open") in east_s_lines(world)
+    assert (await stage.order(Reconcile(give_up_on="west"))).outcome == "done"
+
+
+@pytest.mark.parametrize("witness", [False, True])
+@pytest.mark.parametrize("decided", [False, True])
+def test_a_lone_site_s_write_is_listed_though_its_database_was_restored_before_the_rejoin(decided, witness):
+    assert run_script(partial(restore_a_lone_site_before_it_rejoins, decided), Layout(witness=witness)).offences == []
+
+
+async def restore_over_an_unseen_delete(world, clients, *cast):
+    stage = Stage(world, clients, *cast)
+    await write(clients)
+    async with unseen_and_restored(stage):
+        await write(clients, "west")
+        await write(clients, "west", deleted=True)
+    assert (await stage.order(Rejoin("west"))).outcome == "done"
+    assert [(await clients.read(FILE, site)).outcome for site in ("east", "west")] == ["absent"] * 2
+
+
+def test_an_unseen_delete_stands_though_its_database_was_restored_before_the_rejoin():
+    assert run_script(restore_over_an_unseen_delete, Layout()).offences == []

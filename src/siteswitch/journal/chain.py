@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from siteswitch.journal.log import Log
 from siteswitch.protocol.journal import Entry, State
 from siteswitch.protocol.leases import Notices
-from siteswitch.protocol.versions import ORIGIN, Version, epoch_of, pack, sequence_of
+from siteswitch.protocol.versions import NEWER_THAN_ANY, ORIGIN, Version, epoch_of, pack, sequence_of
 
 _NOTHING = Entry(ORIGIN, ORIGIN, intents=0, elapsed_ms=0)
 _PAGE_BYTES = 1 << 20
@@ -15,6 +15,10 @@ _COLLECT_AT_ONCE = 20_000
 _SCRUBBED_AT_ONCE = 64
 _RECALLED = 2_000_000
 """How many versions back a starting keeper looks for deletes to tell holders of."""
+
+
+def _lowest_void(state: State | None) -> Version:
+    return min((above for above, _ in (state.voids if state else ())), default=NEWER_THAN_ANY)
 
 
 class Chain:
@@ -63,6 +67,7 @@ class Chain:
                 return False
             if joins and joint < self.facts.safe:
                 self.facts.receipts.undo(self._log.entries(joint), joint)
+            self._keep_voided(joint if joins else _lowest_void(entries[0].state))
             self._log.truncate(joint if joins else 0)
             self.notices.truncate(joint)
             if not joins:
@@ -77,11 +82,16 @@ class Chain:
             self._find_ends()
         return True
 
-    def read(self, after: Version, through: Version, limit: int) -> list[Entry]:
+    def _keep_voided(self, after: Version) -> None:
+        """If a database of their site has gone backwards since, nothing else names the writes in them."""
+        self._log.keep_voided(after)
+        self.facts.receipts.keep_above(after)
+
+    def read(self, after: Version, through: Version, limit: int, *, voided: bool = False) -> list[Entry]:
         page: list[Entry] = []
         size = 0
         if after < through:
-            for entry in self._log.entries(after):
+            for entry in self._log.voided(after) if voided else self._log.entries(after):
                 if entry.version > through:
                     break
                 page.append(entry)
@@ -95,6 +105,8 @@ class Chain:
         """Drop what both sites have verified, but for the newest `keep` versions of it."""
         self.notices.forget(min(self._lowest_floor(), self.facts.safe))
         state = (self._log.last(at_most=self.facts.safe, with_state=True) or _NOTHING).state
+        if state and not state.voids:
+            self._log.forget_voided(state.opened)
         if state and not state.failover:
             # A site that was given up on may still take over, for as long as the journal reaches back to its marks.
             marks = (site.marks.get(lane, 0) for site in state.sites.values() for lane in ("rows", "tombstones"))

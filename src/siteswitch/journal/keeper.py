@@ -268,7 +268,8 @@ class Keeper:
             return None
         # A peer that asks for less than we have kept gets the first entry, to start afresh from.
         through = max(end(), self._facts.safe) if call.toward and end() <= self._chain.start else end()
-        return Page(self._chain.read(call.after, through, call.limit), self._chain.start, self._facts.safe)
+        entries = self._chain.read(call.after, through, call.limit, voided=call.voided)
+        return Page(entries, self._chain.start, self._facts.safe)
 
     # Leases.
 

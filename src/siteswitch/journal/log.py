@@ -38,6 +38,8 @@ _TABLES = """
 CREATE TABLE entries (version INTEGER PRIMARY KEY, checksum INTEGER NOT NULL, entry BLOB NOT NULL);
 CREATE TABLE facts (id INTEGER PRIMARY KEY, facts BLOB NOT NULL, checksum INTEGER);
 """
+_VOIDED = "CREATE TABLE IF NOT EXISTS voided (version INTEGER PRIMARY KEY, checksum INTEGER NOT NULL, entry BLOB)"
+"""Entries that have left the chain. They may name writes that a site made alone, until its rejoin has listed those."""
 _UPGRADED_AT_ONCE = 5_000
 _ENVIRONMENT = {sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN}
 """Errors that say nothing about the file's contents."""
@@ -110,6 +112,7 @@ class Log:
             raise ConfigError(f"{self._path} has format {stored}; this siteswitch reads {FORMAT}. Upgrade it.")
         elif (stored, mark) != (FORMAT, _MARK):
             raise Damaged("its header has changed")
+        self._db.execute(_VOIDED)
 
     def _add_checksums(self) -> None:
         """Format 1 had a flag in their place. Each step commits, so that a long journal needs no room for a copy."""
@@ -203,6 +206,16 @@ class Log:
         self._change("DELETE FROM pieces WHERE version > ?", [(after,)])
         self.start, self.end = (self.start, min(after, self.end)) if after > self.start else (0, 0)
 
+    def keep_voided(self, after: Version) -> None:
+        """Before `truncate` drops them. Their transactions' values are not kept."""
+        self._change("REPLACE INTO voided SELECT * FROM entries WHERE version > ?", [(after,)])
+
+    def forget_voided(self, below: Version) -> None:
+        self._change("DELETE FROM voided WHERE version < ?", [(below,)])
+
+    def voided(self, after: Version) -> Iterator[Entry]:
+        return self._decoded("voided", "version > ? ORDER BY version", after)
+
     def erase(self, through: Version) -> None:
         """Drop the transactions' values from the entries up to this version, and overwrite their bytes."""
         before = self._db.total_changes
@@ -244,10 +257,15 @@ class Log:
 
     def _select(self, condition: str, version: Version) -> Iterator[Entry]:
         with self._watching():
-            for row in self._db.execute(f"SELECT version, checksum, entry FROM entries WHERE {condition}", (version,)):
+            for entry in self._decoded("entries", condition, version):
+                yield replace(entry, pieces=self._pieces(entry.version)) if entry.pieces else entry
+
+    def _decoded(self, table: str, condition: str, version: Version) -> Iterator[Entry]:
+        with self._watching():
+            for row in self._db.execute(f"SELECT version, checksum, entry FROM {table} WHERE {condition}", (version,)):
                 if not _is_intact(*row) or not (entry := _decode(row[2])).intact:
                     raise self._damaged("an entry fails its checksum")
-                yield replace(entry, pieces=self._pieces(entry.version)) if entry.pieces else entry
+                yield entry
 
     def _pieces(self, version: Version) -> tuple[Piece, ...]:
         row = self._db.execute("SELECT checksum, pieces FROM pieces WHERE version = ?", (version,)).fetchone()

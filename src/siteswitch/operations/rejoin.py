@@ -8,6 +8,7 @@ from siteswitch.operations.reconcile import as_writer, losses_are_final, reconci
 from siteswitch.operations.repair import Repairs
 from siteswitch.operations.rivals import hand_over_voided, repeat_own_losses, rewind_to_fork, share_voided_requests
 from siteswitch.operations.run import Ended, Run
+from siteswitch.operations.voided import recall_voided
 from siteswitch.protocol import cases
 from siteswitch.protocol.journal import Intent, Loss, State
 from siteswitch.protocol.versions import Version, epoch_of
@@ -69,6 +70,7 @@ async def _admit(run: Run, state: State, version: Version) -> None:
     """Let the old site serve, once it holds everything up to this version."""
     site = run.site
     await await_peer(run, version)
+    await recall_voided(site, state)
     await _report_voided(run, state)
     await hand_over_voided(site, state)
     await _accept_disputed(run, state)

@@ -46,7 +46,7 @@ async def rewind_to_fork(site: Site, state: State) -> None:
             await cell.rows.rewind("tombstones", max(published.get("tombstones", 0), site.journal.tip.start))
 
     await together(map(rewind, site.peer.cells if state.voids else ()))
-    await _share_voided_deletes(site, state)
+    await share_voided_deletes(site, state)
     await _lose_gaps(site, state)
 
 
@@ -67,7 +67,7 @@ async def _lose_gaps(site: Site, state: State) -> None:
                     await lose(site, losses)
 
 
-async def _share_voided_deletes(site: Site, state: State) -> None:
+async def share_voided_deletes(site: Site, state: State) -> None:
     """The lone deletes of a voided history stand, but are in no journal, so nothing else would bring them to the other
     site and evict their keys. They must be here before any of that history's puts is replayed.
 

@@ -59,6 +59,10 @@ class Receipts(Struct):
                 break
         self.read = min(self.read, base)
 
+    def keep_above(self, base: Version) -> None:
+        """The entries above `base` have left the chain, so no outcome will come for their puts."""
+        self._keep([version for version in self.waiting if version > base])
+
     def unacknowledged(self, versions: Iterable[Version]) -> list[Version]:
         return [v for v in versions if v > self.since and v not in self.waiting and v not in self.kept]
 

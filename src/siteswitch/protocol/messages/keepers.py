@@ -90,6 +90,8 @@ class Read(Call[Page | None]):
     """Read the chain that ends at this version instead, if the keeper has it."""
     limit: int = 10_000
     """About this many versions at most."""
+    voided: bool = False
+    """Read the entries that the keeper dropped to join the chain that ends at `toward`. They may have gaps."""
 
 
 class Grant(Struct, array_like=True):

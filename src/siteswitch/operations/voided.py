@@ -1,0 +1,106 @@
+"""A rejoin finds what a site wrote unseen in that site's rows. If those have gone backwards since, only the entries
+that its keepers dropped for the journal's own still name the writes."""
+
+from collections.abc import AsyncIterator, Sequence
+from functools import partial
+
+from msgspec.structs import replace
+
+from siteswitch.network.calls import Unreachable
+from siteswitch.operations.peer import UNREACHABLE_S
+from siteswitch.operations.rivals import share_voided_deletes
+from siteswitch.protocol import quorum
+from siteswitch.protocol.journal import UNCONFIRMED, Entry, Intent, Loss, State
+from siteswitch.protocol.keys import Key, Revision
+from siteswitch.protocol.ledger import Batch, Ledger
+from siteswitch.protocol.messages.keepers import Read
+from siteswitch.protocol.transactions import is_row, rows_of
+from siteswitch.protocol.versions import Version
+from siteswitch.replication.tombstones import lose
+from siteswitch.runtime.batcher import batches
+from siteswitch.runtime.retry import persist
+from siteswitch.site import Site
+from siteswitch.site.receipts import unacknowledged
+
+_PAGE = 5_000
+_ANSWER_S = 3.0
+
+
+async def recall_voided(site: Site, state: State) -> None:
+    """Once the other site has set aside the voided writes that it still has. Of the rest, each delete stands, and each
+    key's last put is recorded as a loss."""
+    for above, below in state.voids:
+        missing: dict[Key, Intent] = {}
+        undecided: list[Intent] = []
+        deleted = False
+        async for batch in _batches(site, state, above, below, undecided):
+            rows = (row for one in batch.transactions for row in rows_of(one.intent))
+            writes = sorted([*batch.committed, *rows], key=lambda intent: intent.version)
+            deletes = [Revision(i.key, i.version, deleted=True) for i in writes if _is_tombstone(i)]
+            await site.peer.copy_in(deletes)
+            deleted |= bool(deletes)
+            unknown = await _unknown(site, [intent for intent in writes if not _is_tombstone(intent)])
+            for intent in writes:
+                if intent.version in unknown:
+                    missing[intent.key] = intent
+                else:
+                    missing.pop(intent.key, None)
+        if deleted:
+            await share_voided_deletes(site, state)
+        presumed = [replace(i, origin=UNCONFIRMED) for i in await _maybe_acknowledged(site, state, undecided)]
+        losses = [Loss(intent, certain=True) for intent in (*missing.values(), *presumed)]
+        for some in batches(losses, _PAGE):
+            await lose(site, list(some))
+
+
+def _is_tombstone(intent: Intent) -> bool:
+    return intent.deleted and not is_row(intent.key)
+
+
+async def _unknown(site: Site, intents: Sequence[Intent]) -> set[Version]:
+    """Those that neither site has set aside."""
+    unknown = {intent.version for intent in intents}
+    for stores in (site.peer, site.stores):
+        asked = [intent for intent in intents if intent.version in unknown]
+        found = await stores.by_shard(asked, lambda i: i.key, lambda rows, some: rows.lost([i.version for i in some]))
+        unknown.difference_update(loss.intent.version for losses in found for loss in losses)
+    return unknown
+
+
+async def _maybe_acknowledged(site: Site, state: State, undecided: list[Intent]) -> list[Intent]:
+    """Only a put can be acknowledged before its outcome is in the journal."""
+    puts = [intent for intent in undecided if not intent.deleted and not intent.names]
+    unknown = await _unknown(site, puts)
+    untold = set(unknown)
+    for place in state.sites:
+        untold = await unacknowledged(site, place, sorted(untold))
+    return [intent for intent in puts if intent.version in unknown - untold]
+
+
+async def _batches(
+    site: Site, state: State, above: Version, below: Version, undecided: list[Intent]
+) -> AsyncIterator[Batch]:
+    """Adds the intents with no outcome to `undecided`. One range may hold several histories."""
+    ledger = Ledger(above)
+    while entries := await persist(partial(_read, site, state, ledger.read, below), UNREACHABLE_S):
+        if entries[0].afresh or entries[0].previous != ledger.read:
+            undecided += ledger.open.values()
+            ledger = Ledger(above)
+        yield ledger.feed(entries)
+    undecided += ledger.open.values()
+
+
+async def _read(site: Site, state: State, after: Version, below: Version) -> list[Entry]:
+    """The next entries that any keeper has, as far as they follow on from each other."""
+    journal = site.journal
+    replies = await journal.ask(Read(after, toward=state.opened, limit=_PAGE, voided=True), _ANSWER_S)
+    pages = {keeper: page.entries for keeper, page in replies.items() if page}
+    if silent := sorted(state.sites.keys() - set(quorum.holding(journal.places, pages))):
+        raise Unreachable(f"the keepers of {silent[0]} must say what it wrote alone, and too few of them answer")
+    found = {entry.version: entry for page in pages.values() for entry in page if entry.version < below}
+    run: list[Entry] = []
+    for _, entry in sorted(found.items()):
+        if run and (entry.afresh or entry.previous != run[-1].version):
+            break
+        run.append(entry)
+    return run
