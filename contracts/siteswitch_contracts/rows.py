@@ -295,6 +295,12 @@ async def test_a_keys_newest_lost_put_is_known_until_it_is_released(rows):
     assert (await rows.newest_losses([A]), await rows.newest_losses([B])) == ({A: v(1)}, {})
 
 
+async def test_a_keys_losses_are_known_even_once_they_are_released(rows):
+    await rows.strand([loss(A, 1), loss(A, 3, b"sent"), loss(A, 2), loss(B, 4)])
+    await rows.release([End(v(2), "removed")])
+    assert await rows.losses_above(A, v(1)) == [loss(A, 2), loss(A, 3, b"sent")]
+
+
 async def test_a_void_range_spares_deletes(rows):
     await rows.copy_in([revision(A, 1), revision(B, 2), tombstone(A, 3)])
     await rows.void(v(2), v(5))

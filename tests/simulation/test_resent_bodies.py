@@ -181,6 +181,28 @@ def test_a_lost_rollback_is_not_replayed_over_an_earlier_upload_that_was_resent(
     assert holds(partial(resend_beneath_a_lost_giving_up, True), Layout())
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Only the lost site knows what its removal passed over.")
 def test_a_resend_is_not_acknowledged_beneath_a_removal_that_a_failover_applied():
     assert holds(partial(resend_beneath_a_lost_giving_up, False), Layout())
+
+
+async def resend_beneath_a_lost_edit(resent, world, clients, faults, operator):
+    async with bodies_lost(1, True, clients, faults, operator) as [change]:
+        await operator.order(Reconcile(give_up_on="east"))
+        if resent:
+            again = await clients.write(change, "west", resend=True)
+    await operator.order(Rejoin("east"))
+    with faults.lagging("rows", 30):
+        edit = clients.new_put(FILE)
+        assert (await clients.write(edit, "west")).outcome == "acknowledged"
+        await asyncio.sleep(0.5)
+        with faults.stopped("west"):
+            assert "lost" in (await operator.order(Failover("east"))).counts
+            resend = await clients.write(change, "east", resend=True)
+            assert resend.version == again.version if resent else resend.outcome == "refused"
+    await operator.order(Rejoin("west"))
+    assert await served(clients, "east") == edit.body
+
+
+@pytest.mark.parametrize("resent", [False, True])
+def test_an_upload_that_was_given_up_is_not_written_again_over_a_lost_edit(resent):
+    assert run_script(partial(resend_beneath_a_lost_edit, resent), Layout()).offences == []

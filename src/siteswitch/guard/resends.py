@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from siteswitch.guard.errors import ConditionFailed, OutcomeUnknown
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Reconcile, Rejoin
-from siteswitch.protocol.keys import Body, Condition, Head, Key, Write
-from siteswitch.protocol.requests import giving_up, relinking, request_for
+from siteswitch.protocol.keys import TRIAL, Body, Condition, Head, Key, Write
+from siteswitch.protocol.lost_writes import may_be_replayed
+from siteswitch.protocol.requests import giving_up, passing_over, relinking, request_for
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.tombstones import undeleted
 from siteswitch.site import Site
@@ -19,6 +20,7 @@ from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import is_whole
 
 _NEWEST_OPERATIONS = 200
+_WRITTEN_SINCE = "An earlier try was lost and given up, and the key was written after it."
 
 
 async def complete_first_try(site: Site, resend: Write, body: Payload) -> Write | None:
@@ -35,14 +37,36 @@ async def complete_first_try(site: Site, resend: Write, body: Payload) -> Write 
         raise OutcomeUnknown("An earlier try was committed, but a repair may be giving it up. Send it again.")
     if given_up := (await rows.remembered([giving_up(first)])).get(giving_up(first)):
         given_up = (await rows.remembered([relinking(given_up)])).get(relinking(given_up), given_up)
-        return replace(resend, condition=Condition(below=given_up + 1), request=request_for("send again", first))
-    if any(
+        again = request_for("send again", first)
+        later = await rows.losses_above(key, given_up)
+        if any(loss.intent.request != again for loss in later) and not await rows.remembered([again]):
+            raise ConditionFailed(_WRITTEN_SINCE)
+        return replace(resend, condition=Condition(below=given_up + 1), request=again)
+    if await rows.remembered([passing_over(first)]) or any(
         line.version == first and named.store in line.stores for line in await stores.findings_of([key], "given_up")
     ):
         head = (await stores.heads([key])).get(key)
         if not head or head.body != named:
-            raise ConditionFailed("An earlier try was lost and given up, and the key was written after it.")
+            raise ConditionFailed(_WRITTEN_SINCE)
     return None
+
+
+async def expect_no_replay(stores: Stores, write: Write, head: Version) -> None:
+    """Before a client hears that its condition failed at this head. It may have failed only for want of a lost write,
+    and an earlier try that was lost with that one takes effect when it is replayed."""
+    is_repair = write.origin or (write.condition and write.condition.below)
+    if is_repair or write.revision.deleted or write.request in (None, TRIAL):
+        return
+    key, rows = write.revision.key, stores.shard(write.revision.key)
+    try:
+        if not any(loss.intent.request == write.request for loss in await rows.losses_above(key, head)):
+            return
+        losses = await rows.losses_above(key, 0)
+        gone = {end.version for end in await rows.ends([x.intent.version for x in losses]) if end.state != "restored"}
+    except StoreError as error:
+        raise OutcomeUnknown("The condition does not hold, but an earlier try could not be looked for.") from error
+    if may_be_replayed(write.request, head, [loss for loss in losses if loss.intent.version not in gone]):
+        raise OutcomeUnknown("An earlier try was lost, and a repair may yet replay it. Send it again afterwards.")
 
 
 async def _put_back(stores: Stores, head: Head, first: Version, named: Body, body: Payload) -> None:

@@ -12,7 +12,7 @@ from prometheus_client import Histogram
 from siteswitch.guard.admission import Admission
 from siteswitch.guard.errors import ConditionFailed, NotFound, OutcomeUnknown, Overtaken, Refused, Unavailable
 from siteswitch.guard.lease import Lease
-from siteswitch.guard.resends import complete_first_try
+from siteswitch.guard.resends import complete_first_try, expect_no_replay
 from siteswitch.network.calls import Unreachable
 from siteswitch.payload import Payload
 from siteswitch.protocol.journal import STORES, UNCONFIRMED, Fate, Intent
@@ -127,7 +127,9 @@ class Writer:
     async def _attempt(self, write: Write, body: Payload | None, links: Sequence[Key]) -> Receipt | None:
         """None if the database was fenced or a node froze: the write is refused so far, and may be tried again."""
         key, deleted = write.revision.key, write.revision.deleted
-        intent = Intent(key, 0, deleted, write.revision.body, write.request, origin=write.origin)
+        intent = Intent(
+            key, 0, deleted, write.revision.body, write.request, origin=write.origin, passed_over=write.passed_over
+        )
         limiters = self._stores.cell(key).limiters
         for store in (intent.body.store, "rows") if intent.body else ("rows",):
             if limiters[store].is_jammed:
@@ -174,6 +176,8 @@ class Writer:
                 return await self._attempt(again, body, links)
             first = await self._earlier_replay(write) if verdict.version == UNCONFIRMED else verdict.version
             return await self._acknowledge(write, max(version, first), Receipt(first))
+        if verdict.result == Result.CONDITION_FAILED:
+            await expect_no_replay(self._stores, write, verdict.version)
         if verdict.result != Result.FENCED:
             raise _refusal(verdict.result)
         return None

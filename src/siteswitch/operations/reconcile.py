@@ -14,6 +14,7 @@ from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
 
 _EVICTED_S = 3.0
+_ANSWERED = "answered"
 
 
 async def reconcile(
@@ -29,7 +30,7 @@ async def reconcile(
     if order.give_up_on == site.name:
         next_step = f"If {site.peer_name}'s data is gone, name that site."
         raise Ended("refused", f"{site.name} is the writer, so it cannot be given up on.", next_step)
-    gone = bool(order.give_up_on) and (state.sites[site.peer_name].standing != "member" or await is_silent(site))
+    gone = bool(order.give_up_on) and await _is_gone(run, state)
     if gone and not order.dry_run:
         await _abandon(run, repairs, state)  # First, since a database that has gone backwards waits for that site.
     if order.give_up_on and not order.dry_run:
@@ -41,6 +42,19 @@ async def reconcile(
     await repairs.repair_all(give_up=bool(order.give_up_on))
     behind = await _hand_over(run, repairs) if repairs.owed or (repairs.peer_cells and repairs.operations) else ""
     return await _sum_up(run, order, repairs, state.operation, behind)
+
+
+async def _is_gone(run: Run, state: State) -> bool:
+    """Whether the order gives up the other site itself. A controller that takes it over gives up no more than the first
+    would have, and nothing once the operator may have changed their mind."""
+    site, resume = run.site, run.operation.resume
+    if run.resumed and await run.unattended_s() is None:
+        why = "Its controller stopped, and nothing shows that the order still holds, so nothing more is given up."
+        raise Ended("needs_attention", why, "Run the same command again if it does.")
+    if _ANSWERED not in resume and (state.sites[site.peer_name].standing != "member" or await is_silent(site)):
+        return True
+    resume[_ANSWERED] = site.peer_name
+    return False
 
 
 async def _abandon(run: Run, repairs: Repairs, state: State) -> None:

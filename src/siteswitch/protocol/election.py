@@ -13,6 +13,7 @@ from siteswitch.protocol.versions import Version, pack, sequence_of
 
 Promises = Mapping[str, tuple[bool, Tip]]
 """Each keeper's answer: whether it promised, and its tip at that moment."""
+_FAILOVERS_KEPT = 8
 
 
 class Refusal(Exception):
@@ -204,6 +205,7 @@ class Ballot:
             opened=opening_version(epoch, base),
             cause="takeover" if before.opened else "first",
             settled=before.settled if base == last else base,
+            failovers=before.failovers or (opening_version(epoch, base),),
         )
         return self._seized(state, base) if before.writer != candidate.site or self.doubt else state
 
@@ -223,6 +225,7 @@ class Ballot:
             sites={**state.sites, peer: theirs},
             failover=PendingFailover(operation, state.opened, self.doubt, since=since, stayed=stayed),
             voids=(*state.voids, (base, state.opened)) if self.doubt else state.voids,
+            failovers=(*state.failovers, state.opened)[-_FAILOVERS_KEPT:],
         )
 
 

@@ -51,6 +51,8 @@ class Intent(Struct, frozen=True, array_like=True, gc=False):
     """If the intent stands for the whole transaction, all its rows' keys. The other fields are its first row's."""
     at: int = 0
     """Unix time on its scribe's clock, or 0. It is for reports, and decides nothing."""
+    passed_over: tuple[Version, ...] = ()
+    """For a write that gives a key's head up, the older revisions that it gives up too."""
 
     @property
     def first_version(self) -> Version:
@@ -214,6 +216,8 @@ class State(Struct, frozen=True):
     adoptions: Adoptions = field(default_factory=Adoptions)
     old_controllers: bool = False
     """Release 0.3.0 began this journal, and not every controller has been seen to run a later one."""
+    failovers: tuple[Version, ...] = ()
+    """The openings of the last few. Nothing is known from before the first, which need not be a failover's."""
 
     @property
     def epoch(self) -> int:

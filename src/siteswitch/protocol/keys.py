@@ -93,6 +93,8 @@ class Write(Struct, frozen=True, gc=False):
     """A hash of the idempotency key."""
     origin: Version = 0
     """For a replay, the version that the client was told. A resend of `request` is answered with it."""
+    passed_over: tuple[Version, ...] = ()
+    """See `Intent`."""
 
 
 TRIAL = bytes(16)

@@ -112,17 +112,31 @@ def replacement(
         if later.is_loss and later.state in _FOUND and (version := later.stranded or later.version) > finding.version:
             together = later.operation == finding.operation != DAMAGE
             same_epoch = epoch_of(version) == epoch_of(finding.version)
-            if (same_epoch and (together or found)) or (together and _one_site(finding.version, version, state, voids)):
+            if (same_epoch and (together or found)) or (together and _follows(finding.version, version, state, voids)):
                 return Ending("removed", f"{REPLACED}: {show(version)}")
     return None
 
 
-def _one_site(earlier: Version, later: Version, state: State, voids: Sequence[tuple[Version, Version]]) -> bool:
-    """Only a scribe was replaced between the two. A voided epoch may be either site's. The state keeps only each
-    site's last move, so once both have moved since the earlier write, it cannot show that."""
+def _follows(earlier: Version, later: Version, state: State, voids: Sequence[tuple[Version, Version]]) -> bool:
+    """The later write's site held the earlier. From before its list of failovers, the state has only each site's last
+    move, so once both have moved since the earlier write, it cannot show that."""
     moves = [site.wrote_until for site in state.sites.values()]
     moved = min(moves) >= earlier or any(earlier <= move < later for move in moves)
-    return not moved and not any(above < later and earlier < below for above, below in voids)
+    return _no_failover_between(earlier, later, state, voids) or not (moved or _meets_a_void(earlier, later, voids))
+
+
+def _no_failover_between(
+    earlier: Version, later: Version, state: State, voids: Sequence[tuple[Version, Version]]
+) -> bool:
+    """A switch hands every write over, and so does a change of scribe."""
+    if not state.failovers or earlier < state.failovers[0] or _meets_a_void(earlier, later, voids):
+        return False
+    return not any(earlier < opened <= later for opened in state.failovers)
+
+
+def _meets_a_void(earlier: Version, later: Version, voids: Sequence[tuple[Version, Version]]) -> bool:
+    """A voided epoch may be either site's."""
+    return any(above < later and earlier < below for above, below in voids)
 
 
 def was_deleted_unseen(case: Case, voids: Iterable[tuple[Version, Version]]) -> bool:
@@ -146,6 +160,15 @@ def is_same(lost: Revision, current: Revision) -> bool:
         return revision.deleted, revision.data, revision.body, [link.key for link in revision.links]
 
     return contents(lost) == contents(current)
+
+
+def may_be_replayed(request: bytes | None, head: Version, losses: Sequence[Loss]) -> bool:
+    """A try with this request is among a key's losses, and nothing is known to have changed the key since. They are in
+    version order. No try commits after one that did."""
+    tries = [loss for loss in losses if loss.intent.request == request]
+    changes = [loss.intent.version for loss in losses if loss.intent.request != request and loss.finding == "lost"]
+    last = next((loss for loss in tries if loss.finding == "lost"), tries[-1] if tries else None)
+    return last is not None and last.intent.version > max([head, *changes])
 
 
 def makers_of(version: Version, state: State) -> list[str]:
@@ -189,6 +212,14 @@ def newest_by_epoch(versions: Iterable[Version]) -> dict[int, Version]:
 def is_moot(lost: Version, arrived: dict[int, Version]) -> bool:
     """A later write of its own epoch has `arrived`. One of a later epoch may have been made in ignorance of it."""
     return arrived.get(epoch_of(lost), 0) > lost
+
+
+def is_outdated(
+    lost: Version, arrived: dict[int, Version], state: State, voids: Sequence[tuple[Version, Version]]
+) -> bool:
+    """It is moot, or a write of a later epoch has `arrived` that was made in the knowledge of it."""
+    later = (version for version in arrived.values() if version > lost)
+    return is_moot(lost, arrived) or any(_no_failover_between(lost, version, state, voids) for version in later)
 
 
 def left_at(head: Head | None) -> str:

@@ -14,6 +14,11 @@ def giving_up(version: Version) -> bytes:
     return request_for("give up", version)
 
 
+def passing_over(version: Version) -> bytes:
+    """Remembered beside a `giving_up`, for each older revision whose body no site had either."""
+    return request_for("pass over", version)
+
+
 def relinking(version: Version) -> bytes:
     """Of the write that repeats that version, with links to what exists now."""
     return request_for("relink", version)

@@ -12,6 +12,7 @@ from siteswitch.protocol.keys import Head
 from siteswitch.protocol.ledger import Batch
 from siteswitch.protocol.lost_writes import REPLACED
 from siteswitch.protocol.messages.scribes import Lose
+from siteswitch.protocol.requests import passing_over
 from siteswitch.protocol.transactions import LEFT_OUT, is_left_out
 from siteswitch.protocol.versions import NEWER_THAN_ANY
 from siteswitch.site import Site
@@ -43,6 +44,7 @@ async def apply_tombstones(stores: Stores, batch: Batch, cells: Sequence[Cell] =
             for cell in cells or stores.cells:
                 await cell.rows.void(above, below)
     remembered = [intent for intent in batch.committed if intent.deleted or intent.request]
+    remembered += [Intent(i.key, i.version, request=passing_over(v)) for i in remembered for v in i.passed_over]
     await stores.by_shard(remembered, lambda intent: intent.key, lambda rows, part: rows.apply(part))
     await list_damage(stores, batch.losses)
     await stores.by_shard(batch.losses, lambda loss: loss.intent.key, lambda rows, part: rows.strand(part))

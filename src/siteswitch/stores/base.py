@@ -175,6 +175,9 @@ class Rows(Protocol):
     async def lost(self, versions: Sequence[Version]) -> list[Loss]:
         """Those of these versions that are losses."""
 
+    async def losses_above(self, key: Key, version: Version) -> list[Loss]:
+        """That key's, released or not, in version order."""
+
     async def newest_losses(self, keys: Sequence[Key]) -> dict[Key, Version]:
         """Of each of these keys that has any, the newest lost put that has not been released."""
 

@@ -44,7 +44,10 @@ class Custody:
         )
 
     def _replaces(self, write: Revision, later: Revision) -> bool:
-        """It is the same write again, or its site made it with no other site's write between, and had not lost it."""
+        """It is the same write again, or was made on top of it, or its site made it with no other site's write between
+        and had not lost it."""
+        if self._storage.made_over.get(later.version) == write.version:
+            return True
         sites = self._storage.committed_at
         between = (site for version, site in sites.items() if write.version < version <= later.version)
         unseen = write.version in self._storage.made_without.get(later.version, ())

@@ -224,13 +224,18 @@ class Promises:
                 yield "complete_report", f"{verified}, and omits that {key[1]} lost its body at {lost_at:.2f} s"
 
     def _is_moot(self, key: Key, version: Version) -> bool:
-        """Whether its own site had replaced the write with one that was not lost."""
+        """Whether a site that held the write had replaced it with one that was not lost."""
         sites = self._world.storage.committed_at
         moves = (epoch_of(other) for other, site in sites.items() if other > version and site != sites.get(version))
         before = min(moves, default=1 << 20)
         later = [write.revision.version for write in self._commits[key] if write.revision.version not in self._lost]
         later += [v for at, v in self._world.storage.tombstones if at == key]
-        return any(version < other and epoch_of(other) < before for other in later)
+        return any(version < v and (epoch_of(v) < before or self._is_built_on(v, version)) for v in later)
+
+    def _is_built_on(self, later: Version, earlier: Version) -> bool:
+        while later > earlier and (beneath := self._world.storage.made_over.get(later, later)) < later:
+            later = beneath
+        return later == earlier
 
     def _nothing_lost_silently(self) -> Offences:
         for attempt in self._acknowledged:

@@ -73,6 +73,7 @@ class _WatchedRows(MemoryRows):
             if verdict.committed:
                 own = (v for v, loss in self.tables.losses.items() if loss.intent.key == write.revision.key)
                 self._storage.made_without.setdefault(write.revision.version, set(own))
+                self._storage.made_over.setdefault(write.revision.version, verdict.version)
         return verdicts
 
     def restore(self, tables: Tables) -> None:
@@ -201,6 +202,8 @@ class Storage:
         """Each write that a site has set aside, though a restore may have taken its record."""
         self.made_without: dict[Version, set[Version]] = {}
         """For each write, those of its key that its site had set aside by then."""
+        self.made_over: dict[Version, Version] = {}
+        """For each write, its key's head at its own site as it committed."""
         self.tombstones: set[tuple[Key, Version]] = set()
         self.applied_requests: set[bytes | None] = set()
         self.states_of: dict[Version, set[FindingState]] = {}

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from siteswitch.guard.errors import ConditionFailed
 from siteswitch.protocol.cases import Finding, newest_by_key
-from siteswitch.protocol.findings import OPEN, Ending, end
+from siteswitch.protocol.findings import OPEN, Ending, by_key, end
 from siteswitch.protocol.keys import Condition, Head, Key, Link, Revision, Write
 from siteswitch.protocol.requests import giving_up
 from siteswitch.protocol.versions import Version, show
@@ -44,9 +44,9 @@ async def make_whole(means: Means, findings: Sequence[Finding], at_peer: bool) -
     # A head written since the finding is the auditors' to look after, like any other write.
     suspect = [head for key, head in heads.items() if head.version <= found_at[key]]
     lacking = await _lacking(means, suspect, at_peer)
-    reports = {finding.key: finding.operation for finding in findings if finding.version == found_at[finding.key]}
+    ours = by_key(findings)
     for keys in runs_of_rows(lacking, lambda key: [heads[key]]):
-        remedies |= await _restore(means, heads, {key: lacking[key] for key in keys}, reports)
+        remedies |= await _restore(means, heads, {key: lacking[key] for key in keys}, ours)
     links = {key: head.links for key, head in heads.items() if head.links and key not in remedies}
     # What was written in a head's place may list a version that is lost.
     rewritten = await here.heads(key for key in lacking if remedies.get(key, OPEN) != OPEN)
@@ -59,6 +59,12 @@ async def make_whole(means: Means, findings: Sequence[Finding], at_peer: bool) -
         if alike and alike[0] < found_at[head.key]:
             remedies.setdefault(head.key, Ending("given_up", f"rolled back to {show(alike[0])}"))
 
+    async def recall_rollbacks(rows: Rows, keys: list[Key]) -> None:
+        if not means.give_up:
+            made = await rows.remembered([giving_up(found_at[key]) for key in keys])
+            keys = [key for key in keys if giving_up(found_at[key]) in made]
+        await each((heads[key] for key in keys), recall_rollback, at_once=16)
+
     async def recall_removals(rows: Rows, keys: list[Key]) -> None:
         """Or it may have removed the key, which is no user's delete."""
         requests = {key: giving_up(found_at[key]) for key in keys}
@@ -69,8 +75,8 @@ async def make_whole(means: Means, findings: Sequence[Finding], at_peer: bool) -
 
     deleted = (key for key, head in heads.items() if head.deleted and head.version > found_at[key])
     await here.by_shard(deleted, lambda key: key, recall_removals)
-    if means.give_up:
-        await each((h for k, h in heads.items() if h.body and h.version > found_at[k]), recall_rollback, at_once=16)
+    written = (key for key, head in heads.items() if head.body and head.version > found_at[key])
+    await here.by_shard(written, lambda key: key, recall_rollbacks)
     return Mended(remedies, links, await _replaced(means, findings, heads))
 
 
@@ -107,7 +113,7 @@ async def _lacking(means: Means, heads: list[Head], at_peer: bool) -> dict[Key, 
 
 
 async def _restore(
-    means: Means, heads: dict[Key, Head], lacking: dict[Key, list[Stores]], reports: dict[Key, str]
+    means: Means, heads: dict[Key, Head], lacking: dict[Key, list[Stores]], ours: dict[Key, list[Finding]]
 ) -> dict[Key, Ending]:
     """What became of those whose own body could not be put back."""
     here = means.site.stores
@@ -123,7 +129,7 @@ async def _restore(
                     await bodies.put((revision.key, revision.version), body, replace=True)
                 del remedies[revision.key]
             else:
-                remedies[revision.key] = await _last_resort(means, revision, heads[revision.key], reports[revision.key])
+                remedies[revision.key] = await _last_resort(means, revision, heads[revision.key], ours[revision.key])
 
     await each_by_size((r for r in revisions if r.body and r.key in remedies), body_size, restore, _AT_ONCE)
     # A delete may have removed the bytes while they were being put back.
@@ -135,16 +141,23 @@ async def _restore(
     return remedies
 
 
-async def _last_resort(means: Means, revision: Revision, head: Head, report: str) -> Ending:
+async def _awaits_a_replay(means: Means, head: Head, ours: list[Finding]) -> bool:
+    """A later write of the key is lost, and may yet be replayed, but only while the key is unchanged."""
+    settled = {finding.identity for finding in ours}
+    lines = await means.site.stores.findings_of([head.key], "open")
+    return any(line.is_loss and line.version > head.version and line.identity not in settled for line in lines)
+
+
+async def _last_resort(means: Means, revision: Revision, head: Head, ours: list[Finding]) -> Ending:
     """No site has the body. Write what the row renders to today; or, on the operator's word, go back or remove."""
     assert revision.body
     unchanged, request = Condition.unchanged(head), giving_up(head.version)
     if body := means.render(revision):
         again = replace(revision, body=replace(revision.body, size=body.size, digest=body.digest))
         return Ending("restored", "rendered again") if await means.write(Write(again, unchanged), body) else OPEN
-    if not means.give_up:
+    if not means.give_up or await _awaits_a_replay(means, head, ours):
         return OPEN
-    rows = means.site.stores.shard(head.key)
+    rows, report = means.site.stores.shard(head.key), max(ours, key=lambda finding: finding.version).operation
     versions = [
         r.version for r in await rows.history(head.key, data=False) if head.last_delete < r.version < head.version
     ]
@@ -158,6 +171,7 @@ async def _last_resort(means: Means, revision: Revision, head: Head, report: str
                 left, ending = older, Ending("given_up", f"rolled back to {show(version)}")
         if not left.deleted:
             break
-    # Nothing else says that these are lost too, so a resend of one would be told that it had been stored.
+    # A resend of one of these must not be told that it has been stored. The intent says so if the findings are lost.
     await record_damage(means.site.stores, [end(finding, ending) for finding in passed_over])
-    return ending if await means.write(Write(left, unchanged, request), body) else OPEN
+    write = Write(left, unchanged, request, passed_over=tuple(finding.version for finding in passed_over))
+    return ending if await means.write(write, body) else OPEN

@@ -9,7 +9,7 @@ from siteswitch.protocol.cases import Finding, newest_by_key, promotion_notes
 from siteswitch.protocol.findings import by_key
 from siteswitch.protocol.journal import STORES, Intent, Loss, Store
 from siteswitch.protocol.keys import Head, Key
-from siteswitch.protocol.lost_writes import Dossier, is_moot, newest_by_epoch
+from siteswitch.protocol.lost_writes import Dossier, is_moot, is_outdated, newest_by_epoch
 from siteswitch.protocol.transactions import transaction_of
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.report.actions import with_actions
@@ -88,6 +88,8 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
     notes = {f.key: f for some in known.values() for f in some if f.operation == promotion_notes(operation)}
     newest = {key: window.written[key] for key in keys if key in window.written}
     lost: dict[Key, list[Loss]] = {}
+    state = site.journal.state
+    voids = [*state.voids, *await stores.shard(keys[0]).voids()] if heads else []
     for key in filter(window.lost.__contains__, keys):
         standing = await _standing(site, window, key, heads.get(key))
         others = Dossier(finding for finding in known.get(key, ()) if finding.operation != operation)
@@ -95,7 +97,7 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
             if others.of_write(version := loss.intent.version):
                 if key in newest and newest[key].version == version:
                     del newest[key]
-            elif is_moot(version, standing):
+            elif is_outdated(version, standing, state, voids):
                 window.moot[version] = replace(loss, moot=True)
             else:
                 lost.setdefault(key, []).append(loss)

@@ -299,6 +299,10 @@ class PostgresRows:
         rows = await self._batch("SELECT * FROM losses WHERE version = ANY ($1) ORDER BY version", versions)
         return [columns.to_loss(row) for row in rows]
 
+    async def losses_above(self, key: Key, version: Version) -> list[Loss]:
+        sql = "SELECT * FROM losses WHERE key = $1 AND version + 0 > $2 ORDER BY version + 0"
+        return [columns.to_loss(row) for row in await self._primary.fetch(sql, columns.from_key(key), version)]
+
     async def newest_losses(self, keys: Sequence[Key]) -> dict[Key, Version]:
         # "NOT released" would let the planner search the index of all unreleased losses for each key.
         sql = """SELECT key, max(version + 0) FROM losses

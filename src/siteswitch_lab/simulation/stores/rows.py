@@ -237,6 +237,9 @@ class MemoryRows:
     async def lost(self, versions: Sequence[Version]) -> list[Loss]:
         return [self.tables.losses[version] for version in versions if version in self.tables.losses]
 
+    async def losses_above(self, key: Key, version: Version) -> list[Loss]:
+        return [loss for v, loss in sorted(self.tables.losses.items()) if loss.intent.key == key and v > version]
+
     async def newest_losses(self, keys: Sequence[Key]) -> dict[Key, Version]:
         intents = (loss.intent for v, loss in sorted(self.tables.losses.items()) if v not in self.tables.released)
         return {intent.key: intent.version for intent in intents if intent.key in keys and not intent.deleted}
