@@ -10,7 +10,7 @@
 
 Committing the resend was not chosen: unless the first try is known to have committed, its condition may never have held.
 
-**What remains.** If a later write of the key is known to be lost too, the resend gets 412, as promised for a key that has changed. Should that later write be given up and the first try be whole, the first try is still replayed.
+**What remains.** If a later write of the key is known to be lost too, the resend gets 412, as promised for a key that has changed. Should that later write be given up and the first try be whole, the first try is still replayed. A resend is also judged from its first lost try, though only a later one may have committed.
 
 **Cost.** One more query for each such 412, and the method `Rows.losses_above`.
 

@@ -206,3 +206,17 @@ async def resend_beneath_a_lost_edit(resent, world, clients, faults, operator):
 @pytest.mark.parametrize("resent", [False, True])
 def test_an_upload_that_was_given_up_is_not_written_again_over_a_lost_edit(resent):
     assert run_script(partial(resend_beneath_a_lost_edit, resent), Layout()).offences == []
+
+
+async def reuse_a_key_for_other_bytes(world, clients, faults, operator):
+    first = replace(clients.new_put(FILE), idempotent=True)
+    await clients.write(first, "east")
+    async with bodies_lost(1, False, clients, faults, operator):
+        with patch.object(type(first), "body", b"other bytes"):
+            await clients.write(first, "west", resend=True)
+        await operator.order(Reconcile(give_up_on="east"))
+        assert await served(clients, "west") == first.body
+
+
+def test_an_idempotency_key_that_is_used_again_spoils_no_older_revision():
+    assert run_script(reuse_a_key_for_other_bytes, Layout()).offences == []

@@ -65,7 +65,7 @@ async def expect_no_replay(stores: Stores, write: Write, head: Version) -> None:
         gone = {end.version for end in await rows.ends([x.intent.version for x in losses]) if end.state != "restored"}
     except StoreError as error:
         raise OutcomeUnknown("The condition does not hold, but an earlier try could not be looked for.") from error
-    if may_be_replayed(write.request, head, [loss for loss in losses if loss.intent.version not in gone]):
+    if may_be_replayed(write.request, head, losses, gone):
         raise OutcomeUnknown("An earlier try was lost, and a repair may yet replay it. Send it again afterwards.")
 
 
@@ -74,8 +74,9 @@ async def _put_back(stores: Stores, head: Head, first: Version, named: Body, bod
     if await is_whole(stores, (head.key, head.version), head.body):
         return
     if head.body != named:
-        if first < head.last_delete or not await stores.shard(head.key).sizes([first]):
-            return
+        history = await stores.shard(head.key).history(head.key, data=False)
+        if first < head.last_delete or not any(r.version == first and r.body == named for r in history):
+            return  # Or the client has used its idempotency key again, for other bytes.
         head = replace(head, version=first, body=named, links=())
         if await is_whole(stores, (head.key, first), named):
             return

@@ -5,7 +5,7 @@ it is known to have committed.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from typing import NamedTuple
 
 from siteswitch.protocol.cases import DAMAGE, Finding, FindingState
@@ -162,13 +162,13 @@ def is_same(lost: Revision, current: Revision) -> bool:
     return contents(lost) == contents(current)
 
 
-def may_be_replayed(request: bytes | None, head: Version, losses: Sequence[Loss]) -> bool:
-    """A try with this request is among a key's losses, and nothing is known to have changed the key since. They are in
-    version order. No try commits after one that did."""
-    tries = [loss for loss in losses if loss.intent.request == request]
-    changes = [loss.intent.version for loss in losses if loss.intent.request != request and loss.finding == "lost"]
-    last = next((loss for loss in tries if loss.finding == "lost"), tries[-1] if tries else None)
-    return last is not None and last.intent.version > max([head, *changes])
+def may_be_replayed(request: bytes | None, head: Version, losses: Sequence[Loss], gone: Container[Version]) -> bool:
+    """A try with this request is among a key's losses, and nothing is known to have changed the key since the first.
+    Those that are `gone` have ended with no replay."""
+    first = min((loss.intent.version for loss in losses if loss.intent.request == request), default=0)
+    left = [loss for loss in losses if loss.intent.version not in gone]
+    changes = [loss.intent.version for loss in left if loss.intent.request != request and loss.finding == "lost"]
+    return first > max([head, *changes]) and any(loss.intent.request == request for loss in left)
 
 
 def makers_of(version: Version, state: State) -> list[str]:
