@@ -4,10 +4,10 @@
 
 **How it showed.** The writer was restored to before `ALTER ... USING price * 100`, took a row with the price 7, and was migrated again. `adopt` turned that row's 700 back into 7 at both sites, and said nothing of it.
 
-**Cause.** The fix for [a column converted twice](restored-writer-converts-twice.md) put back every row that differed from its head, even if the head was written after the restore.
+**Cause.** The restored writer took rows in the old form beside refilled ones in the new, and nothing told them apart.
 
-**Fix.** `adopt` refuses, before it puts back or copies any row, and names such rows. To keep them as they stand was no answer: an edit of another column of a refilled row would stay converted twice.
+**Fix.** Such a writer [takes no rows and serves none](restored-writer-converts-twice.md) until `adopt`. We first made `adopt` refuse and name the rows. That left the writer serving values that were converted twice, and a second restore hid the rows from it.
 
-**Cost.** The operator updates each such row through the guard, and runs `adopt` again. That is so even where the migration only added or renamed a column. Until then the writer serves the other rows converted twice.
+**Cost.** The tables are down until the change has been run again, and `adopt`.
 
-**Test.** `test_a_migration_that_is_run_again_on_a_restored_writer_converts_no_row_twice` in tests/adoption/test_dumps.py.
+**Test.** `test_a_writer_that_was_restored_to_before_a_migration_serves_and_commits_nothing_until_adopt` in tests/adoption/test_dumps.py.

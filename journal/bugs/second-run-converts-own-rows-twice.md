@@ -8,8 +8,8 @@
 
 **Fix.** The note also says which version follows the database's latest, just before the commit. The rewritten table is locked then, so its rows from that version on have been converted. A version from the migration's start would have counted rows that were committed before it got the lock.
 
+With `atomic = False`, rows are committed between the rewrite and the note, and 700 became 70000. So the note also names the files that the migration gave its tables, and the second run takes the version from [that rewrite's own note](../changes-that-run-twice.md).
+
 **Cost.** One look at an index for each data migration.
 
-**What stays open.** With `atomic = False`, the rows that are committed between the rewrite and the note still count as unconverted. We know that from the code, and have not run it.
-
-**Test.** `test_a_second_run_rewrites_no_column_twice_and_stops_at_rows_that_were_written_since_the_first` in tests/adoption/test_django_answers.py.
+**Tests.** `test_a_migration_that_is_not_atomic_converts_no_row_that_was_committed_after_its_rewrite` in tests/adoption/test_second_runs.py, and `test_a_second_run_rewrites_no_column_twice_and_stops_at_rows_that_were_written_since_the_first` in tests/adoption/test_django_answers.py.

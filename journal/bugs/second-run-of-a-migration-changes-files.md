@@ -8,6 +8,6 @@
 
 **Fix.** The storage refuses to save or delete during such a run, so the step is passed over as at a standby.
 
-**Cost.** A step that calls the guard's `put` or `delete` itself is not covered.
+**Cost.** None. [A step's own calls to the guard](migration-step-calls-the-guard-twice.md) are refused likewise.
 
 **Test.** `tests/adoption/test_django_answers.py::test_a_failover_between_the_two_runs_of_a_migration_changes_no_row_twice`.

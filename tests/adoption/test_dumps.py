@@ -99,47 +99,86 @@ async def test_a_dump_from_before_a_table_was_made_is_restored_by_the_runbook_s_
     assert await app.agree("later") == ["(kept)"]
 
 
-async def test_a_migration_that_is_run_again_on_a_restored_writer_converts_no_row_twice(app):
-    to_cents = "ALTER TABLE prices ALTER price TYPE bigint USING price * 100"
+async def test_adopt_keeps_the_writer_s_reversal_of_a_migration_that_the_standby_was_restored_to_before(app):
     await app.everywhere("CREATE TABLE prices (price numeric(9, 2), id int PRIMARY KEY)")
     await app.sql(app.writer, "INSERT INTO prices VALUES (10, 1)")
     app.configure('\n[adopt]\ntables = ["items", "later", "prices"]\n')
     app.must("adopt")
-    dump, standbys = [await asyncio.to_thread(run, app, site, "pg_dump", "-Fc") for site in (app.writer, app.standby)]
-    await app.everywhere(to_cents)
+    dump = await asyncio.to_thread(run, app, app.standby, "pg_dump", "-Fc")
+    await app.everywhere("ALTER TABLE prices ALTER price TYPE bigint USING price * 100")
     app.must("adopt")
-    await restore(app, app.writer, dump)
+    await restore(app, app.standby, dump)
 
-    async def is_refilled(site):
-        return await app.rows(site, "SELECT price FROM prices") == [(1000,)]
+    async def is_refilled():
+        return await app.rows(app.standby, "SELECT price FROM prices") == [(1000,)]
 
     async def adopted():
         return app.adopt()["outcome"] == "done"
 
-    async def wrote(statement):
-        await app.write(statement)
-        return True
-
-    await app.until(partial(is_refilled, app.writer))
-    await app.until(partial(wrote, "INSERT INTO prices VALUES (7, 2) ON CONFLICT DO NOTHING"))
-    await app.sql(app.writer, to_cents)
-
-    async def has_answered():
-        answer = app.adopt()
-        return answer["outcome"] == "done" or "migrated again" in str(answer)
-
-    await app.until(has_answered, 180)
-    assert await app.rows(app.writer, "SELECT price FROM prices WHERE id = 2") == [(700,)]
-    await app.until(partial(wrote, "UPDATE prices SET price = price WHERE id = 2"))
-    await app.until(adopted, 180)
-    assert sorted(await app.agree("prices")) == ["(1000,1)", "(700,2)"]
-    await app.until(partial(wrote, "DELETE FROM prices WHERE id = 2"))
-    await app.until(partial(is_refilled, app.standby))
-    assert await app.agree("prices") == ["(1000,1)"]
-
-    # The mirror image, in which the writer's rewrite is new and must stand.
-    await restore(app, app.standby, standbys)
-    await app.until(partial(is_refilled, app.standby))
+    await app.until(is_refilled)
     await app.sql(app.writer, "ALTER TABLE prices ALTER price TYPE numeric(9, 2) USING price / 100")
     await app.until(adopted, 180)
     assert await app.agree("prices") == ["(10.00,1)"]
+
+
+TO_CENTS = {
+    "retyped": "ALTER TABLE retyped ALTER price TYPE bigint USING price * 100",
+    "same_shape": "ALTER TABLE same_shape ALTER price TYPE int USING price * 100",
+    "was_empty": "ALTER TABLE was_empty ALTER price TYPE int USING price * 100",
+    "unadopted": "ALTER TABLE unadopted ALTER price TYPE bigint USING price * 100",
+}
+
+
+@pytest.fixture(scope="module")
+def migrated_again(app):
+    """Plain SQL is run again on a writer that was restored to before it. Returns what it would serve or commit then."""
+
+    async def is_refilled():
+        return all([await app.rows(app.writer, f"SELECT FROM {table} WHERE id = 2") for table in TO_CENTS])
+
+    async def answers():
+        given = []
+        async with app.guard() as opened, app.connect() as connection:
+            try:
+                await opened.expect_read()
+                given.append("a read")
+            except guard.Unavailable as refusal:
+                if "restored to before a change" not in str(refusal):
+                    raise
+            with contextlib.suppress(guard.Unavailable):
+                async with opened.transaction(connection):
+                    await connection.execute("UPDATE retyped SET note = 'seen' WHERE id = 1")
+                given.append("a commit")
+        return [given]
+
+    async def steps():
+        for table in TO_CENTS:
+            await app.everywhere(f"CREATE TABLE {table} (id int PRIMARY KEY, price int, note text)")
+            await app.sql(app.writer, f"INSERT INTO {table} SELECT 1, 10 WHERE '{table}' <> 'was_empty'")
+        app.configure(f"\n[adopt]\ntables = {list(TO_CENTS)}\n")
+        app.must("adopt")
+        dump = await asyncio.to_thread(run, app, app.writer, "pg_dump", "-Fc")
+        await app.everywhere(";".join(list(TO_CENTS.values())[:-1]))
+        app.must("adopt")
+        await app.everywhere(TO_CENTS["unadopted"])
+        await app.write(";".join(f"INSERT INTO {table} VALUES (2, 700)" for table in TO_CENTS))
+        await restore(app, app.writer, dump)
+        await app.until(is_refilled)
+        await app.sql(app.writer, ";".join(TO_CENTS.values()))
+        return (await app.until(answers))[0]
+
+    return asyncio.run(steps())
+
+
+def test_a_writer_that_was_restored_to_before_a_migration_serves_and_commits_nothing_until_adopt(migrated_again):
+    assert migrated_again == []
+
+
+async def test_plain_sql_that_is_run_again_on_a_restored_writer_converts_no_row_twice(app, migrated_again):
+    async def adopted():
+        return app.adopt()["outcome"] == "done"
+
+    await app.until(adopted, 180)
+    once = ["(1,1000,)", "(2,700,)"]
+    found = {table: await app.agree(table) for table in TO_CENTS}
+    assert found == {table: once[1:] if table == "was_empty" else once for table in TO_CENTS}

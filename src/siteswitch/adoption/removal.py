@@ -2,6 +2,7 @@
 
 from functools import partial
 
+from siteswitch.adoption import rewrites
 from siteswitch.adoption.job import LOCK_S, Job, Refusal, patiently
 from siteswitch.protocol.transactions import TABLE, table_of
 from siteswitch.stores.postgres.tables import Tables
@@ -30,6 +31,7 @@ async def let_go(job: Job, kinds: list[str]) -> None:
     await job.await_writer()
     await job.follow_releases()
     await job.share_numbers()
+    await rewrites.put_back(job, kinds)
     for site, at in reversed(sites.items()):
         if site != job.site.name:
             await job.await_standby()

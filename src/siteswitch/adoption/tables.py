@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
+from siteswitch.adoption import rewrites
 from siteswitch.adoption.checks import chosen_tables
 from siteswitch.adoption.job import LOCK_S, Job, Refusal, patiently
 from siteswitch.guard import transactions
@@ -24,7 +25,6 @@ from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.tasks import each, together
 from siteswitch.stores.postgres.columns import from_key, stripe
-from siteswitch.stores.postgres.tables import Description
 
 _PAGE = 5_000
 _CHUNKS = 10
@@ -105,18 +105,16 @@ async def adopt(job: Job, plan: Plan) -> None:
             await _take(job, site, table, enforce=True, source=site == writer and name in plan.from_writer)
         await patiently(tables.place_again)  # A migration may just have made room.
     await job.share_numbers()
+    await rewrites.check(job)
+    await rewrites.put_back(job, kinds := [TABLE + name for name in chosen[writer]])
     await job.publish(raised=plan.begins_any)
+    await job.site.journal.survey()
     # As they are before the copy, so that a table which changes meanwhile stays unverified.
     described = {site: await patiently(tables.descriptions) for site, tables in job.sites.items()}
     await chosen_tables(job, both=True)
-    kinds = [TABLE + name for name in chosen[writer]]
-    repeated = [kind for kind in kinds if _has_repeated_a_migration(described[writer][kind], described[standby][kind])]
-    for kind in repeated:
-        await _expect_none_written_since_the_restore(job, kind, described[standby][kind].compared_at)
+    await patiently(partial(job.here.call, "note_changes_at", kinds, job.site.journal.tip.last))
+    await job.share_numbers()
     for kind in kinds:
-        if kind in repeated:
-            async for _, differing, _ in job.here.compared(kind, patiently):
-                await job.here.place(kind, differing, patiently)
         await _copy(job, kind, rekeyed=described[writer][kind].rekeyed and table_of(kind) in plan.from_writer)
     job.tell(f"Waiting for {standby} to hold the copy")
     await job.await_standby()
@@ -137,27 +135,6 @@ async def adopt(job: Job, plan: Plan) -> None:
         await patiently(tables.place_again)
         if misfit := (await tables.standing()).misfit:
             job.problems.append(f"At {site}, {misfit}.")
-
-
-def _has_repeated_a_migration(here: Description, there: Description) -> bool:
-    """The sites were compared in this very shape, and the writer was then restored to an earlier one. Its heads were
-    refilled with what the migration had made of the rows, so whatever it has done to them since is wrong.
-
-    If it is the standby's comparison that is the older, that site was restored, and the writer has taken a change back.
-    """
-    forgotten = here.compared_shape not in (None, here.shape) and there.compared_shape == here.shape
-    return forgotten and there.compared_at > here.compared_at and not here.rekeyed
-
-
-async def _expect_none_written_since_the_restore(job: Job, kind: str, compared_at: Version) -> None:
-    """Such a row may hold values of the old shape, converted ones, or both. Neither it nor its head is surely right."""
-    async for _, differing, _ in job.here.compared(kind, patiently):
-        if names := await patiently(partial(job.here.written_since_restore, kind, differing, compared_at)):
-            raise Refusal(
-                f"{table_of(kind)} has rows that were written after {job.site.name} was restored, and before it was "
-                f"migrated again, such as {', '.join(names[:10])}. They may have been converted twice. Update each "
-                "through the guard, even if its values are right, and run `adopt` again."
-            )
 
 
 async def _take(job: Job, site: str, table: Table, *, enforce: bool, source: bool = False) -> None:

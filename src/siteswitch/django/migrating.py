@@ -5,6 +5,7 @@ change the schema or tables that are not adopted. Then the adopted rows are made
 step, such as one that adds NOT NULL, finds those values. That holds after a move too, and after a restore.
 """
 
+import json
 import logging
 import os
 import re
@@ -17,11 +18,14 @@ from django.core.management import CommandError
 from django.db import InterfaceError, OperationalError, connections, migrations, transaction
 from django.db.migrations.loader import MigrationLoader
 
+from siteswitch.django.scope import second_runs
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import epoch_of, pack
 
 log = logging.getLogger(__name__)
 
+_stops: dict[object, CommandError] = {}
+"""By connection."""
 _LEAVE_ROWS = "SITESWITCH_LEAVE_ROWS"
 _DEFINITION = re.compile(
     r"(^|;|\*/)\s*(CREATE|ALTER|DROP|GRANT|REVOKE|COMMENT|DO|CALL)\b", re.IGNORECASE | re.MULTILINE
@@ -31,10 +35,7 @@ _TARGET = re.compile(
         \s+(?:ONLY\s+|TABLE\s+)?((?:"[^"]+"|\w+)(?:\.(?:"[^"]+"|\w+))?)""",
     re.IGNORECASE | re.VERBOSE,
 )
-_NAME = re.compile(r'"([^"]+)"|([\w$]+)')
 _NOT_CODE = re.compile(r"'[^']*'|--[^\n]*|/\*.*?\*/", re.DOTALL)
-_ADOPTED_AMONG = """SELECT DISTINCT relname::text FROM pg_class c JOIN pg_trigger ON tgrelid = c.oid
-                    WHERE tgname = 'siteswitch_insert' AND relname::text = ANY (%s::text[])"""
 _ALL_ADOPTED = """SELECT NOT EXISTS (SELECT FROM unnest(%s::text[]) name WHERE NOT EXISTS (
                       SELECT FROM pg_trigger WHERE tgrelid = to_regclass(name) AND tgname = 'siteswitch_insert'))"""
 
@@ -58,6 +59,7 @@ def ending_migration(handle: Callable[..., Any]) -> Callable[..., Any]:
             for connection in connections.all(initialized_only=True):
                 if end := getattr(connection, "end_migration", None):
                     end()
+                    expect_no_stop(connection)
 
     return run
 
@@ -76,51 +78,43 @@ def _migrate(migration: migrations.Migration, backwards: bool, run: Callable[...
     if connection.follows_writer:  # For its lock, so that no rows arrive that the note does not speak of.
         connection.take_writers_rows(arrived_too=False)
     theirs = _their_note(connection, key, backwards) or _their_note_of_parts(connection, migration, backwards)
-    if theirs and not connection.migrates_standby:
+    if is_second_run := bool(theirs) and not connection.migrates_standby:
+        # Before any step, since a migration need not be atomic, and may copy from a row that it leaves alone.
         _expect_none_written_since(migration, theirs, connection)
         log.warning("The adopted rows have already been through %s, so it leaves them as they are.", migration)
         connection.follows_writer = True
+        second_runs.add(connection)
         connection.take_writers_rows(arrived_too=False)  # For its lock, which must come before any table's.
     method, steps = "database_backwards" if backwards else "database_forwards", list(_data_steps(migration.operations))
-    files = _values(connection, "table_files()")[0] if theirs else []
+    leads = not connection.follows_writer and connection.takes_notes()
+    files = _values(connection, "table_files()")[0] if theirs or leads else []
+    note["began"] = _values(connection, "latest_version()")[0] if leads else 0
     for number, step in enumerate(steps):
         if connection.follows_writer:
             around = partial(_follow, migration, number in theirs.get("rows_only", ()))
         else:
             around = partial(_lead, partial(rows_only.append, number))
         setattr(step, method, partial(around, getattr(step, method)))
-    names = set[str]()
     try:
-        with connection.execute_wrapper(partial(_collect_names, connection, names)):
-            state = run(state, editor)
+        state = run(state, editor)
     finally:
         for step in steps:
             vars(step).pop(method, None)
     if theirs and _values(connection, "table_files()")[0] != files:
         with transaction.atomic(connection.alias, savepoint=False):
-            _values(connection, "note_rewritten(%s::oid[], %s)", files, _first_version(theirs))
+            _values(connection, "note_rewritten(%s::oid[], %s::jsonb)", files, json.dumps(theirs))
             connection.take_writers_rows(arrived_too=True)
-    if not connection.follows_writer and connection.takes_notes():
+    if is_second_run:
+        _expect_none_written_meanwhile(migration, theirs, editor)
+    if leads:
         with transaction.atomic(connection.alias, savepoint=False):
-            with connection.cursor() as cursor:
-                cursor.execute(_ADOPTED_AMONG, [list(names)])
-                note["tables"] = [name for (name,) in cursor.fetchall()]
+            note["tables"] = _values(connection, "used_tables(%s)", editor.atomic_migration)
+            note["files"] = [file for file in _values(connection, "table_files()")[0] if file not in files]
             note["first"] = _values(connection, "latest_version()")[0] + 1
             connection.note(key, note)
             for part in migration.replaces:  # The other site may run these in its place.
                 connection.note(_key(*part), note | {"rows_only": []})
     return state
-
-
-def _first_version(note: dict[str, Any]) -> int:
-    """Where the rows of the note's transaction begin. The note itself has the version of the last."""
-    return int(min(note["version"], note.get("first", note["version"])))
-
-
-def _collect_names(connection: Any, names: set[str], execute: Callable[..., Any], sql: Any, *rest: Any) -> Any:
-    text = sql if isinstance(sql, str) else sql.as_string(connection.connection)
-    names.update(quoted or plain.lower() for quoted, plain in _NAME.findall(text))
-    return execute(sql, *rest)
 
 
 def _values(connection: Any, call: str, *arguments: object) -> list[Any]:
@@ -129,21 +123,38 @@ def _values(connection: Any, call: str, *arguments: object) -> list[Any]:
         return [row[0] for row in cursor.fetchall()]
 
 
-def _expect_none_written_since(migration: object, theirs: dict[str, Any], connection: Any) -> None:
-    """Such a row has not been through the other site's run. Both to leave it and to change it could be wrong.
-
-    This comes before any step, since a migration need not be atomic, and may copy from a row that it leaves alone.
-    """
+def _written_since(migration: object, theirs: dict[str, Any], connection: Any) -> str:
+    """Such a row has not been through the other site's run. Both to leave it and to change it could be wrong."""
     if os.environ.get(_LEAVE_ROWS) == str(migration):
-        return
+        return ""
     tables, first_run = theirs.get("tables", []), theirs["version"]
-    if rows := _values(
-        connection, "written_since(%s::text[], %s, %s)", tables, first_run, pack(epoch_of(first_run) + 1, 0)
-    ):
+    next_epoch = pack(epoch_of(first_run) + 1, 0)
+    return "; ".join(_values(connection, "written_since(%s::text[], %s, %s)", tables, first_run, next_epoch))
+
+
+def _expect_none_written_since(migration: object, theirs: dict[str, Any], connection: Any) -> None:
+    if rows := _written_since(migration, theirs, connection):
         raise CommandError(
-            f"{migration} uses rows that were written after the other site ran it, such as {', '.join(rows)}. "
+            f"{migration} may use rows that were written after the other site ran it: {rows}. "
             f"To leave those as they are, and correct them yourself, run `migrate` with {_LEAVE_ROWS}={migration}."
         )
+
+
+def _expect_none_written_meanwhile(migration: object, theirs: dict[str, Any], editor: Any) -> None:
+    """One that is not atomic cannot be taken back, and must not run again. So it is recorded, and none follows."""
+    if editor.atomic_migration:
+        _expect_none_written_since(migration, theirs, editor.connection)
+    elif rows := _written_since(migration, theirs, editor.connection):
+        _stops[editor.connection] = CommandError(
+            f"{migration} has ended, and has left as they are the rows that were written while it ran: {rows}. "
+            "Correct them yourself, and run `migrate` again."
+        )
+
+
+def expect_no_stop(connection: Any) -> None:
+    """Between two migrations, and after the last."""
+    if stop := _stops.pop(connection, None):
+        raise stop
 
 
 def _key(app_label: str, name: str) -> Key:
@@ -169,8 +180,7 @@ def _their_note_of_parts(connection: Any, migration: migrations.Migration, backw
                 "Run `migrate` with the migrations that it replaces, and without it."
             )
     tables = [table for note in notes.values() for table in note.get("tables", [])]
-    first = max(_first_version(note) for note in notes.values() if note)
-    return {"rows_only": [], "version": max(done.values()), "first": first, "tables": tables}
+    return notes[max(done, key=done.__getitem__)] | {"rows_only": [], "tables": tables}
 
 
 def _lead(on_rows_only: Callable[[], None], run: Callable[..., None], label: str, editor: Any, *states: Any) -> None:

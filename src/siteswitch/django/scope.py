@@ -31,6 +31,17 @@ F = TypeVar("F", bound=Callable[..., object])
 _EVERYTHING, _OUTDATED = "*", "?"
 VOID = "!"
 """A source that no token ever matches."""
+second_runs: set[object] = set()
+"""The connections on which this site, as the writer, is running a migration that the adopted rows have been through."""
+
+
+def expect_first_run() -> None:
+    """Before a key is changed. A second run is undone in the rows, and so must leave files and other keys alone.
+
+    A step may hand its work to other threads, so only a request is known not to be a part of it.
+    """
+    if second_runs and not current().request:
+        raise Unavailable("This migration has already changed the files and keys, at the other site.")
 
 
 class _NotedGuard(SyncGuard):
@@ -43,6 +54,7 @@ class _NotedGuard(SyncGuard):
         return self._write(functools.partial(super().delete, *args, **kwargs))
 
     def _write(self, call: Callable[[], Receipt]) -> Receipt:
+        expect_first_run()
         receipt = current().writing(call)
         current().note_commit()
         return receipt

@@ -219,6 +219,9 @@ async def _changes(connection: Any) -> _Changes:
         raise Unavailable("This site's database is as an earlier release left it. Upgrade the site's auditors first.")
     if rows and isolation != "read committed":
         raise InvalidRequest("A transaction that changes an adopted table must be READ COMMITTED.")
+    follows_a_change = rows and rows[0][0] and unverified != "{}"
+    if follows_a_change and (await query(connection, "SELECT siteswitch_tables.note_changes()"))[0][0]:
+        rows = await query(connection, changes)
     if rows and rows[0][0] is None:
         limits = f"{MAX_ROWS:,} rows of adopted tables, of {MAX_BYTES >> 20} MiB in all"
         raise InvalidRequest(f"A transaction may change at most {limits}.")

@@ -28,7 +28,7 @@ from siteswitch.protocol.trust import (
     recorded_through,
 )
 from siteswitch.protocol.versions import NEWER_THAN_ANY, ORIGIN, Version, show
-from siteswitch.replication.adoptions import expect_generation
+from siteswitch.replication.adoptions import expect_generation, take_numbers
 from siteswitch.replication.commits import CommitSearch
 from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import together
@@ -120,6 +120,11 @@ async def admit(site: Site, cell: Cell) -> Record:
             await cell.rows.rewind("cache", state.sites[site.name].marks.get("cache", 0))
             if not cell.index:
                 await expect_generation(site.stores, journal.state)
+                if news.owed > record.owed["rows"]:
+                    with contextlib.suppress(
+                        StoreError, TimeoutError
+                    ):  # For the notes of what the restore has taken back.
+                        await take_numbers(site)
             await cell.rows.admit(news.life, news.announced, news.owed)
             await cell.rows.set_bookmark(_SITE, site.name)
 

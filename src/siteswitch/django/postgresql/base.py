@@ -14,9 +14,10 @@ from django.db.backends.postgresql import schema
 from django.db.models.signals import pre_migrate
 from psycopg.pq import TransactionStatus
 
-from siteswitch.django.migrating import adapt_plan, ending_migration
+from siteswitch.django.migrating import adapt_plan, ending_migration, expect_no_stop
 from siteswitch.django.postgresql.holding import HoldingWrapper
-from siteswitch.django.scope import current, end_job, guard
+from siteswitch.django.scope import current, end_job, guard, second_runs
+from siteswitch.django.scope import expect_first_run as expect_first_run
 from siteswitch.django.sources import is_plain
 from siteswitch.guard import GuardError, OutcomeUnknown, Unavailable, WrongSite
 from siteswitch.guard.transactions import blocking, roll_back
@@ -78,15 +79,19 @@ class _SchemaEditor(schema.DatabaseSchemaEditor):
     connection: "DatabaseWrapper"
 
     def __enter__(self) -> Self:
+        expect_no_stop(self.connection)
         editor = super().__enter__()
-        self.connection.follows_writer = self.connection.migrates_standby
+        self._followed = self.connection.follows_writer  # A step may open an editor of its own.
+        self.connection.follows_writer = self._followed or self.connection.migrates_standby
         return editor
 
     def __exit__(self, *failure: Any) -> None:
         try:
             super().__exit__(*failure)
         finally:
-            self.connection.follows_writer = False
+            self.connection.follows_writer = self._followed
+            if not self._followed:
+                second_runs.discard(self.connection)
 
 
 class DatabaseWrapper(HoldingWrapper):
@@ -240,12 +245,6 @@ class DatabaseWrapper(HoldingWrapper):
 
 def _guarded() -> Iterator[DatabaseWrapper]:
     return (one for one in connections.all(initialized_only=True) if isinstance(one, DatabaseWrapper))
-
-
-def expect_first_run() -> None:
-    """Before a file is changed. A migration's second run is undone in the rows, and so must leave the files alone."""
-    if any(one.follows_writer and not one.migrates_standby for one in _guarded()):
-        raise Unavailable("This migration has already changed the files, at the other site.")
 
 
 def open_transaction() -> DatabaseWrapper | None:

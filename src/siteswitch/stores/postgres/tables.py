@@ -27,7 +27,7 @@ Step = Callable[[], Awaitable[Any]]
 
 _FORMAT = 1
 _SCHEMA = "siteswitch_tables"
-_SCRIPTS = ("tables", "sequences", "watching", "capture", "placing", "carrying", "adopt", "releasing")
+_SCRIPTS = ("tables", "sequences", "watching", "capture", "placing", "carrying", "rewrites", "adopt", "releasing")
 # These functions run in the application's sessions too, whose settings must change no value's text, nor the SQL.
 _SETTINGS = """
     SET TimeZone = UTC SET DateStyle = 'ISO, YMD' SET IntervalStyle = postgres SET extra_float_digits = 1
@@ -113,9 +113,17 @@ class Description(Struct, frozen=True):
     text: str
     rekeyed: bool
     unwatched: bool
-    shape: str | None
-    compared_shape: str | None
     compared_at: Version
+
+
+class Forgotten(Struct, frozen=True):
+    """The changes to one table that a restore has taken from a database."""
+
+    since: Version
+    """Rows of this version or a later one have been through the earliest."""
+    latest_since: Version
+    latest: Version
+    """When the latest was noted."""
 
 
 class Tables:
@@ -312,19 +320,18 @@ class Tables:
 
     async def descriptions(self) -> dict[str, Description]:
         sql = f"""SELECT kind, present, rekeyed, verified @> '{{"unwatched": true}}',
-                         present->>'shape', verified->>'shape', coalesce((verified->>'at')::bigint, 0)
+                         coalesce((verified->>'at')::bigint, 0)
                   FROM {_SCHEMA}.changes JOIN {_SCHEMA}.adopted USING (kind)"""
         rows = await self.database.fetch(sql, timeout_s=6 * TIMEOUT_S)
-        return {
-            kind: Description(text, rekeyed, bool(unwatched), *shapes)
-            for kind, text, rekeyed, unwatched, *shapes in rows
-        }
+        return {kind: Description(text, rekeyed, bool(unwatched), at) for kind, text, rekeyed, unwatched, at in rows}
 
-    async def written_since_restore(self, kind: str, names: list[str], known_before: Version) -> list[str]:
-        """Those of the rows whose heads may be from after the latest restore, which came after `known_before`."""
-        sql = f"""SELECT name FROM unnest($2::text[]) name WHERE {_SCHEMA}.head_version($1, name)
-                  > greatest($3::bigint, (SELECT owed FROM store_states WHERE store = 'rows'))"""
-        return [row[0] for row in await self.database.fetch(sql, kind, names, known_before)]
+    async def forgotten_changes(self) -> dict[str, Forgotten]:
+        sql = f"""SELECT kind, min(since), max(since), max(noted) FROM (
+                      SELECT kind, min((body->>'first')::bigint) AS since, min(version) AS noted
+                      FROM {_SCHEMA}.forgotten_changes() GROUP BY kind, body - 'first') each_change
+                  GROUP BY kind"""
+        rows = await self.database.fetch(sql) if await self.is_upgraded() else []
+        return {kind: Forgotten(*versions) for kind, *versions in rows}
 
     async def mark_verified(self, kind: str, description: Description, at: Version) -> None:
         sql = f"""UPDATE {_SCHEMA}.adopted SET verified = $2::jsonb || jsonb_build_object('at', $3::bigint),
@@ -366,7 +373,7 @@ class Tables:
             numbers = await other.call("all_numbers", timeout_s=6 * TIMEOUT_S)
             await self.call("take_numbers", numbers, timeout_s=6 * TIMEOUT_S)
             sql = f"""SELECT key, version, body::text FROM {_SCHEMA}.true_notes n
-                      WHERE version <= $1 AND (body ? 'backwards' OR EXISTS (
+                      WHERE body ? 'columns' OR version <= $1 AND (body ? 'backwards' OR EXISTS (
                           SELECT FROM heads h WHERE h.key = {_SCHEMA}.staged_key(n.key, n.body) AND NOT h.deleted))"""
             if notes := await other.database.fetch(sql, (await self.standing()).floors.rows):
                 sql = f"""INSERT INTO {_SCHEMA}.notes SELECT k, v, b::jsonb, true

@@ -60,9 +60,12 @@ END $$;
 -- is taken already, and has its triggers, is not locked.
 CREATE FUNCTION take(of regclass, of_kind text, enforce boolean, source boolean, own_parity integer) RETURNS void
 LANGUAGE plpgsql WITH SETTINGS SET session_replication_role = replica AS $$
+DECLARE
+    afresh boolean;
 BEGIN
     PERFORM pg_advisory_xact_lock(21335, -20);
-    IF enforce AND relation_of(of_kind) IS DISTINCT FROM of THEN
+    afresh := enforce AND relation_of(of_kind) IS DISTINCT FROM of;
+    IF afresh THEN
         PERFORM set_triggers(of, of_kind, true);
         IF NOT source THEN
             PERFORM empty(of);
@@ -85,6 +88,7 @@ BEGIN
     END IF;
     INSERT INTO adopted VALUES (of_kind, of, enforce, enforce AND source, own_parity, description(of))
     ON CONFLICT (kind) DO UPDATE SET parity = own_parity;
+    PERFORM pass_restores(of_kind) WHERE afresh;
     DELETE FROM released WHERE kind = of_kind;
     IF enforce AND EXISTS (SELECT FROM sequences WHERE relation = of AND increment <> 2) THEN
         PERFORM lock_table(of, 'SHARE ROW EXCLUSIVE');  -- Whoever inserts keeps its sequences locked too.
@@ -211,46 +215,6 @@ BEGIN
     PERFORM place_crowded();
     -- After a step they stay due, since later steps may move their values to other columns.
     DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed' AND NOT arrived_too;
-END $$;
-
--- A table that `ALTER ... TYPE` rewrites gets a new file, and no trigger fires.
-CREATE FUNCTION table_files() RETURNS oid[] LANGUAGE plpgsql STABLE SECURITY DEFINER WITH SETTINGS AS $$
-BEGIN
-    RETURN ARRAY(SELECT relfilenode FROM adopted JOIN pg_class ON oid = relation);
-END $$;
-
--- A transaction keeps the tables that it has rewritten locked. So their rows of a later version are its own, or follow it.
-CREATE FUNCTION latest_version() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
-BEGIN
-    RETURN (SELECT coalesce(max(version), 0) FROM revisions);
-END $$;
-
--- In a migration's second run, a rewrite counts as having changed the rows whose heads are from after the first. The
--- earlier heads wait for `adopt`, so those rows have yet to be converted.
-CREATE FUNCTION note_rewritten(files_before oid[], first_run bigint) RETURNS void LANGUAGE plpgsql
-SECURITY DEFINER WITH SETTINGS AS $$
-BEGIN
-    INSERT INTO pending SELECT 'changed', kind, name_in(key)
-    FROM adopted JOIN pg_class ON oid = relation, heads
-    WHERE enforced AND relfilenode <> ALL (files_before) AND NOT deleted AND version >= first_run
-      AND key > key_of(kind, '') AND key < convert_to(kind, 'UTF8') || '\x01'::bytea;
-    IF FOUND THEN
-        PERFORM watch();
-    END IF;
-END $$;
-
--- Some of these tables' rows that this site may have written since a migration's first run: in a later epoch, or after a
--- restore. Nothing says whether the code that wrote them came before the migration or after it.
-CREATE FUNCTION written_since(tables text[], first_run bigint, next_epoch bigint) RETURNS SETOF text LANGUAGE plpgsql
-SECURITY DEFINER WITH SETTINGS AS $$
-DECLARE
-    since bigint := least(next_epoch, (SELECT owed FROM store_states WHERE store = 'rows' AND owed > first_run));
-BEGIN
-    RETURN QUERY SELECT format('%s of %s', name_in(key), substr(kind, 7))
-    FROM adopted JOIN pg_class ON oid = relation, heads
-    WHERE relname = ANY (tables) AND NOT deleted AND version >= since
-      AND key > key_of(kind, '') AND key < convert_to(kind, 'UTF8') || '\x01'::bytea
-    LIMIT 10;
 END $$;
 
 -- One page of the kind's heads: its last name, and the rows that the table lacks or should have lost.

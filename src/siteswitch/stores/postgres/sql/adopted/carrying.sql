@@ -124,7 +124,7 @@ BEGIN
     END IF;
     -- A table that is still being filled would let an insert take the place of a row that is yet to come.
     IF EXISTS (SELECT FROM adopted WHERE NOT whole AND kind = ANY (kinds)) OR EXISTS (SELECT FROM holes)
-        OR NOT add_rows(arrivals)
+        OR EXISTS (SELECT FROM forgotten_changes()) OR NOT add_rows(arrivals)
     THEN
         RETURN false;
     END IF;

@@ -411,6 +411,11 @@ BEGIN
     problem := (SELECT format('row %s of %s does not fit: %s', name, substr(kind, 7), u.problem)
                 FROM unplaced u ORDER BY state, tried LIMIT 1);
     gaps := EXISTS (SELECT FROM siteswitch_tables.gaps);
+    IF EXISTS (SELECT FROM forgotten_changes()) THEN
+        problem := (SELECT format('its database was restored to before a change to %s, which must be run there again before `adopt`',
+                                  string_agg(DISTINCT substr(kind, 7), ', ')) FROM forgotten_changes());
+        gaps := true;
+    END IF;
     IF EXISTS (SELECT FROM holes) THEN
         problem := 'a restored database has lost rows of committed transactions, which `rejoin` or `reconcile` puts back';
         gaps := true;

@@ -1,0 +1,104 @@
+-- A change to a table's columns may convert its values with no trigger firing. A database that gets the rows which were
+-- written afterwards, and then runs the change itself, would convert them again. So each such change leaves a note under
+-- ('siteswitch:change', KIND), whose `first` is the version from which the table's rows have been through it.
+
+CREATE FUNCTION latest_version() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
+BEGIN
+    RETURN (SELECT coalesce(max(version), 0) FROM revisions);
+END $$;
+
+-- The notes that these tables' changes still lack. A change keeps its table locked until it commits, so each row from
+-- before it has a revision by now. Several transactions may write the same note, and the lowest `first` counts.
+CREATE FUNCTION unnoted_changes(kinds text[], OUT kind text, OUT body jsonb) RETURNS SETOF record LANGUAGE sql STABLE
+WITH SETTINGS AS $$
+    SELECT kind, made || jsonb_build_object('first', latest_version() + 1)
+    FROM adopted, description(relation) present,
+         jsonb_build_object('file', present->'storage'->'file', 'columns', present->'columns') made
+    WHERE kind = ANY (kinds) AND enforced AND is_rewritten(verified, present, 'columns') AND NOT EXISTS (
+        SELECT FROM true_notes WHERE key = key_of('siteswitch:change', kind) AND NOT arrived AND body @> made
+        AND version > coalesce((verified->>'at')::bigint, 0))
+$$;
+
+-- The guard calls this in a transaction that writes to tables which have changed. True if its rows now carry more notes.
+CREATE FUNCTION note_changes() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
+BEGIN
+    PERFORM note('siteswitch:change', kind, body) FROM unnoted_changes(ARRAY(SELECT DISTINCT kind FROM changed() WHERE image IS NOT NULL));
+    RETURN FOUND;
+END $$;
+
+-- For `adopt`, after which no transaction will find that these tables have changed.
+CREATE FUNCTION note_changes_at(kinds text[], at bigint) RETURNS void LANGUAGE sql WITH SETTINGS AS $$
+    INSERT INTO notes SELECT key_of('siteswitch:change', kind), at, body, false FROM unnoted_changes(kinds) ON CONFLICT DO NOTHING
+$$;
+
+-- The changes that a restore has taken from this database, while the refill has brought back the rows that followed them.
+-- Until `adopt`, nothing says whether such a table's values are converted once, twice or not at all.
+CREATE FUNCTION forgotten_changes(OUT kind text, OUT version bigint, OUT body jsonb) RETURNS SETOF record
+LANGUAGE plpgsql STABLE WITH SETTINGS AS $$
+BEGIN
+    RETURN QUERY SELECT a.kind, n.version, n.body FROM notes n JOIN adopted a ON a.kind = name_in(n.key)
+    WHERE n.key > key_of('siteswitch:change', '') AND n.key < 'siteswitch:change\001'::bytea AND arrived AND enforced
+      AND n.version <= (SELECT owed FROM store_states WHERE store = 'rows')
+      AND CASE WHEN n.version > coalesce((verified->>'at')::bigint, 0) THEN NOT was_undone(n.version) END;
+END $$;
+
+-- No restore so far has taken a change from this table.
+CREATE FUNCTION pass_restores(of_kind text) RETURNS void LANGUAGE sql WITH SETTINGS AS $$
+    UPDATE adopted SET verified = verified || jsonb_build_object('at', greatest(owed, (verified->>'at')::bigint))
+    FROM store_states WHERE store = 'rows' AND kind = of_kind
+$$;
+
+-- Those of the rows whose heads are in this range, and that hold another value than their heads in a column that both have.
+CREATE FUNCTION converted(of_kind text, names text[], since bigint, below bigint) RETURNS text[] LANGUAGE sql
+WITH SETTINGS AS $$
+    SELECT ARRAY(
+        SELECT name FROM unnest(names, images(relation_of(of_kind), names)) r (name, image), head_version(of_kind, name) head
+        WHERE head >= since AND head < below
+          AND EXISTS (SELECT FROM jsonb_each(head_image(of_kind, name)) WHERE image->key <> value))
+$$;
+
+-- A table that `ALTER ... TYPE` rewrites gets a new file.
+CREATE FUNCTION table_files() RETURNS oid[] LANGUAGE plpgsql STABLE SECURITY DEFINER WITH SETTINGS AS $$
+BEGIN
+    RETURN ARRAY(SELECT relfilenode FROM adopted JOIN pg_class ON oid = relation);
+END $$;
+
+-- In a migration's second run, a rewrite counts as having changed the rows whose heads are from after the first run's
+-- rewrite. The earlier heads wait for `adopt`, so those rows have yet to be converted. The first run's note has `first`,
+-- where its last transaction's rows begin. One that is not atomic has rewritten the table before that, into one of its
+-- `files`, at some time after it `began`.
+CREATE FUNCTION note_rewritten(files_before oid[], first_run jsonb) RETURNS void LANGUAGE plpgsql
+SECURITY DEFINER WITH SETTINGS AS $$
+BEGIN
+    INSERT INTO pending SELECT 'changed', kind, name_in(key)
+    FROM adopted JOIN pg_class ON oid = relation, heads, LATERAL (
+        SELECT least(min((body->>'first')::bigint), (first_run->>'first')::bigint, (first_run->>'version')::bigint)
+        FROM true_notes n WHERE n.key = key_of('siteswitch:change', kind) AND n.version > (first_run->>'began')::bigint
+        AND first_run->'files' @> to_jsonb((body->>'file')::bigint)) rewrite (since)
+    WHERE enforced AND relfilenode <> ALL (files_before) AND NOT deleted AND version >= since
+      AND key > key_of(kind, '') AND key < convert_to(kind, 'UTF8') || '\x01'::bytea;
+    IF FOUND THEN
+        PERFORM watch();
+    END IF;
+END $$;
+
+-- The adopted tables that this transaction has used, by name or through a view, a function or a trigger. If the locks are
+-- not `kept`, as in a migration that is not atomic, it may have used any.
+CREATE FUNCTION used_tables(kept boolean) RETURNS SETOF text LANGUAGE sql SECURITY DEFINER WITH SETTINGS AS $$
+    SELECT substr(kind, 7) FROM adopted WHERE enforced AND relation IS NOT NULL AND (NOT kept OR relation::oid = ANY (ARRAY(
+        SELECT l.relation FROM pg_locks l WHERE pid = pg_backend_pid() AND locktype = 'relation')))
+$$;
+
+-- These tables' rows that this site may have written since a migration's first run: in a later epoch, or after a
+-- restore. Nothing says whether the code that wrote them came before the migration or after it.
+CREATE FUNCTION written_since(tables text[], first_run bigint, next_epoch bigint) RETURNS SETOF text LANGUAGE plpgsql
+SECURITY DEFINER WITH SETTINGS AS $$
+DECLARE
+    since bigint := least(next_epoch, (SELECT owed FROM store_states WHERE store = 'rows' AND owed > first_run));
+BEGIN
+    RETURN QUERY SELECT format('%s in %s (such as %s)', count(*), name, array_to_string((array_agg(name_in(key)))[:5], ', '))
+    FROM (SELECT DISTINCT unnest(tables)) used (name), heads
+    WHERE NOT deleted AND version >= since
+      AND key > key_of('table:' || name, '') AND key < convert_to('table:' || name, 'UTF8') || '\x01'::bytea
+    GROUP BY name ORDER BY name;
+END $$;

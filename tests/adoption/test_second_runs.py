@@ -1,0 +1,119 @@
+"""A migration is run again at a site whose rows have been through it: after the writes have moved, or a restore."""
+
+import asyncio
+import shutil
+
+import pytest
+
+SCHEMA = """SET ROLE wiki;
+    CREATE TABLE wiki_prices (id int PRIMARY KEY, price bigint);
+    CREATE TABLE wiki_names (id int PRIMARY KEY, name text);
+    CREATE VIEW names AS TABLE wiki_names"""
+MIGRATION = """
+import os, subprocess, sys, uuid
+from django.db import migrations
+from siteswitch.django import guard
+from siteswitch.guard import Payload
+
+def put(apps, editor):
+    guard().put("media", f"run-{{uuid.uuid4()}}", body=Payload(b"x"))
+
+def another_client_writes(apps, editor):
+    if sql := os.environ.get("MEANWHILE"):
+        code = f"from django.db import connection; connection.cursor().execute({{sql!r}})"
+        subprocess.run([sys.executable, "manage.py", "shell", "-c", code], check=True)
+
+class Migration(migrations.Migration):
+    atomic = {atomic}
+    dependencies = [("wiki", "{before}")]
+    operations = [{operations}]
+"""
+MIGRATIONS = {
+    "0002_put": (True, "migrations.RunPython(put)"),
+    "0003_cents": (
+        False,
+        """migrations.RunSQL("INSERT INTO wiki_prices VALUES (2, 3)"),
+           migrations.RunSQL("ALTER TABLE wiki_prices ALTER price TYPE bigint USING price * 100"),
+           migrations.RunSQL("INSERT INTO wiki_prices VALUES (3, 700)"),
+           migrations.RunPython(another_client_writes)""",
+    ),
+    "0004_pages": (True, 'migrations.RunPython(another_client_writes), migrations.RunSQL("TABLE wiki_page")'),
+    "0005_view": (True, 'migrations.RunSQL("UPDATE names SET name = upper(name)")'),
+}
+RUNS = """from siteswitch.django import guard
+print(sum(key.name.startswith("run-") for key in guard().keys("media").keys))"""
+
+
+@pytest.fixture(scope="module")
+def moved(app, django_site, tmp_path_factory):
+    """Only the old writer has run the migrations."""
+    for site in ("east", "west"):
+        django_site.manage(site, "migrate")
+    asyncio.run(app.everywhere(SCHEMA))
+    asyncio.run(app.sql("east", "INSERT INTO wiki_prices VALUES (1, 10); INSERT INTO wiki_names VALUES (1, 'ann')"))
+    app.must("adopt", "--overwrite-standby")
+    django_site.code, before = (
+        shutil.copytree(django_site.code, tmp_path_factory.mktemp("code") / "site"),
+        "0001_initial",
+    )
+    for name, (atomic, operations) in MIGRATIONS.items():
+        text = MIGRATION.format(atomic=atomic, before=before, operations=operations)
+        (django_site.code / f"wiki/migrations/{name}.py").write_text(text)
+        before = name
+    django_site.manage("east", "migrate")
+    app.must("adopt")
+    app.switch()
+    return django_site
+
+
+def test_a_step_s_own_call_to_the_guard_takes_effect_once(moved):
+    moved.manage("west", "migrate", "wiki", "0002")
+    assert moved.shell("west", RUNS) == "1"
+
+
+@pytest.fixture(scope="module")
+def said_after_cents(moved):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("MEANWHILE", "INSERT INTO wiki_names VALUES (2, 'bob')")
+        return moved.manage("west", "migrate", "wiki", "0004", check=False)
+
+
+async def test_a_migration_that_is_not_atomic_converts_no_row_that_was_committed_after_its_rewrite(
+    app, said_after_cents
+):
+    assert await app.rows("west", "TABLE wiki_prices ORDER BY id") == [(1, 1000), (2, 300), (3, 700)]
+
+
+async def test_no_migration_follows_one_that_is_not_atomic_and_has_passed_over_a_new_row(app, said_after_cents):
+    assert "while it ran: 1 in wiki_names (such as 2)" in said_after_cents
+    assert await app.rows("west", "SELECT max(name) FROM django_migrations WHERE app = 'wiki'") == [("0003_cents",)]
+
+
+def test_a_second_run_stops_at_a_row_that_is_committed_while_it_runs(moved, said_after_cents, monkeypatch):
+    monkeypatch.setenv("MEANWHILE", "INSERT INTO wiki_page VALUES ('Late', 'text')")
+    assert "1 in wiki_page (such as Late)" in moved.manage("west", "migrate", "wiki", "0004", check=False)
+
+
+def test_a_second_run_stops_at_a_later_row_of_a_table_that_it_reaches_through_a_view(
+    moved, said_after_cents, monkeypatch
+):
+    monkeypatch.setenv("SITESWITCH_LEAVE_ROWS", "wiki.0004_pages")
+    said = moved.manage("west", "migrate", check=False)
+    assert "SITESWITCH_LEAVE_ROWS=wiki.0005_view" in said
+    assert "1 in wiki_names (such as 2)." in said and " in wiki_page" not in said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new writer is not held until `adopt`.")
+async def test_plain_sql_that_is_run_after_a_failover_converts_no_row_twice(app, moved):
+    tenfold = "ALTER TABLE wiki_prices ALTER price TYPE bigint USING price * 10"
+    insert = "from django.db import connection; connection.cursor().execute('INSERT INTO wiki_prices VALUES (4, 50)')"
+    try:
+        await app.sql(app.writer, tenfold)
+        moved.shell(app.writer, insert)
+        app.writer = app.lab.run("failover", "--to", app.standby, "--via", app.standby)[1]["writer"]
+        await app.sql(app.writer, tenfold)
+        app.rejoin()
+        app.must("adopt")
+    except AssertionError as error:
+        raise RuntimeError("A step before the question failed.") from error
+    assert "(4,50)" in await app.agree("wiki_prices")
