@@ -87,7 +87,8 @@ async def _judge_absent(site: Site, term: Term, cell: Cell, absent: list[Intent]
     def fate(intent: Intent) -> Fate:
         if intent.version in copied:
             return Fate.COMMITTED
-        if min(intent.version, record.mark("rows")) < owed:
+        # A database that is still being refilled cannot have lost a write that was sent to its present incarnation.
+        if intent.version < owed or (intent.version < announced and record.mark("rows") < owed):
             return Fate.PRESUMED  # The followers fetch its row from the other site, or report it lost.
         # Only a put is acknowledged before its outcome is safe.
         unacknowledged = intent.deleted or intent.part or intent.version in term.unanswered

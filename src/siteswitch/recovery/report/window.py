@@ -28,7 +28,8 @@ class Window:
     written: dict[Key, Intent] = field(default_factory=dict)
     """The newest for each key."""
     beneath: dict[Key, list[Intent]] = field(default_factory=dict)
-    """Older ones for which the newest cannot vouch, being conditional or of another epoch."""
+    """Older ones for which the newest cannot vouch, being conditional or of another epoch. And deletes, whose
+    tombstones a restore may have taken since the promotion."""
     lost: dict[Key, list[Loss]] = field(default_factory=dict)
     moot: dict[Version, Loss] = field(default_factory=dict)
     """What this report has found not to matter."""
@@ -48,7 +49,7 @@ class Window:
         if older is not intent:
             older, newer = (older, intent) if older.version < intent.version else (intent, older)
             self.written[intent.key] = newer
-            if newer.expected or epoch_of(newer.version) != epoch_of(older.version):
+            if older.deleted or newer.expected or epoch_of(newer.version) != epoch_of(older.version):
                 self.beneath.setdefault(intent.key, []).append(older)
 
     def add_loss(self, loss: Loss) -> None:
