@@ -84,3 +84,6 @@ A review found one excuse too wide, and no test for the limits of others. `tests
 - A `damage` line's loss is dated by the writes of its own shard only. We took that out, and a sound script then failed: another shard answered between a restore and its discovery. So it stays.
 - One rule was wrong, and now allows one more case. In seed 310560 a restore took a delete from the new site, the report rightly listed the row beneath it, and the rejoin brought the delete back.
   Such a write no longer counts as having arrived, if the site still lacked it as the line was written.
+- A second rule was wrong. It took a write for lost only if a site still had a record of the loss at the end. In seed 310670 east's lone write was voided, listed and replayed, and a wipe then took the only record,
+  since the journal carries none for a voided write. West's earlier "not found" was then called stale. A voided write now stays lost if a site did set it aside, a restore took that, a line lists it, and no site holds it.
+  Every rule for lost writes then applies to it.

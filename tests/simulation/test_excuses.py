@@ -10,8 +10,8 @@ from functools import partial
 
 import pytest
 from msgspec.structs import replace
-from steps import FILE, PAGE, write
-from test_false_alarms import abandon_a_put, restore_a_site_whose_failover_was_overruled
+from steps import FILE, PAGE, until, write
+from test_false_alarms import abandon_a_put, restore_a_site_whose_failover_was_overruled, wipe
 
 from siteswitch.protocol.cases import Failover, Finding, Reconcile
 from siteswitch.protocol.journal import Intent, Loss
@@ -20,6 +20,7 @@ from siteswitch_lab.simulation.application import KIND, transact, watch_tables
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.promises import Promises
+from siteswitch_lab.simulation.sequences import Stage, fail_back_to_a_site_that_wrote_alone
 from siteswitch_lab.simulation.servers import at_once
 
 ROW = KIND, "row-0"
@@ -171,3 +172,36 @@ async def hide_half_of_an_unanswered_transaction(seconds, world, clients, faults
 def test_a_void_range_excuses_no_passing_tear_in_an_earlier_transaction(offences):
     assert offences(partial(hide_half_of_an_unanswered_transaction, 0), witness=False) == ""
     assert "is kept without row-0" in offences(partial(hide_half_of_an_unanswered_transaction, 0.2), witness=False)
+
+
+async def wipe_the_record_of_a_voided_write(world, clients, faults, operator):
+    """West has rightly said "not found" of what east wrote alone. East has listed and replayed that."""
+    faults.loses_data, [rows] = True, world.storage.sites["east"].rows
+
+    async def read_as_the_writer():
+        await until(lambda: world.state().writer == "west")
+        rows.restore(copy.deepcopy(rows.tables))  # Its replication never brings the write to west.
+        while (await clients.write(clients.new_put(FILE), "west")).outcome != "acknowledged":
+            await asyncio.sleep(0.1)
+        return await clients.read(PAGES[-1], "west")
+
+    await asyncio.sleep(1)
+    reading = asyncio.create_task(read_as_the_writer())
+    lost = await fail_back_to_a_site_that_wrote_alone(Stage(world, clients, faults, operator))
+    assert (await reading).outcome == "absent"
+    await until(lambda: lost.version in rows.tables.released)
+    wipe(rows)
+    await asyncio.sleep(1)
+    await until(rows.serves)
+    assert not any(lost.version in site.rows[0].tables.losses for site in world.storage.sites.values())
+
+
+def test_a_voided_write_stays_lost_without_its_record_only_if_a_restore_took_that_and_a_line_lists_it(offences):
+    judged = partial(offences, wipe_the_record_of_a_voided_write, witness=False)
+    assert judged() == ""
+    for alter in (
+        partial(alter_the_lines, finding="stale"),
+        lambda world, _: world.storage.ever_lost.clear(),
+        lambda world, _: world.storage.sites["east"].rows[0].taken.clear(),
+    ):
+        assert "found nothing, though" in judged(alter)

@@ -71,6 +71,10 @@ class Promises:
         self._of_each_write = [finding for site in sites for finding in site.findings(each=True)]
         self._voids = world.storage.voids()
         self._voids.update(state.voids if (state := world.state()) else ())
+        # Only its own site records a voided write as lost. A restore can take that record, and leave the finding.
+        listed = {line.version for line in self._of_each_write if line.is_loss and self._is_void(line.version)}
+        held = {version for site in sites for rows in site.rows for version in rows.tables.revisions}
+        self._lost |= (listed & world.storage.ever_lost & world.storage.taken()) - held
 
     def offences(self) -> Offences:
         yield from self._one_writer()
