@@ -1,4 +1,4 @@
-"""The scribe that has a failover is killed before it has opened an epoch."""
+"""The scribe that has a failover is killed, or cut off, before it has opened an epoch."""
 
 import asyncio
 from functools import partial
@@ -36,3 +36,32 @@ async def kill_the_scribe_as_it_seals(after_s, world, clients, faults, operator)
 def test_another_scribe_is_given_the_failover(after_s, scribes):
     layout = Layout(scribes=scribes, round_trip_seconds=0.25)
     assert run_script(partial(kill_the_scribe_as_it_seals, after_s), layout).offences == []
+
+
+async def lose_the_first_opening(world, clients, faults, operator):
+    """Only the witness gets it, and the controller sees it there. The two sites' keepers then make the quorum."""
+    journal = world.services["west-controller-0"]._site.journal
+    await asyncio.sleep(2)
+    with faults.lagging("rows", 30):
+        await write(clients, PAGE)
+        await asyncio.sleep(0.5)
+        for name in (stopped := world.named("east")):
+            world.kill(name)
+        failover = asyncio.create_task(operator.order(Failover("west"), 30))
+        await until(lambda: world.services["witness-keeper-0"]._facts.promised > 1)
+        world.kill("west-keeper-0")
+        await until(lambda: journal.state.failover)
+        first = journal.state.failover.opened
+        world.kill("witness-keeper-0")
+        await asyncio.sleep(3.1)  # The scribe gives that opening up.
+        world.start("west-keeper-0")
+        world.start("east-keeper-0")
+        await until(lambda: journal.state.failover and journal.state.failover.opened != first)
+        assert (ended := await failover)
+        assert (ended.outcome, ended.complete, ended.counts) == ("done", True, {"lost": 1})
+    for name in (*stopped, "witness-keeper-0"):
+        world.start(name)
+
+
+def test_a_report_follows_a_failover_that_has_to_seal_a_second_time():
+    assert run_script(lose_the_first_opening, Layout()).offences == []

@@ -21,7 +21,7 @@ from siteswitch.recovery.worker import Workers
 from siteswitch.replication import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS, Fault, in_plain_words
-from siteswitch.runtime.tasks import together
+from siteswitch.runtime.tasks import first_to_end, together
 from siteswitch.site import Site
 
 LATE = "late"
@@ -36,11 +36,14 @@ class Reporting:
     def __init__(self, site: Site, operation: str, progress: Callable[[int, int], object] = lambda *_: None) -> None:
         self._site, self._operation, self._progress = site, operation, progress
         self._workers = Workers(site, takes_a_share=True)
+        self._begin()
+
+    def _begin(self) -> None:
         self._tallies: dict[Share, Tally] = {}
         self._failures: dict[int, str] = {}
         self._reported: dict[int, tuple[float, dict[Store, Trust]]] = {}
         """When each cell's part ended, and how its stores stood."""
-        self.unchecked = set(range(len(site.stores.cells)))
+        self.unchecked = set(range(len(self._site.stores.cells)))
 
     async def run(self) -> str | None:
         """Returns what the report cannot know, or None if the journal does not wait for it.
@@ -54,13 +57,27 @@ class Reporting:
 
         while not await journal.changed.until(sealed, math.inf):
             pass
-        if not (pending := self._pending(state := journal.state)):
-            return None
+        while pending := self._pending(state := journal.state):
+            writing = asyncio.ensure_future(self._write(state, pending))
+            await first_to_end([writing, self._await_reopening(pending)])
+            if writing.done():
+                return writing.result()
+            self._begin()
+        return None
+
+    async def _await_reopening(self, pending: PendingFailover) -> None:
+        """A keeper shows an opening before it is safe. If it never is, the scribe seals again under another epoch."""
+        journal = self._site.journal
+        await journal.changed.until(
+            lambda: (self._pending(journal.state) or pending).opened != pending.opened, math.inf
+        )
+
+    async def _write(self, state: State, pending: PendingFailover) -> str:
         doubts: dict[int, str] = {}
         while cells := sorted(self.unchecked):
             doubts.update(zip(cells, await together(self._cell(index, state, pending) for index in cells), strict=True))
             await together(map(self._check_unchanged, self._reported))
-        all_doubts = [(self._pending(journal.state) or pending).doubt, *doubts.values()]
+        all_doubts = [(self._pending(self._site.journal.state) or pending).doubt, *doubts.values()]
         return "; ".join(dict.fromkeys(filter(None, all_doubts)))
 
     async def _check_unchanged(self, index: int) -> None:
