@@ -101,7 +101,11 @@ class Orphans:
             # Only a scribe can have a restarted database checked, and a move may be what is to bring one.
             no_scribe = min(tip.silent_s for tip in journal.tips.values()) > _NO_SCRIBE_S
             is_move = isinstance(operation.order, cases.Switch | cases.Failover)
-            return (is_move and no_scribe) or all(await together(self._is_checked(c, state) for c in site.stores.cells))
+            # Nor is it checked at a site that has not rejoined, unless by this failover.
+            is_out = state.sites[site.name].standing in ("fenced", "abandoned")
+            if (is_move and no_scribe) or (is_out and isinstance(operation.order, cases.Failover)):
+                return True
+            return all(await together(self._is_checked(cell, state) for cell in site.stores.cells))
         with contextlib.suppress(*FAULTS):
             await self._colleagues.pull()
         why = f"{site.name}'s database has gone backwards since this was ordered, so how it ended is not known here."
