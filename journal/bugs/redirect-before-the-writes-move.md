@@ -6,8 +6,8 @@
 
 **Cause.** The refusal was answered as though the site had been fenced.
 
-**Fix.** The middleware rolls the request back, and holds its answer until the site no longer writes, for at most 10 s. Waiting inside the transaction would have kept locks that the awaited work may need.
+**Fix.** The middleware rolls the request back, and holds its answer until the site no longer writes, for at most 10 s. If it still writes then, the answer is 503. At first it was the 307 after all. Waiting inside the transaction would have kept locks that the awaited work may need.
 
-**Cost.** If the switch aborts, such a request has waited 10 s for a redirect that brings it back.
+**Cost.** If the switch aborts or waits longer, such a request has waited 10 s for a refusal.
 
-**Test.** `tests/adoption/test_django_answers.py::test_a_switch_waits_for_slow_work_after_a_commit`.
+**Test.** `tests/adoption/test_django_answers.py::test_a_switch_waits_for_slow_work_after_a_commit`, and its case `no_request_is_sent_to_a_site_that_would_send_it_back`.

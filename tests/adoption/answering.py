@@ -8,11 +8,14 @@ import contextlib
 import json
 import sys
 import threading
+import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor, wait
 from unittest import mock
 
+from asgiref.sync import async_to_sync, sync_to_async
 from django.conf import settings
+from django.contrib.sessions.exceptions import SessionInterrupted
 from django.contrib.sessions.models import Session
 from django.core.cache import cache
 from django.core.exceptions import PermissionDenied
@@ -27,9 +30,10 @@ from django.test import Client, override_settings
 from django.urls import path
 from wiki.models import Attachment, Page
 
-from siteswitch.django import guard, reading, storage
+from siteswitch.django import guard, middleware, reading, storage
+from siteswitch.django.scope import current
 from siteswitch.django.storage import Storage
-from siteswitch.guard import OutcomeUnknown, Payload, Refused, SyncGuard, Unavailable
+from siteswitch.guard import OutcomeUnknown, Payload, Refused, SyncGuard, Unavailable, View, WrongSite
 from siteswitch.guard.carrying import Transactions
 from siteswitch.protocol.journal import Fate
 
@@ -50,14 +54,15 @@ class Later:
 
 
 async def _over_asgi(method):
-    inbox, sent = asyncio.Queue(), []
+    inbox, sent, loop = asyncio.Queue(), [], asyncio.get_running_loop()
+    LATER["hang up"] = lambda: loop.call_soon_threadsafe(inbox.put_nowait, {"type": "http.disconnect"})
     inbox.put_nowait({"type": "http.request"})
 
     async def send(message):
         sent.append(message)
 
     await ASGIHandler()({"type": "http", "method": method, "path": "/", "headers": []}, inbox.get, send)
-    return sent[0]["status"]
+    return sent[0]["status"] if sent else None
 
 
 def ask(view, after=None, on_error=None, method="POST", asgi=False, first=False):
@@ -221,7 +226,9 @@ def the_session_is_interrupted():
         Session.objects.all().delete()
         return create(request)
 
-    assert (ask(view), titles()) == (400, [])
+    with mock.patch("django.contrib.sessions.middleware.SessionInterrupted", wraps=SessionInterrupted) as raised:
+        assert (ask(view), ask(view, asgi=True), titles()) == (400, 400, [])
+    assert raised.call_count == 2
     assert (ask(transaction.non_atomic_requests(lambda request: view(request))), titles()) == (504, ["view"])
 
 
@@ -231,6 +238,39 @@ def connections_are_closed_during_the_request():
     assert ask(lambda request: add("d") or HttpResponse(), lambda response: connections.close_all() or response) == 200
     assert ask(lambda request: add("lost") or connection.close() or HttpResponse()) == 500
     assert titles() == ["a", "b", "c", "d"]
+
+
+def a_streamed_body_is_made_after_the_commit():
+    def chunks(method):
+        seen.append(elsewhere(titles))
+        yield b"first"
+        add(f"{method} streamed")
+        raise KeyError
+
+    async def async_chunks(method):
+        for chunk in (b"first", b"second"):
+            await Page.objects.acreate(title=f"{method} {chunk.decode()}")
+            yield chunk
+
+    def view(request):
+        if request.method == "PATCH":
+            doom()
+        add(request.method)
+        return StreamingHttpResponse((async_chunks if request.method == "PUT" else chunks)(request.method))
+
+    seen = []
+    assert (ask(view, method="PATCH"), titles(), seen) == (400, [], [])
+    with contextlib.suppress(KeyError):
+        ask(view)
+    assert (seen, titles()) == ([["POST"]], ["POST", "POST streamed"])
+    assert (ask(view, method="PUT", asgi=True), titles()[2:]) == (200, ["PUT", "PUT first", "PUT second"])
+
+
+def no_request_is_sent_to_a_site_that_would_send_it_back():
+    """A switch refuses it, and then waits long for others' work, or aborts."""
+    refuse = mock.patch.object(Transactions, "begin_sequel", side_effect=WrongSite("west", "http://west.example"))
+    with refuse, mock.patch.object(middleware, "_SWITCHING_S", 0):
+        assert (ask(lambda request: transaction.on_commit(int) or create(request)), titles()) == (503, [])
 
 
 def the_database_drops_the_connection_after_the_view():
@@ -290,6 +330,57 @@ def an_async_view_is_one_transaction():
 def read(name):
     with files.open(name) as file:
         return file.read().decode()
+
+
+def an_async_view_s_files_and_evictions_wait_for_its_commit():
+    async def direct(call, *arguments):
+        return call(*arguments)
+
+    async def view(request):
+        await Page.objects.acreate(title=request.method)
+        await way(files.delete, "avatar")
+        await way(cache.delete, "titles")
+        elsewhere(lambda: cache.set("titles", titles()))
+        if request.method == "POST":
+            raise PermissionDenied
+        return HttpResponse()
+
+    for way, asgi in ((direct, True), (asyncio.to_thread, True), (direct, False)):  # noqa: B007 - the view uses it
+        Page.objects.all().delete(), files.save("avatar", ContentFile("old"))
+        assert (ask(view, asgi=asgi), titles(), files.exists("avatar")) == (403, [], True)
+        assert (ask(view, method="PUT", asgi=asgi), files.exists("avatar"), cached("titles")) == (200, False, [None])
+
+
+def a_request_that_is_broken_off_takes_effect_whole_or_not_at_all():
+    def work(name):
+        cache.add(name, True), files.save(name, ContentFile("bytes")), add(name)
+
+    def left(name):
+        return name in titles(), files.exists(name), not cache.add(name, True)
+
+    async def cancelled(request):
+        await sync_to_async(work)("orphan")
+        LATER["hang up"]()
+        await asyncio.sleep(120)
+
+    def returns(request):
+        work("shared")
+        LATER["hang up"]()
+        while not tasks[0].cancelling():
+            time.sleep(0.01)
+        return HttpResponse()
+
+    async def respond(handler, request, real=ASGIHandler._get_response_async):
+        tasks.append(asyncio.current_task())
+        return await real(handler, request)
+
+    tasks = []
+    with mock.patch.object(ASGIHandler, "_get_response_async", respond):
+        assert (ask(returns, asgi=True), left("shared")) == (None, (True, True, True))
+    assert (ask(cancelled, asgi=True), left("orphan")) == (None, (False, False, False))
+    with contextlib.suppress(SystemExit):
+        ask(lambda _: work("retried") or sys.exit())
+    assert left("retried") == (False, False, False)
 
 
 def a_file_is_deleted_and_saved_again():
@@ -527,11 +618,12 @@ def a_long_delete_that_makes_progress_is_not_called_off():
             has_deleted.release()
 
     may_delete, has_deleted, waiting = threading.Semaphore(0), threading.Semaphore(0), []
-    files.save("avatar", ContentFile("bytes")), files.save("shared", ContentFile("bytes"))
+    names = [files.save(name, ContentFile("bytes")) for name in ("avatar", "orphan", "retried", "shared")]
     hasty = mock.patch.multiple(storage, _changes_left=look, _REPLACING_S=0)
     with hasty, mock.patch.object(storage._Change, "settle", settle):
         with transaction.atomic():
-            files.delete("avatar"), files.delete("shared")
+            for name in names:
+                files.delete(name)
         assert not waiting[0].result()
 
 
@@ -640,11 +732,81 @@ def a_delete_waits_for_a_replacement_that_has_committed():
 def a_job_that_has_committed_is_never_refused():
     files.save("avatar", ContentFile("old"))
     refuse = mock.patch.object(guard(), "put", side_effect=Unavailable("The blob store is away."))
-    with refuse, contextlib.suppress(OutcomeUnknown), transaction.atomic():
-        add("job"), files.delete("avatar"), files.save("avatar", ContentFile("new"))
-    assert (titles(), read("avatar")) == (["job"], "new")
-    with mock.patch.object(storage, "_REPLACING_S", 0):
-        files.delete("avatar")
+    with retries_held():
+        with refuse, contextlib.suppress(OutcomeUnknown), transaction.atomic():
+            add("job"), files.delete("avatar"), files.save("avatar", ContentFile("new"))
+        assert (titles(), read("avatar")) == (["job"], "new")
+        with mock.patch.object(storage, "_REPLACING_S", 0):
+            files.delete("avatar")
+    assert not files.exists("avatar")
+
+
+@contextlib.contextmanager
+def retries_held():
+    """It ends once they have run."""
+    storage._retries.submit((go := threading.Event()).wait, 120)
+    try:
+        yield
+    finally:
+        go.set()
+        storage._retries.submit(int).result()
+
+
+def failing(method, error):
+    return mock.patch.object(guard(), method, side_effect=error("The database is away."))
+
+
+def remove(request):
+    add(str(len(titles()))), files.delete("avatar")
+    return HttpResponse()
+
+
+def a_change_is_finished_when_the_database_is_back():
+    def delete(*key, real=SyncGuard.delete, **options):
+        if outages:
+            raise outages.pop()("The database is still away.")
+        return real(guard(), *key, **options)
+
+    files.save("avatar", ContentFile("old"))
+    with retries_held(), failing("put", OutcomeUnknown):
+        assert ask(lambda _: replace("new") or HttpResponse()) == 504
+    assert b"".join(guard().get("media", "avatar").body.chunks()) == b"new"
+    files.delete("avatar"), files.save("avatar", ContentFile("old"))
+    assert not staged()
+    outages = [Unavailable, Unavailable]
+    with mock.patch.object(storage, "_delete_unseen", delete), retries_held(), failing("delete", Unavailable):
+        assert ask(remove) == 504
+    assert (files.exists("avatar"), storage._changers(("media", "avatar"))) == (False, set())
+
+
+def a_late_delete_spares_a_file_that_may_have_been_used():
+    def find():
+        lapsed = mock.patch.object(guard(), "writable", return_value=False)  # Its lease is back by the read.
+        with lapsed, mock.patch.object(storage, "_REPLACING_S", 0):
+            assert files.exists("avatar")
+
+    def move_there_and_back():
+        stack.enter_context(mock.patch.object(storage, "_tenure", return_value="a later switch"))
+
+    files.save("avatar", ContentFile("old"))
+    for meanwhile in (find, move_there_and_back):
+        with contextlib.ExitStack() as stack, retries_held(), failing("delete", Unavailable):
+            assert ask(remove) == 504
+            meanwhile()
+        assert read("avatar") == "old"
+
+
+def unconfirmed_delete():
+    async def unanswered(*arguments, conclude=Transactions.conclude, **options):
+        await conclude(*arguments, **options)
+        raise OutcomeUnknown("The journal did not confirm it.")
+
+    files.save("avatar", ContentFile("old"))
+    with retries_held(), mock.patch.object(Transactions, "conclude", unanswered):
+        assert ask(remove) == 504
+    assert titles() == ["0"]
+    found = files.exists("avatar")
+    assert found is False
 
 
 def each_storage_of_a_kind_has_its_own_urls():
@@ -754,6 +916,97 @@ def a_delete_voids_what_was_read_after_migrating():
     assert cached("titles") == [["secret"]]
     Page.objects.all().delete()
     assert cached("titles") == [None]
+
+
+def a_reader_that_writes_publishes_nothing_from_before_an_edit():
+    def visit(request):
+        add(f"visit {len(titles())}")
+        cache.set("titles", titles())
+        stored.set()
+        assert edited.wait(60)
+        return HttpResponse()
+
+    def edit(request):
+        add(f"edit {len(titles())}"), evict()
+        visiting.append(POOL.submit(reading()(transaction.atomic(visit)), None))
+        assert stored.wait(60)
+        return HttpResponse()
+
+    for evict in (lambda: cache.delete("titles"), lambda: cache.set("titles", titles())):  # noqa: B007 - `edit` uses it
+        stored, edited, visiting = threading.Event(), threading.Event(), []
+        status = ask(edit)
+        edited.set(), visiting[0].result()
+        assert (status, cached("titles")) == (200, [None])
+
+
+def a_transaction_s_last_word_on_a_key_stands():
+    def view(request):
+        add("view")
+        cache.delete("set"), cache.set("set", 1), cache.set("set", 2), cache.incr("set")
+        cache.set("deleted", 1), cache.delete("deleted")
+        cache.add("lock", 1), cache.delete("lock")
+        return HttpResponse()
+
+    assert (ask(view), cached("set", "deleted"), cache.add("lock", 1)) == (200, [3, None], True)
+
+
+def a_generation_or_a_clear_retires_what_was_filled_before_the_commit():
+    def shown():
+        return cache.get_or_set(f"titles {cache.get('generation')}", titles)
+
+    def view(request):
+        add(str(len(titles()))), retire(), elsewhere(shown)
+        return HttpResponse()
+
+    cache.add("generation", 0)
+    for retire in (lambda: cache.incr("generation"), cache.clear):  # noqa: B007 - the view uses it
+        assert (ask(view), elsewhere(shown)) == (200, titles())
+        assert cached(f"titles {cache.get('generation')}") == [titles()]
+
+
+def a_slow_fill_overwrites_no_newer_value():
+    def slow():
+        elsewhere(lambda: cache.set("text", "new"))
+        return "old"
+
+    assert (cache.get_or_set("text", slow), cached("text")) == ("new", ["new"])
+
+
+def a_request_evicts_in_the_era_of_its_commit():
+    def view(request):
+        current().pinned = View("before a switch", current().pinned.tokens)
+        add("view"), cache.delete("deleted"), cache.set("set", "new")
+        transaction.on_commit(lambda: cache.delete("later"))
+        return HttpResponse()
+
+    elsewhere(lambda: cache.set_many(dict.fromkeys(["deleted", "set", "later"], "old")))
+    assert (ask(view), cached("deleted", "set", "later")) == (200, [None] * 3)
+
+
+def an_async_fill_is_evicted_at_the_commit():
+    def after(response):
+        cache.delete("titles")
+        elsewhere(lambda: async_to_sync(cache.aget_or_set)("titles", titles()))
+        return response
+
+    assert (ask(create, after), cached("titles")) == (201, [None])
+    assert elsewhere(lambda: async_to_sync(cache.aget_or_set)("titles", lambda: "new")) == "new"
+    assert elsewhere(lambda: async_to_sync(cache.aget_or_set)("titles", "newer")) == "new"
+
+
+def an_async_tally_outlasts_refusals_and_deletes():
+    def view(request):
+        if request.method == "POST":
+            doom()
+        add("view")
+        async_to_sync(cache.aincr)("tally", 3), async_to_sync(cache.adecr)("tally")
+        return HttpResponse(titles())
+
+    cache.add("tally", 0)
+    assert (ask(view), cached("tally")) == (400, [0])
+    assert (ask(view, method="PUT"), cached("tally")) == (200, [2])
+    Page.objects.all().delete()
+    assert cached("tally") == [2]
 
 
 def a_delete_voids_a_counter():

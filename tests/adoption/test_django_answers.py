@@ -47,6 +47,14 @@ def test_a_replacement_outlasts_its_process_before_the_tables_are_adopted(shell)
     assert not failure
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing tells its process that the commit took effect.")
+def test_a_file_is_deleted_with_its_rows_though_the_commit_went_unanswered(shell):
+    print("unconfirmed_delete", False, file=shell.stdin, flush=True)
+    if (failure := json.loads(shell.stdout.readline())) and "assert found is False" not in failure:
+        raise RuntimeError(failure)
+    assert not failure
+
+
 async def test_an_eviction_reaches_the_standby_s_cache(app, django_site, shell):
     read = (
         "from django.core.cache import cache; print(cache.get_or_set('text', lambda: Page.objects.get(title='E').text))"
@@ -364,10 +372,13 @@ async def test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_giv
     finally:
         app.lab.resume(*auditors)
     await app.until(arrived)
-    app.lab.stall("rows")
     save = (
         "from django.core.files import base, storage; print(storage.default_storage.save({!r}, base.ContentFile('x')))"
     )
+    app.lab.stall("blobs")
+    django_site.shell(writer, save.format("bodiless.txt"))
+    await app.until(lambda: app.rows(standby, "SELECT FROM siteswitch.heads WHERE key LIKE '%bodiless.txt'"))
+    app.lab.stall("rows")
     lost = ["scan.txt", "repaired.txt", "unwanted.txt", "uploaded.txt", "returned.txt", "overwritten.txt"]
     django_site.shell(writer, "; ".join(map(save.format, lost)))
     django_site.shell(writer, REPLACE.format("new"))
@@ -393,10 +404,21 @@ async def test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_giv
     assert re.fullmatch(r"scan_\w+\.txt", django_site.shell(standby, save.format("scan.txt")))
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="Its delete is not told from that of a give-up.")
 def test_a_lost_file_that_was_deleted_leaves_its_name_free(app, django_site, shell):
     """The test before this one has lost and deleted the file."""
     save = "from answering import ContentFile, files; print(files.save('unwanted.txt', ContentFile('x')))"
-    if not (name := django_site.shell(app.writer, save, check=False)).startswith("unwanted"):
-        raise RuntimeError(name)
-    assert name == "unwanted.txt"
+    assert django_site.shell(app.writer, save) == "unwanted.txt"
+
+
+SAVE_OVER_GIVEN_UP = """if True:
+    from answering import ContentFile, files, transaction
+
+    print(files.exists("bodiless.txt"), files.save("bodiless.txt", ContentFile("another")) == "bodiless.txt")
+    with transaction.atomic():
+        files.delete("bodiless.txt")
+        print(files.save("bodiless.txt", ContentFile("new")))"""
+
+
+def test_a_file_whose_body_was_given_up_keeps_its_name_until_it_is_replaced(app, django_site, shell):
+    """That test has also given up a file whose row had crossed without its body."""
+    assert django_site.shell(app.writer, SAVE_OVER_GIVEN_UP).split() == ["False", "False", "bodiless.txt"]

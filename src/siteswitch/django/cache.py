@@ -11,11 +11,13 @@ import hashlib
 import operator
 import pickle
 import secrets
+import time
 from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple
 
+from asgiref.sync import sync_to_async
 from django.core.cache.backends import redis
 from django.core.cache.backends.base import DEFAULT_TIMEOUT
 from redis import RedisError
@@ -27,6 +29,8 @@ from siteswitch.guard import GuardError
 from siteswitch.protocol.journal import Fate
 
 _FORMAT = 2
+_COUNTING_S = 60
+"""The longest that a count is taken to wait for its commit."""
 _ABSENT = object()
 _IF_UNCHANGED = "if redis.sha1hex(redis.call('GET', KEYS[1]) or '') ~= ARGV[1] then return 0 end "
 _SWAP = _IF_UNCHANGED + "redis.call('SET', KEYS[1], ARGV[2], 'KEEPTTL') return 1"
@@ -45,7 +49,8 @@ class _AtTheEnd(Effect):
     key: Hashable
     then: Callable[[Fate], object]
     entry: _Entry | None = None
-    """What the transaction itself finds in place of the void entry, whose `VOID` source is its key."""
+    mark: str = ""
+    """The transaction itself finds `entry` in place of the void entry that has this as its `VOID` source."""
 
     def settle(self, fate: Fate) -> None:
         with contextlib.suppress(RedisError, GuardError):  # The void entry stays.
@@ -56,16 +61,25 @@ def _digest(raw: bytes) -> str:
     return hashlib.sha1(raw, usedforsecurity=False).hexdigest()
 
 
+def _counts(name: str) -> str:
+    """The key that lists the counts of this one which wait for a commit."""
+    return f"siteswitch-counts:{name}"
+
+
 def _writing() -> DatabaseWrapper | None:
     return connection if (connection := open_transaction()) and connection.wrote else None
 
 
+def _pending(entry: _Entry) -> _AtTheEnd | None:
+    if VOID not in entry.sources or not (connection := open_transaction()):
+        return None
+    ours = (effect for effect in connection.effects if isinstance(effect, _AtTheEnd))
+    return next((effect for effect in ours if effect.mark == entry.sources[VOID]), None)
+
+
 def _entry_of(stored: tuple[Any, ...]) -> _Entry:
-    entry = _Entry(*stored)
-    if VOID in entry.sources and (connection := open_transaction()):
-        pending = connection.effect(entry.sources[VOID])
-        return (isinstance(pending, _AtTheEnd) and pending.entry) or entry
-    return entry
+    pending = _pending(entry := _Entry(*stored))
+    return (pending and pending.entry) or entry
 
 
 def _unwrap(stored: Any) -> Any:
@@ -81,21 +95,21 @@ def _unwrap(stored: Any) -> Any:
 
 class RedisCache(redis.RedisCache):
     def make_key(self, key: Any, version: int | None = None) -> str:
-        return super().make_key(f"siteswitch{_FORMAT}:{current().view().era}:{key}", version)
+        return super().make_key(f"siteswitch{_FORMAT}:{current().era()}:{key}", version)
 
     def get(self, key: Any, default: Any = None, version: int | None = None) -> Any:
-        value = _unwrap(super().get(key, _ABSENT, version))
+        value = self._found(key, version, super().get(key, _ABSENT, version))
         return default if value is _ABSENT else value
 
     def get_many(self, keys: Iterable[Any], version: int | None = None) -> dict[Any, Any]:
-        found = ((key, _unwrap(stored)) for key, stored in super().get_many(keys, version).items())
+        found = ((key, self._found(key, version, one)) for key, one in super().get_many(keys, version).items())
         return {key: value for key, value in found if value is not _ABSENT}
 
     def has_key(self, key: Any, version: int | None = None) -> bool:
         return self.get(key, _ABSENT, version) is not _ABSENT
 
     def set(self, key: Any, value: Any, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> None:
-        self._store(self.make_and_validate_key(key, version), value, timeout, added=False)
+        self._store(key, version, value, timeout)
 
     def set_many(self, data: dict[Any, Any], timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> list[Any]:
         for key, value in data.items():
@@ -103,33 +117,53 @@ class RedisCache(redis.RedisCache):
         return []
 
     def add(self, key: Any, value: Any, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> bool:
-        raw, stored = self._load(name := self.make_and_validate_key(key, version))
-        if raw and _unwrap(stored) is _ABSENT and not _Entry(*stored).added:
-            self._drop(name, _digest(raw))
-        return self._store(name, value, timeout, added=True)
+        return self._store(key, version, value, timeout, added=True, if_absent=True)
 
     def get_or_set(self, key: Any, default: Any, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> Any:
         """Django's would `add`, and the key would then stay empty from a delete until its timeout."""
         if (value := self.get(key, _ABSENT, version)) is _ABSENT:
-            self.set(key, value := default() if callable(default) else default, timeout, version)
+            return self._fill(key, default() if callable(default) else default, timeout, version)
         return value
 
+    async def aget_or_set(
+        self, key: Any, default: Any, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None
+    ) -> Any:
+        if (value := await self.aget(key, _ABSENT, version)) is _ABSENT:
+            return await sync_to_async(self._fill)(key, default() if callable(default) else default, timeout, version)
+        return value
+
+    def _fill(self, key: Any, value: Any, timeout: Any, version: int | None) -> Any:
+        """What another has stored meanwhile may be newer."""
+        return value if self._store(key, version, value, timeout, if_absent=True) else self.get(key, value, version)
+
+    async def aincr(self, key: Any, delta: int = 1, version: int | None = None) -> int:
+        """Django's would get and then set, which loses counts and makes a tally depend on the request's tables."""
+        return await sync_to_async(self.incr)(key, delta, version)
+
     def incr(self, key: Any, delta: int = 1, version: int | None = None) -> int:
-        if (number := self._count(name := self.make_and_validate_key(key, version), delta)) is None:
-            raise ValueError(f"Key '{key}' not found.")
+        name, mark, number = self.make_and_validate_key(key, version), secrets.token_hex(8), None
         if connection := _writing():
-            undo = partial(self._uncount, name, delta)
-            connection.effects.append(_AtTheEnd(object(), undo))
+            self._begin_count(name, mark)
+            end = partial(self._end_count, name, mark)
+            connection.effects.append(_AtTheEnd(mark, lambda fate: end(0 if number is None else delta, fate)))
+        if (number := self._count(name, delta)) is None:
+            raise ValueError(f"Key '{key}' not found.")
         return number
 
     def delete(self, key: Any, version: int | None = None) -> bool:
-        self._evict_at_the_end(self.make_and_validate_key(key, version))
+        self._evict_at_the_end(key, version)
         return super().delete(key, version)
 
     def delete_many(self, keys: Iterable[Any], version: int | None = None) -> None:
         for key in (keys := list(keys)):
-            self._evict_at_the_end(self.make_and_validate_key(key, version))
+            self._evict_at_the_end(key, version)
         super().delete_many(keys, version)
+
+    def clear(self) -> Any:
+        clear = super().clear
+        if connection := _writing():
+            connection.effects.append(_AtTheEnd(self._slot(""), lambda fate: fate != Fate.REFUSED and clear()))
+        return clear()
 
     def _client(self, name: str) -> Any:
         return self._cache.get_client(name, write=True)
@@ -147,33 +181,43 @@ class RedisCache(redis.RedisCache):
     def _swap(self, name: str, digest: str, entry: _Entry) -> bool:
         return bool(self._client(name).eval(_SWAP, 1, name, digest, self._dump(entry)))
 
-    def _store(self, name: str, value: Any, timeout: Any, *, added: bool) -> bool:
+    def _store(
+        self, key: Any, version: int | None, value: Any, timeout: Any, *, added: bool = False, if_absent: bool = False
+    ) -> bool:
+        name = self.make_and_validate_key(key, version)
         scope, client, seconds = current(), self._client(name), self.get_backend_timeout(timeout)
+        if if_absent:
+            old, stored = self._load(name)
+            if old and _unwrap(stored) is _ABSENT and not (added and _Entry(*stored).added):
+                self._drop(name, _digest(old))
         if seconds == 0:
-            return not client.exists(name) if added else bool(client.delete(name))
+            return not client.exists(name) if if_absent else bool(client.delete(name))
         if added and type(value) is int and value == 0:  # It starts a tally, and comes from no row.
             return bool(client.set(name, 0, ex=seconds, nx=True))
         pickled = pickle.dumps(value, pickle.HIGHEST_PROTOCOL)  # First, since pickling a query set runs its query.
         entry, connection, mark = _Entry(pickled, scope.entry_sources(), added), _writing(), secrets.token_hex(8)
         raw = self._dump(_Entry(pickle.dumps(None), {VOID: mark}, added) if connection else entry)
-        if not client.set(name, raw, ex=seconds, nx=added):
+        if not client.set(name, raw, ex=seconds, nx=if_absent):
             return False
         if connection:
-            pending = _AtTheEnd(mark, lambda fate: self._publish(name, _digest(raw), pending.entry, fate), entry)
+            publish = partial(self._publish, key, version, name, _digest(raw))
+            pending = _AtTheEnd(self._slot(name), lambda fate: publish(pending.entry, fate), entry, mark)
             connection.effects.append(pending)
         if scope.request:
             scope.outcome.entries.append(partial(self._take_out, name, _digest(raw), added))
         return True
 
-    def _publish(self, name: str, digest: str, entry: _Entry | None, fate: Fate) -> None:
+    def _slot(self, name: str) -> Hashable:
+        """Of all that a transaction does to one key, only the last waits for its commit."""
+        return tuple(self._servers), name  # type: ignore[attr-defined]
+
+    def _publish(self, key: Any, version: int | None, name: str, digest: str, entry: _Entry | None, fate: Fate) -> None:
         """If the key was filled again meanwhile, that was from the rows as they stood before the commit."""
         assert entry
-        if (
-            fate != Fate.REFUSED
-            and not (fate == Fate.COMMITTED and self._swap(name, digest, entry))
-            and not entry.added
-        ):
-            self._evict(name, fate)
+        if fate != Fate.REFUSED:
+            if not (fate == Fate.COMMITTED and self._swap(name, digest, entry)):
+                self._evict(name)
+            self._evict_in_a_new_era(key, version, name)
 
     def _take_out(self, name: str, digest: str, added: bool, refused: bool) -> None:
         """What `add` made may say that the request has been seen, which must hold unless it was refused whole."""
@@ -181,15 +225,26 @@ class RedisCache(redis.RedisCache):
             with contextlib.suppress(RedisError):
                 self._drop(name, digest)
 
-    def _evict_at_the_end(self, name: str) -> None:
+    def _evict_at_the_end(self, key: Any, version: int | None) -> None:
         """Until the commit, a reader can fill the key again from the old rows."""
-        if connection := _writing():
-            connection.effects.append(_AtTheEnd((self, name), partial(self._evict, name)))
 
-    def _evict(self, name: str, fate: Fate) -> None:
-        """It spares a lock, and an entry that waits for another commit."""
-        raw, stored = self._load(name) if fate != Fate.REFUSED else (None, None)
-        if raw and isinstance(stored, tuple) and not (entry := _Entry(*stored)).added and VOID not in entry.sources:
+        def evict(fate: Fate) -> None:
+            if fate != Fate.REFUSED:
+                self._evict(name)
+                self._evict_in_a_new_era(key, version, name)
+
+        if connection := _writing():
+            name = self.make_and_validate_key(key, version)
+            connection.effects.append(_AtTheEnd(self._slot(name), evict))
+
+    def _evict_in_a_new_era(self, key: Any, version: int | None, name: str) -> None:
+        if (now := self.make_and_validate_key(key, version)) != name:
+            self._evict(now)
+
+    def _evict(self, name: str) -> None:
+        """It spares a lock. An entry that waits for another commit may be from the old rows too."""
+        raw, stored = self._load(name)
+        if raw and isinstance(stored, tuple) and not _Entry(*stored).added:
             self._drop(name, _digest(raw))
 
     def _count(self, name: str, delta: int) -> int | None:
@@ -208,14 +263,26 @@ class RedisCache(redis.RedisCache):
                 return None
             number = operator.index(value) + operator.index(delta)
             entry = _Entry(pickle.dumps(number), _entry_of(stored).sources, added=False)
-            if (connection := open_transaction()) and (mark := _Entry(*stored).sources.get(VOID)):
-                pending = connection.effect(mark)
-                assert isinstance(pending, _AtTheEnd)
+            if pending := _pending(_Entry(*stored)):
                 pending.entry = entry
                 return number
             if self._swap(name, _digest(raw), entry):
                 return number
 
-    def _uncount(self, name: str, delta: int, fate: Fate) -> None:
-        if fate == Fate.REFUSED:
+    def _begin_count(self, name: str, mark: str) -> None:
+        waiting = self._client(name).pipeline()
+        waiting.zadd(_counts(name), {mark: time.time() + _COUNTING_S}).expire(_counts(name), _COUNTING_S).execute()
+
+    def _end_count(self, name: str, mark: str, delta: int, fate: Fate) -> None:
+        if fate == Fate.REFUSED and delta:
             self._count(name, -delta)
+        self._client(name).zrem(_counts(name), mark)
+
+    def _found(self, key: Any, version: int | None, stored: Any) -> Any:
+        """A number may be part of other keys, and be raised to retire them. Until the transaction that raised it has
+        committed, a reader would fill the new keys from the old rows."""
+        if type(value := _unwrap(stored)) is int:
+            name = self.make_and_validate_key(key, version)
+            if self._client(name).zcount(_counts(name), time.time(), "+inf"):
+                current().outdate()
+        return value

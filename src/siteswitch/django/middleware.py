@@ -1,5 +1,6 @@
 """Checks each request, makes it one transaction, and answers for the guard's errors. It goes first in `MIDDLEWARE`."""
 
+import asyncio
 import contextlib
 import functools
 import time
@@ -28,7 +29,8 @@ from siteswitch.guard import (
     WrongSite,
 )
 
-_SWITCHING_S = 10.0
+_SWITCHING_S, _NEWS_S = 10.0, 2.0
+_SWITCHING = "A planned switch has refused this request, and has not moved the writes. Try again."
 _ADMIN_HOMES = ("admin:index", "wagtailadmin_home")
 _STATUSES = {WrongSite: 307, InvalidRequest: 400, NotFound: 404, Overtaken: 409, ConditionFailed: 412, Unavailable: 503}
 
@@ -48,18 +50,30 @@ class GuardMiddleware:
                 return HttpResponse(" ".join(problems), "text/plain; charset=utf-8", 503 if problems else 200)
             if not whole.is_safe:
                 guard().expect_write()
+                _await_writable(True, _NEWS_S)  # The scribe may have taken over before this process has heard.
             with serving(whole) as scope, contextlib.closing(whole):
-                response = _conclude(request, whole, self._get_response(request))
+                response = _conclude(request, whole, self._respond(request, whole))
         except GuardError as error:
             return _answer(request, error, whole.outcome)
-        if response.status_code == 307 and isinstance(whole.outcome.error, WrongSite):
-            _await_switch()
+        if response.status_code == 307 and isinstance(whole.outcome.error, WrongSite) and not _await_switch():
+            response = _instead(response, _answer(request, Unavailable(_SWITCHING), whole.outcome))
         if not scope.cacheable:
             add_never_cache_headers(response)
         if isinstance(response, StreamingHttpResponse) and not getattr(response, "file_to_stream", None):
             stream = _stream_async if response.is_async else _stream
             response.streaming_content = stream(response.streaming_content, scope)  # type: ignore[arg-type]
         return response
+
+    def _respond(self, request: HttpRequest, whole: RequestTransaction) -> HttpResponseBase:
+        try:
+            return self._get_response(request)
+        except asyncio.CancelledError:  # Under ASGI, the client has hung up. A view that has returned is committed.
+            _conclude(request, whole, HttpResponse(status=200 if whole.returned else 500))
+            raise
+        except BaseException:
+            whole.roll_back()
+            _take_back(whole, entries=True)
+            raise
 
     def process_view(self, request: HttpRequest, view: Callable[..., Any], *_: object) -> None:
         current().lists_files = getattr(view, "lists_files", False) or _is_admin(request)
@@ -69,14 +83,22 @@ class GuardMiddleware:
         return _answer(request, error, current().outcome) if isinstance(error, GuardError) else None
 
 
-def _await_switch() -> None:
+def _await_switch() -> bool:
     """A switch that waits for others' work after their commits refuses some requests before it has moved the writes.
 
     The other site would only send them back. This one holds nothing by now, so it cannot hold up that work.
+    False if it still takes the writes.
     """
-    deadline = time.monotonic() + _SWITCHING_S
-    while guard().writable() and time.monotonic() < deadline:
+    return _await_writable(False, _SWITCHING_S)
+
+
+def _await_writable(wanted: bool, seconds: float) -> bool:
+    deadline = time.monotonic() + seconds
+    while guard().writable() != wanted:
+        if time.monotonic() > deadline:
+            return False
         time.sleep(0.05)
+    return True
 
 
 def _conclude(request: HttpRequest, whole: RequestTransaction, response: HttpResponseBase) -> HttpResponseBase:
@@ -100,6 +122,10 @@ def _conclude(request: HttpRequest, whole: RequestTransaction, response: HttpRes
         error = _take_back(whole, entries=bool(error or whole.raised or whole.undid_writes)) or error
     if error and _says(answer := _answer(request, error, whole.outcome)) != _says(response):
         response = answer
+    return _instead(first, response)
+
+
+def _instead(first: HttpResponseBase, response: HttpResponseBase) -> HttpResponseBase:
     if response is not first:
         response._resource_closers += first._resource_closers  # type: ignore[attr-defined]
     return response

@@ -20,6 +20,7 @@ class Outcome:
     """Each removes a file that was saved since the last commit, and that nobody else has found."""
     entries: list[Callable[[bool], None]] = field(default_factory=list)
     """Each takes an entry out of the cache. It is told whether the request was refused whole."""
+    commits: int = 0
 
     @property
     def took_effect(self) -> bool:
@@ -27,6 +28,7 @@ class Outcome:
 
     def note_commit(self) -> None:
         self.committed = True
+        self.commits += 1
         self.files.clear()
 
     def note(self, error: GuardError) -> None:

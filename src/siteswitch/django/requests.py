@@ -35,20 +35,22 @@ class RequestTransaction:
         """Something raised after the view had returned."""
         self.dropped = False
         """That has undone writes which the view took for done."""
-        self._returned, self._thread, self._saves = False, threading.current_thread(), False
+        self.returned = False
+        """The view has, and its work stands so far."""
+        self._thread, self._saves = threading.current_thread(), False
         self.name = secrets.token_hex(8)
-        self._connections = [
+        self.connections = [
             one for one in connections.all() if isinstance(one, DatabaseWrapper) and one.settings_dict["AUTOCOMMIT"]
         ]
-        self._rollbacks = sum(one.rollbacks for one in self._connections)
+        self._rollbacks = sum(one.rollbacks for one in self.connections)
 
     @property
     def undid_writes(self) -> bool:
-        return sum(one.rollbacks for one in self._connections) > self._rollbacks
+        return sum(one.rollbacks for one in self.connections) > self._rollbacks
 
     def run_view(self, view: Callable[[], Any], exempt: set[str]) -> Any:
         imposed = getattr(settings, "SITESWITCH_ATOMIC_REQUESTS", True)
-        covered = [one for one in self._connections if one.alias not in exempt]
+        covered = [one for one in self.connections if one.alias not in exempt]
         with ExitStack() as blocks:
             for connection in covered if imposed else ():
                 connection.holds = True
@@ -67,7 +69,7 @@ class RequestTransaction:
                             "The view caught a database error, or closed its connection, so its writes are undone."
                         )
             self.rolled_back = any(one.needs_rollback for one in covered)
-        self._returned = True
+        self.returned = True
         return response
 
     def note_exception(self, error: BaseException) -> None:
@@ -77,25 +79,25 @@ class RequestTransaction:
         if isinstance(error, GuardError):
             self.raised = error
             self.outcome.note(error)
-            for connection in self._connections:  # A refusal must leave nothing, so later writes wait for the answer.
+            for connection in self.connections:  # A refusal must leave nothing, so later writes wait for the answer.
                 connection.holds = True
-        if self._returned and not self.broke_late:
+        if self.returned and not self.broke_late:
             self.broke_late = True
             if threading.current_thread() is self._thread:
                 self.settle_exceptions()
 
     def settle_exceptions(self) -> None:
         """Under ASGI they may have been noted in a thread that cannot use the connections."""
-        if self.broke_late and self._returned:
-            self._returned = False
+        if self.broke_late and self.returned:
+            self.returned = False
             self.roll_back()
 
     def roll_back(self) -> None:
-        if any([connection.discard() for connection in self._connections]):  # noqa: C419 - each must be called
+        if any([connection.discard() for connection in self.connections]):  # noqa: C419 - each must be called
             self.dropped = self.rolled_back = True
 
     def commit(self) -> None:
-        for connection in self._connections:
+        for connection in self.connections:
             connection.release()
 
     def expect_file(self, key: Key) -> None:
@@ -111,7 +113,7 @@ class RequestTransaction:
         try:
             self.roll_back()
         finally:
-            for connection in self._connections:
+            for connection in self.connections:
                 connection.holds = False
             if self._saves:
                 guard().end_sequel(self.name)

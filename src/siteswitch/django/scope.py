@@ -7,7 +7,7 @@ import functools
 import hashlib
 import threading
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -88,6 +88,7 @@ class Scope:
     request: "RequestTransaction | None" = None
     lists_files: bool = False
     """A missing file makes only its own URL unavailable, and not this request."""
+    _commits_seen: int = 0
 
     def __post_init__(self) -> None:
         _live[id(self)] = self
@@ -98,6 +99,20 @@ class Scope:
         except GuardError as error:
             self.outcome.note(error)
             raise
+
+    def era(self) -> str:
+        """It may have committed in a later one than it began in. Then it must evict that one's entries."""
+        if self.pinned and self._commits_seen != (commits := self.outcome.commits):
+            with suppress(GuardError):
+                if (now := guard().expect_read()).era != self.pinned.era:
+                    self.pinned = now
+                    self.outdate()
+                self._commits_seen = commits
+        return self.view().era
+
+    def outdate(self) -> None:
+        """What it stores from now on is void."""
+        self.depend_on({_OUTDATED: "never"})
 
     def writing(self, call: Callable[[], T]) -> T:
         try:

@@ -8,6 +8,7 @@ import secrets
 import tempfile
 import time
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from gzip import GzipFile
@@ -51,6 +52,9 @@ T = TypeVar("T")
 _ABSENT = Condition(exists=False)
 _URL_SECONDS = 3600
 _REPLACING_S = 10.0
+_RETRYING_S, _AGAIN_S = 60.0, 0.5
+_retries = ThreadPoolExecutor(1, "siteswitch files")
+"""A process that exits waits for them."""
 
 
 def _spool(chunks: Iterable[bytes]) -> Any:
@@ -112,6 +116,14 @@ def _version(key: Key) -> Version:
     return guard().run(lambda opened: opened.version_to_change(*key))
 
 
+def _tenure() -> str | None:
+    return guard().run(lambda opened: opened.absence.tenure())
+
+
+def _changers(key: Key) -> set[str]:
+    return guard().run(lambda opened: opened.absence.owners(key, change=True))
+
+
 def _lost_digests(key: Key) -> list[bytes]:
     return guard().run(lambda opened: opened.absence.lost_digests(key))
 
@@ -137,11 +149,7 @@ def _await_changes(key: Key, deadline: float | None = None) -> None:
     A delete whose transaction has stopped making progress is called off. It is never finished, since the other site may
     have used the file since.
     """
-
-    def owners() -> set[str]:
-        return guard().run(lambda opened: opened.absence.owners(key, change=True))
-
-    late, deadline = owners(), deadline or time.monotonic() + _REPLACING_S
+    late, deadline = _changers(key), deadline or time.monotonic() + _REPLACING_S
     left = {owner: _changes_left(owner) for owner in late}
     while late and not _unfinished(_replacements(key)):  # A staged file gives the right answer meanwhile.
         if time.monotonic() > deadline:
@@ -151,7 +159,7 @@ def _await_changes(key: Key, deadline: float | None = None) -> None:
                     _call_off(key, owner)
             deadline = time.monotonic() + _REPLACING_S
         time.sleep(0.05)
-        late &= owners()
+        late &= _changers(key)
 
 
 def _transaction_of(owner: str) -> str:
@@ -222,6 +230,8 @@ class _Change(Effect):
     staged: str = ""
     _owner = ""
     """The name under which others wait for it."""
+    _prepared_in: str | None = None
+    """The site's tenure as the writer."""
     writes = True
 
     def read(self) -> Payload:
@@ -243,6 +253,7 @@ class _Change(Effect):
             digests = {(head := _head(self.key)) and head.body and head.body.digest, *_lost_digests(self.key)}
             old = [digest.hex() for digest in digests if digest and digest != self.body.digest]
             connection.note(self.key, {"over": self.version, "old": old, "staged": self.staged})
+        self._prepared_in = _tenure()
         others = (one._owner for one in connection.effects if isinstance(one, _Change) and one._owner)
         self._owner = f"{_transaction_of(next(others, secrets.token_hex(8)))}-{secrets.token_hex(8)}"
         guard().run(lambda opened: opened.absence.note_unsettled(self.key, self._owner, change=True))
@@ -254,19 +265,53 @@ class _Change(Effect):
         return bool(rival and rival.staged not in self.earlier) or _version(self.key) not in (0, self.version)
 
     def settle(self, fate: Fate) -> None:
+        retrying = False
         try:
             if fate == Fate.COMMITTED:
                 self._condemn()
                 self.carry_out(guard().put, guard().delete)
         except Refused as error:
+            retrying = isinstance(error, Unavailable) and self._retry_later()
             raise OutcomeUnknown(f"The transaction was committed, but a file's change was not. {error}") from error
+        except OutcomeUnknown:
+            retrying = self._retry_later()
+            raise
         finally:
-            if self._owner:
-                with contextlib.suppress(GuardError):  # The next to want the file then waits in vain, once.
-                    guard().run(lambda opened: opened.absence.forget_unsettled(self._owner))
+            if not retrying:
+                self._let_go()
         if self.staged and fate != Fate.UNKNOWN:
             with contextlib.suppress(GuardError):  # Nothing reads it any more, and it goes with the file.
                 SyncGuard.delete(guard(), self.key[0], self.staged)
+
+    def _let_go(self) -> None:
+        if self._owner:
+            with contextlib.suppress(GuardError):  # The next to want the file then waits in vain, once.
+                guard().run(lambda opened: opened.absence.forget_unsettled(self._owner))
+
+    def _retry_later(self) -> bool:
+        """To others it then looks like a change that has stalled: they wait for it, finish it or call it off."""
+        try:
+            _retries.submit(self._retry, time.monotonic() + _RETRYING_S)
+        except RuntimeError:  # The process is exiting.
+            return False
+        return True
+
+    def _retry(self, deadline: float) -> None:
+        """Not once the writes have moved, since the other site may have used the file without waiting for this.
+
+        The staged file stays, since the key may owe its new bytes to a put that was never confirmed.
+        """
+        while True:
+            try:
+                if _tenure() == self._prepared_in and self._owner in _changers(self.key):
+                    self._condemn()
+                    self.carry_out(_put_unseen, _delete_unseen)
+                break
+            except Refused as error:
+                if not isinstance(error, Unavailable) or time.monotonic() > deadline:
+                    break
+            time.sleep(_AGAIN_S)
+        self._let_go()
 
     def _condemn(self) -> None:
         if self.body is None and self._owner:
@@ -433,7 +478,9 @@ class Storage(storage.Storage):
         if not connection:
             for one in (name, *earlier):
                 _remove(guard().delete, self.kind, one)
-        elif (version := current().writing(partial(_version, key))) or earlier or _lost_digests(key):
+            return
+        version = current().writing(partial(_version, key))
+        if version or earlier or _lost_digests(key) or _stays_taken(key):
             connection.effects.append(_Change(key, version, earlier))
 
     def exists(self, name: str) -> bool:
@@ -461,7 +508,7 @@ class Storage(storage.Storage):
         request, connection = current().request, open_transaction()
         if request and request.is_safe and not (connection and connection.has_locked_rows()):
             return
-        if not self._change(name) and guard().writable():
+        if not self._change(name) and _tenure() is not None:
             _await_changes((self.kind, name))
 
     def _found(self, read: Callable[[str], T], name: str) -> T:
@@ -474,7 +521,7 @@ class Storage(storage.Storage):
     def _keep(self, name: str) -> bool:
         """Whoever finds a file may go on to name it in a row. So a request that has just saved it must not remove it,
         should it fail. If it is doing so already, this stores the file again. False if that is too late."""
-        if self._change(name) or not guard().writable():
+        if self._change(name) or _tenure() is None:
             return True
         key, own = (self.kind, name), request.name if (request := current().request) else ""
 

@@ -24,6 +24,12 @@ class Absence:
         self._site, self._stores, self._lease, self._reader = site, site.stores, lease, reader
         self._lagging_until = 0.0
 
+    async def tenure(self) -> str | None:
+        """The operation that made this site the writer, or None if it is not. A lapse of the lease is no answer."""
+        await self._lease.regain()
+        state = self._lease.holder.state
+        return state.operation if state and state.writer == self._site.name and state.promoted else None
+
     async def is_lost(self, key: Key) -> bool:
         """Under the rules of a read: a site that is cut off, or has gone backwards, may not know of the loss."""
         await self._lease.regain()
@@ -32,7 +38,7 @@ class Absence:
             return (tables := self._stores.tables(key)) is not None and await tables.is_lost(key)
 
     async def stays_taken(self, key: Key) -> bool:
-        """Whether its newest lost put was never restored. Even if that was given up, a row may still name the key."""
+        """Whether its file was lost or given up, and has been neither restored nor deleted. A row may still name it."""
         from siteswitch.stores.postgres import absence  # It loads the driver.
 
         with asking_the_database():

@@ -248,5 +248,11 @@ def _guarded() -> Iterator[DatabaseWrapper]:
 
 
 def open_transaction() -> DatabaseWrapper | None:
-    """This thread's connection that is in one. One that has written comes first."""
-    return max((one for one in _guarded() if one.in_transaction), key=lambda one: one.wrote, default=None)
+    """This thread's connection that is in one, or else the request's: an async view runs on another thread.
+
+    One that has written comes first.
+    """
+    found = [one for one in _guarded() if one.in_transaction]
+    if not found and (request := current().request):
+        found = [one for one in request.connections if one.in_transaction]
+    return max(found, key=lambda one: one.wrote, default=None)

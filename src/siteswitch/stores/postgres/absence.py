@@ -9,8 +9,14 @@ from siteswitch.stores.postgres.tables import Tables
 
 
 async def stays_taken(tables: Tables, key: Key) -> bool:
-    sql = """SELECT (SELECT state IS DISTINCT FROM 'restored' FROM losses l LEFT JOIN endings USING (version)
-                     WHERE key = $1 AND NOT deleted ORDER BY l.version + 0 DESC LIMIT 1)"""
+    """Only the tombstone of a give-up has data."""
+    sql = """WITH tombstone AS (SELECT version, data FROM heads h LEFT JOIN revisions USING (key, version)
+                                WHERE key = $1 AND h.deleted)
+             SELECT EXISTS (SELECT FROM tombstone WHERE data <> '') OR (
+                 SELECT state IS DISTINCT FROM 'restored'
+                        AND l.version > coalesce((SELECT max(version) FROM tombstone), 0)
+                 FROM losses l LEFT JOIN endings USING (version)
+                 WHERE key = $1 AND NOT deleted ORDER BY l.version + 0 DESC LIMIT 1)"""
     return bool(await tables.database.value(sql, from_key(key)))
 
 
