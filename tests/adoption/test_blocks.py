@@ -80,6 +80,35 @@ async def test_so_it_is_with_asyncpg(app, blocking):
     assert await app.agree("entries") == ["(order)", "(payment)"]
 
 
+@pytest.mark.parametrize("cancelled_from", ["ROLLBACK", "ROLLBACK TO", "COMMIT"])
+async def test_a_block_whose_end_is_cancelled_swallows_no_later_one(app, blocking, cancelled_from, monkeypatch):
+    """anyio cancels every `await` in a scope that has timed out, so the statement may never be sent."""
+
+    async def fetch(connection, sql, *values, real=asyncpg.Connection.fetch, **options):
+        if connection is ours and sql.startswith(cancelled_from):
+            raise asyncio.CancelledError
+        return await real(connection, sql, *values, **options)
+
+    async def cancelled():
+        with monkeypatch.context() as patch, pytest.raises(asyncio.CancelledError):
+            patch.setattr(asyncpg.Connection, "fetch", fetch)
+            async with opened.transaction(ours):
+                await ours.execute(ADD("cancelled"))
+                if cancelled_from != "COMMIT":
+                    raise asyncio.CancelledError
+
+    async with app.guard() as opened, app.connect() as ours:
+        if cancelled_from != "ROLLBACK TO":
+            await cancelled()
+        with pytest.raises(asyncpg.InterfaceError, match="closed"):
+            async with opened.transaction(ours):
+                if cancelled_from == "ROLLBACK TO":
+                    await cancelled()
+                await ours.execute(ADD("later"))
+    await app.write(ADD("next"))
+    assert await app.agree("entries") == ["(next)"]
+
+
 def is_closed(blocking):
     try:
         blocking.readable()

@@ -22,9 +22,9 @@ from django.urls import reverse
 from django.utils.deconstruct import deconstructible
 from django.utils.http import urlencode
 
-from siteswitch.django.postgresql.base import expect_first_run, open_transaction
+from siteswitch.django.postgresql.base import open_transaction
 from siteswitch.django.postgresql.holding import Effect, HoldingWrapper
-from siteswitch.django.scope import current, guard
+from siteswitch.django.scope import current, expect_first_run, guard
 from siteswitch.guard import (
     Condition,
     ConditionFailed,

@@ -7,7 +7,7 @@ import inspect
 import json
 import secrets
 from collections.abc import Coroutine, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any, ClassVar, NamedTuple, TypeVar
 
@@ -82,13 +82,31 @@ async def begin(connection: Any) -> None:
         await query(connection, "SHOW transaction_isolation")
 
 
+def _in_transaction(connection: Any) -> bool:
+    if hasattr(connection, "fetch"):
+        return not connection.is_closed() and bool(connection.is_in_transaction())
+    return bool(connection.info.transaction_status.name != "IDLE")
+
+
+def _break_off(connection: Any) -> None:
+    """For a transaction that could not be ended. The next block would take it for a caller's, and never commit.
+
+    It awaits nothing, since anyio cancels every `await` in a scope that has been cancelled.
+    """
+    with suppress(Exception):
+        (connection.terminate if hasattr(connection, "fetch") else connection.pgconn.finish)()
+
+
 async def roll_back(connection: Any, savepoint: str = "") -> bool:
-    """False if the connection has failed."""
+    """False if that has failed, and the connection is closed."""
     try:
         await query(connection, f"ROLLBACK TO {savepoint}" if savepoint else "ROLLBACK")
         if savepoint:
             await query(connection, f"RELEASE {savepoint}")
-    except Exception:
+    except BaseException as error:
+        _break_off(connection)
+        if not isinstance(error, Exception):
+            raise
         return False
     return True
 
@@ -101,8 +119,7 @@ class Block:
 
     def __init__(self, connection: Any) -> None:
         self._connection, outer = connection, self._open.get(id(connection))
-        is_asyncpg = hasattr(connection, "fetch")
-        begun = connection.is_in_transaction() if is_asyncpg else connection.info.transaction_status.name != "IDLE"
+        begun = _in_transaction(connection)
         # Without autocommit any query begins a transaction, and only psycopg's count tells that from a block.
         self.commits = not (
             begun and (outer or getattr(connection, "autocommit", True) or connection._num_transactions)
@@ -152,8 +169,20 @@ async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False, s
         raise
     if rows:
         return await carry(_Pending(connection, len(rows)), rows, on_loop)
-    await query(connection, "COMMIT")
+    with _ending(connection):
+        await query(connection, "COMMIT")
     return 0
+
+
+@contextmanager
+def _ending(connection: Any) -> Iterator[None]:
+    try:
+        yield
+    except BaseException:
+        with suppress(Exception):  # A pool has taken back a connection that failed.
+            if _in_transaction(connection):
+                _break_off(connection)
+        raise
 
 
 @dataclass
@@ -175,7 +204,7 @@ class _Pending:
 
     async def commit(self) -> None:
         try:
-            with _notices(self.connection) as sources:
+            with _ending(self.connection), _notices(self.connection) as sources:
                 await query(self.connection, "COMMIT")
         except Exception as error:
             raise OutcomeUnknown("The database did not say whether the transaction was committed.") from error

@@ -17,7 +17,6 @@ from psycopg.pq import TransactionStatus
 from siteswitch.django.migrating import adapt_plan, ending_migration, expect_no_stop
 from siteswitch.django.postgresql.holding import HoldingWrapper
 from siteswitch.django.scope import current, end_job, guard, second_runs
-from siteswitch.django.scope import expect_first_run as expect_first_run
 from siteswitch.django.sources import is_plain
 from siteswitch.guard import GuardError, OutcomeUnknown, Unavailable, WrongSite
 from siteswitch.guard.transactions import blocking, roll_back
