@@ -85,5 +85,6 @@ A review found one excuse too wide, and no test for the limits of others. `tests
 - One rule was wrong, and now allows one more case. In seed 310560 a restore took a delete from the new site, the report rightly listed the row beneath it, and the rejoin brought the delete back.
   Such a write no longer counts as having arrived, if the site still lacked it as the line was written.
 - A second rule was wrong. It took a write for lost only if a site still had a record of the loss at the end. In seed 310670 east's lone write was voided, listed and replayed, and a wipe then took the only record,
-  since the journal carries none for a voided write. West's earlier "not found" was then called stale. A voided write now stays lost if a site did set it aside, a restore took that, a line lists it, and no site holds it.
+  since the journal carries none for a voided write. West's earlier "not found" was then called stale. Seed 400193 did the same for the older puts beneath a listed one.
+  A voided put now counts as lost if a restore took it or its record, no site holds it, and a line lists it or a later put of its key in that void range.
   Every rule for lost writes then applies to it.

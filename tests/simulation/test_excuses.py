@@ -15,6 +15,7 @@ from test_false_alarms import abandon_a_put, restore_a_site_whose_failover_was_o
 
 from siteswitch.protocol.cases import Failover, Finding, Reconcile
 from siteswitch.protocol.journal import Intent, Loss
+from siteswitch.protocol.versions import NEWER_THAN_ANY
 from siteswitch_lab.simulation import run
 from siteswitch_lab.simulation.application import KIND, transact, watch_tables
 from siteswitch_lab.simulation.clients import PAGES
@@ -201,7 +202,8 @@ def test_a_voided_write_stays_lost_without_its_record_only_if_a_restore_took_tha
     assert judged() == ""
     for alter in (
         partial(alter_the_lines, finding="stale"),
-        lambda world, _: world.storage.ever_lost.clear(),
+        partial(alter_the_lines, version=NEWER_THAN_ANY),
+        partial(alter_the_lines, key=PAGE),
         lambda world, _: world.storage.sites["east"].rows[0].taken.clear(),
     ):
         assert "found nothing, though" in judged(alter)

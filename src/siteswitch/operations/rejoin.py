@@ -11,7 +11,8 @@ from siteswitch.operations.run import Ended, Run
 from siteswitch.operations.voided import recall_voided
 from siteswitch.protocol import cases
 from siteswitch.protocol.journal import Intent, Loss, State
-from siteswitch.protocol.versions import Version, epoch_of
+from siteswitch.protocol.messages.scribes import Distrust
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version, epoch_of
 from siteswitch.recovery.accounts import list_losses
 from siteswitch.recovery.report.examine import finding_of
 from siteswitch.replication.adoptions import expect_generation
@@ -78,6 +79,8 @@ async def _admit(run: Run, state: State, version: Version) -> None:
     await share_voided_requests(site)
     if state.sites[site.peer_name].overcollected:
         await _return_collected(run)
+    if state.sites[site.name].overcollected:
+        await _take_back_collected(run)
     await expect_generation(site.peer, site.journal.state)
     await site.journal.await_cleared(await run.set_peer_standing("member", state), state.voters, 10)
 
@@ -121,6 +124,22 @@ async def _return_collected(run: Run) -> None:
     for theirs in site.peer.cells:
         async for losses in pages_of_losses(theirs.rows, _PAGE):
             await _copy_beneath(losses, site.stores, site.peer, theirs.index)
+
+
+async def _take_back_collected(run: Run) -> None:
+    """This site took over without the rejoin that would have returned them. No repair covers a write given up since."""
+    site, failed = run.site, set[str]()
+    for cell in site.stores.cells:
+        async for losses in pages_of_losses(cell.rows, _PAGE):
+            keys = list({loss.intent.key: None for loss in losses})
+            ours, theirs = await site.stores.heads(keys), await site.peer.heads(keys)
+            behind = {key for key, head in theirs.items() if key not in ours or ours[key].version < head.version}
+            if uncovered := [loss for loss in losses if loss.intent.key in behind]:
+                await _copy_beneath(uncovered, site.peer, site.stores, cell.index)
+            # An earlier try may have copied them, and failed here.
+            await site.stores.evict([(key, NEWER_THAN_ANY) for key in keys], failed)
+    for node in sorted(failed):
+        await site.journal.amend(Distrust(site.name, node))
 
 
 async def _copy_beneath(losses: list[Loss], source: Stores, target: Stores, cell: int) -> None:

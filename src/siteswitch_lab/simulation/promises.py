@@ -71,10 +71,18 @@ class Promises:
         self._of_each_write = [finding for site in sites for finding in site.findings(each=True)]
         self._voids = world.storage.voids()
         self._voids.update(state.voids if (state := world.state()) else ())
-        # Only its own site records a voided write as lost. A restore can take that record, and leave the finding.
-        listed = {line.version for line in self._of_each_write if line.is_loss and self._is_void(line.version)}
-        held = {version for site in sites for rows in site.rows for version in rows.tables.revisions}
-        self._lost |= (listed & world.storage.ever_lost & world.storage.taken()) - held
+        self._lost |= set(self._lost_unrecorded())
+
+    def _lost_unrecorded(self) -> Iterator[Version]:
+        """Only its own site records a voided put as lost. If a restore takes the put or that record, what is left is a
+        line for it, or for its key's last put in that history."""
+        storage = self._world.storage
+        held = {version for site in storage.sites.values() for rows in site.rows for version in rows.tables.revisions}
+        for version in (storage.taken() & self._committed.keys()) - held:
+            put = self._committed[version].revision
+            listed = [line.version for line in self._of_each_write if line.is_loss and line.key == put.key]
+            if not put.deleted and any(low < version <= last < high for low, high in self._voids for last in listed):
+                yield version
 
     def offences(self) -> Offences:
         yield from self._one_writer()
