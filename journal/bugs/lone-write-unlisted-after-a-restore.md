@@ -8,9 +8,10 @@ Seven keys were left at older versions, with no line for the lost writes, though
 **Cause.** `rejoin` found the writes of a voided history only in the sites' rows. West's keeper still named them, but dropped that history as soon as it met the higher epoch.
 
 **Fix.** A keeper moves the entries that leave its chain to a table of their own, and keeps the receipts of their puts. It forgets them once the journal has no voided range left.
-`rejoin` reads them from every keeper that answers (operations/voided.py). Each committed delete is applied. Each key's last put that neither site has set aside becomes a loss, and stays open until `--give-up-on`.
+`rejoin` reads them from every keeper that answers (operations/voided.py). Each committed delete is applied. Each put that neither site has set aside, and that no write which is still known has replaced, becomes a loss, and stays open until `--give-up-on`.
 
-**What was tried.** A put with a receipt and no outcome was first recorded as an uncertain loss. The repair closed it as never acknowledged, because the journal had forgotten the voided range by then, so only east's keepers were asked. It is now a presumed write, which only an operator closes.
+**What was tried.** Recording only each key's last put left the requests of the others unknown, so their resends would have counted as new writes.
+A put with a receipt and no outcome was first recorded as an uncertain loss. The repair closed it as never acknowledged, because the journal had forgotten the voided range by then, so only east's keepers were asked. It is now a presumed write, which only an operator closes.
 The request is a field of `Read` and no new call, so a keeper of 0.4.0 answers it, with nothing, and holds up no rejoin.
 
 **Cost.** After an incomplete report, `rejoin` needs most keepers of each site. A keeper that is emptied or mended before the rejoin has lost these entries with the rest.

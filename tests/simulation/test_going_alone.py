@@ -400,13 +400,14 @@ async def restore_a_lone_site_before_it_rejoins(decided, world, *cast):
     """Only its keeper still names the put. The put may have been acknowledged before its outcome was recorded."""
     stage = Stage(world, *cast)
     async with unseen_and_restored(stage):
-        await write(stage.clients, "west")
+        earlier = await write(stage.clients, "west")
         with contextlib.nullcontext() if decided else patch.object(Admission, "settle"):
             version = await write(stage.clients, "west")
         if decided:
             await asyncio.sleep(1)
     assert (await stage.order(Rejoin("west"))).outcome == "needs_attention"
-    assert (version, "lost" if decided else "maybe_lost", "open") in east_s_lines(world)
+    last = "lost" if decided else "maybe_lost"
+    assert sorted(east_s_lines(world)) == [(earlier, "lost", "open"), (version, last, "open")]
     assert (await stage.order(Reconcile(give_up_on="west"))).outcome == "done"
 
 

@@ -3,6 +3,7 @@ that its keepers dropped for the journal's own still name the writes."""
 
 from collections.abc import AsyncIterator, Sequence
 from functools import partial
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -28,9 +29,9 @@ _ANSWER_S = 3.0
 
 async def recall_voided(site: Site, state: State) -> None:
     """Once the other site has set aside the voided writes that it still has. Of the rest, each delete stands, and each
-    key's last put is recorded as a loss."""
+    put is recorded as a loss, unless it lies beneath a write that is known, and so may only have been collected."""
     for above, below in state.voids:
-        missing: dict[Key, Intent] = {}
+        missing: dict[Key, list[Intent]] = {}
         undecided: list[Intent] = []
         deleted = False
         async for batch in _batches(site, state, above, below, undecided):
@@ -42,13 +43,13 @@ async def recall_voided(site: Site, state: State) -> None:
             unknown = await _unknown(site, [intent for intent in writes if not _is_tombstone(intent)])
             for intent in writes:
                 if intent.version in unknown:
-                    missing[intent.key] = intent
+                    missing.setdefault(intent.key, []).append(intent)
                 else:
                     missing.pop(intent.key, None)
         if deleted:
             await share_voided_deletes(site, state)
         presumed = [replace(i, origin=UNCONFIRMED) for i in await _maybe_acknowledged(site, state, undecided)]
-        losses = [Loss(intent, certain=True) for intent in (*missing.values(), *presumed)]
+        losses = [Loss(intent, certain=True) for intent in chain(*missing.values(), presumed)]
         for some in batches(losses, _PAGE):
             await lose(site, list(some))
 
