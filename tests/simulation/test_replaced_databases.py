@@ -6,7 +6,7 @@ from dataclasses import replace
 from functools import partial
 
 import pytest
-from steps import FILE, PAGE, refuse, until, write
+from steps import FILE, PAGE, holds, refuse, until, write
 
 from siteswitch.guard import Payload
 from siteswitch.guard.errors import Unavailable
@@ -243,3 +243,39 @@ async def restore_a_backup_with_writes_that_were_lost(world, clients, faults, op
 
 def test_a_restored_standby_retires_no_revision_beneath_a_write_that_it_has_yet_to_set_aside():
     assert run_script(restore_a_backup_with_writes_that_were_lost, Layout(revisions=1)).offences == []
+
+
+async def restore_beneath_a_write_that_has_crossed(deleted, world, clients, faults, operator):
+    """The write got no answer. The backup is from just before it, and the standby cannot be asked."""
+    faults.loses_data, [rows], [west] = True, world.storage.sites["east"].rows, world.storage.sites["west"].rows
+    first = await write(clients)
+    await asyncio.sleep(2)
+    commit, backups, down = rows.commit, [], ("settle", "holds", "advance", "sizes")
+
+    async def unanswered(writes, floors):
+        if writes[0].revision.key != FILE:
+            return await commit(writes, floors)
+        backups.append(copy.deepcopy(rows.tables))
+        vars(rows).update(dict.fromkeys(down, refuse))
+        await commit(writes, floors)
+        raise StoreError("its answer was lost")
+
+    rows.commit = unanswered
+    assert (await clients.write(replace(clients.new_put(FILE), deleted=deleted), "east")).outcome == "unknown"
+    await until(lambda: west.head(FILE).version > first)
+    with faults.cut([("east", "west"), ("west", "east")]):
+        for name in (*down, "commit"):
+            delattr(rows, name)
+        await faults.restore(world.storage.sites["east"].servers["rows"][0], backups[0])
+        await asyncio.sleep(10)
+    await asyncio.sleep(10)
+    return len({(await clients.read(FILE, site)).outcome for site in ("east", "west")}) == 1
+
+
+def test_the_standby_does_not_keep_an_unanswered_put_that_the_writer_has_refused():
+    assert holds(partial(restore_beneath_a_write_that_has_crossed, False), Layout())
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Nothing takes a tombstone out of the standby.")
+def test_the_standby_does_not_keep_an_unanswered_delete_that_the_writer_has_refused():
+    assert holds(partial(restore_beneath_a_write_that_has_crossed, True), Layout())
