@@ -77,8 +77,7 @@ async def _judge_absent(site: Site, term: Term, cell: Cell, absent: list[Intent]
         raise StoreError(f"the database of shard {cell.index + 1} has restarted, and has not been checked yet")
     announced = max(record.incarnations["rows"], news.announced if news else 0)
     earlier = [intent for intent in absent if intent.version < announced]
-    held = await _held_by_peer(site, term, cell, [intent.version for intent in earlier])
-    copied = held or set()
+    copied = await _held_by_peer(site, term, cell, [intent.version for intent in earlier])
     if undone := [intent for intent in earlier if intent.version not in copied]:
         await _evict_undone(site, term, undone, announced)
     if copied or any(term.order.has_committed(intent.version) for intent in absent):
@@ -91,8 +90,8 @@ async def _judge_absent(site: Site, term: Term, cell: Cell, absent: list[Intent]
         # A database that is still being refilled cannot have lost a write that was sent to its present incarnation.
         if intent.version < owed or (intent.version < announced and record.mark("rows") < owed):
             return Fate.PRESUMED  # The followers fetch its row from the other site, or report it lost.
-        # Only a put is acknowledged before its outcome is safe. A silent site may have an unanswered one's row.
-        unacknowledged = intent.deleted or intent.part or (intent.version in term.unanswered and held is not None)
+        # Only a put is acknowledged before its outcome is safe.
+        unacknowledged = intent.deleted or intent.part or intent.version in term.unanswered
         return Fate.REFUSED if unacknowledged or intent.version >= announced else Fate.UNKNOWN
 
     return {intent.version: fate(intent) for intent in absent}
@@ -110,12 +109,11 @@ async def _evict_undone(site: Site, term: Term, intents: list[Intent], announced
     await pass_over_caches(site, term, failed)
 
 
-async def _held_by_peer(site: Site, term: Term, cell: Cell, versions: list[Version]) -> set[Version] | None:
-    """None if it is silent. It then sets the puts aside as losses, and a repair replays them."""
+async def _held_by_peer(site: Site, term: Term, cell: Cell, versions: list[Version]) -> set[Version]:
+    """If it is silent, or they are still on their way there, it sets them aside as losses and a repair replays them."""
     if versions and term.state.sites[site.peer_name].standing == "member":
         with contextlib.suppress(*FAULTS):
             async with asyncio.timeout(_BRIEF_S if term.unanswered.issuperset(versions) else _PEER_S):
                 return set(await persist(partial(site.peer.cells[cell.index].rows.sizes, versions), _BRIEF_S))
         log.warning("%s did not say whether it has %d writes that were in flight", site.peer_name, len(versions))
-        return None
     return set()
