@@ -88,3 +88,5 @@ A review found one excuse too wide, and no test for the limits of others. `tests
   since the journal carries none for a voided write. West's earlier "not found" was then called stale. Seed 400193 did the same for the older puts beneath a listed one.
   A voided put now counts as lost if a restore took it or its record, no site holds it, and a line lists it or a later put of its key in that void range.
   Every rule for lost writes then applies to it.
+- The case of seed 310560 came again for `damage` lines, in seeds 410180 and 410435. A restored writer may not ask a fenced site, so its line is true when it is written.
+  Such a line is now excused too, but only if its repair ended it as `removed`. As a conflict it is still an offence.

@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 from steps import FILE, PAGE, until, write
 from test_false_alarms import abandon_a_put, restore_a_site_whose_failover_was_overruled, wipe
+from test_refills import rejoin_in_the_middle_of_a_refill
 
 from siteswitch.protocol.cases import Failover, Finding, Reconcile
 from siteswitch.protocol.journal import Intent, Loss
@@ -207,3 +208,10 @@ def test_a_voided_write_stays_lost_without_its_record_only_if_a_restore_took_tha
         lambda world, _: world.storage.sites["east"].rows[0].taken.clear(),
     ):
         assert "found nothing, though" in judged(alter)
+
+
+def test_a_damage_line_may_lie_beneath_a_write_that_the_restore_took_only_if_it_comes_to_nothing(offences):
+    judged = partial(offences, partial(rejoin_in_the_middle_of_a_refill, True))
+    assert judged() == ""
+    assert "had replaced it" in judged(partial(alter_the_lines, state="discarded"))
+    assert "had replaced it" in judged(lambda world, _: world.storage.taken_when_listed.clear())

@@ -5,10 +5,14 @@ import copy
 from functools import partial
 
 import pytest
-from steps import FILE, PAGE, until, write
+from steps import FILE, PAGE, holds, refuse, until, write
 from test_false_alarms import abandon_a_put, wipe
 
 from siteswitch.protocol.cases import Failover, Rejoin
+from siteswitch.protocol.journal import Intent
+from siteswitch.replication import backlog
+from siteswitch.replication.rows import settle_absent_rows
+from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.sequences import Stage
@@ -64,3 +68,71 @@ async def wipe_between_a_promotion_and_its_report(world, clients, faults, operat
 
 def test_a_write_that_its_own_site_had_deleted_is_not_listed_though_the_new_site_is_wiped_before_its_report():
     assert run_script(wipe_between_a_promotion_and_its_report, Layout()).offences == []
+
+
+async def rejoin_in_the_middle_of_a_refill(back_first, world, clients, faults, operator, collected=False):
+    """West lists its first edit while it may not ask east. The second comes from east, or is made after the refill."""
+    faults.loses_data = True
+    [rows], [theirs] = world.storage.sites["west"].rows, world.storage.sites["east"].rows
+    await asyncio.sleep(2)
+    assert (await operator.order(Failover("west"))).outcome == "done"
+    await asyncio.sleep(2)
+    backup = copy.deepcopy(rows.tables)
+    versions = [await write(clients, PAGE, "west") for _ in range(1 + back_first)]
+    await until(lambda: versions[-1] in theirs.tables.revisions)
+    await asyncio.sleep(2)
+
+    async def settle_only_the_first(site, cell, intents, *, with_peer):
+        """As when they are in different groups, and the rejoin begins between the two."""
+        some = [intent for intent in intents if with_peer or intent.version <= versions[0]]
+        await settle_absent_rows(site, cell, some, with_peer=with_peer)
+        if some != intents:
+            raise StoreError("no answer")
+
+    with pytest.MonkeyPatch.context() as patch:
+        if back_first:
+            patch.setattr(backlog, "settle_absent_rows", settle_only_the_first)
+        rows.restore(backup)
+        await until(lambda: versions[0] in rows.tables.losses)
+        if not back_first:
+            await until(rows.serves)
+            await write(clients, PAGE, "west")
+        if collected:
+            patch.setattr(rows, "stranded", refuse)  # The repair waits for a later command.
+        await operator.order(Rejoin("east"))
+    if collected:
+        await write(clients, PAGE, "west", deleted=True)
+        await until(lambda: versions[-1] not in rows.tables.revisions)
+        await operator.order(Rejoin("east"))
+    [line] = world.storage.sites["west"].findings(each=True)
+    assert line.version == versions[0]
+    assert line.state in (("removed", "conflict") if collected else ("removed" if back_first else "conflict",))
+    return line.state == "removed"
+
+
+@pytest.mark.parametrize("back_first", [True, False])
+def test_a_write_that_a_refill_lost_is_a_conflict_only_beneath_one_from_after_the_restore(back_first):
+    assert run_script(partial(rejoin_in_the_middle_of_a_refill, back_first), Layout()).offences == []
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Nothing in the rows shows the replacement any more.")
+def test_a_write_that_a_refill_lost_is_no_conflict_once_its_replacement_has_been_collected():
+    assert holds(partial(rejoin_in_the_middle_of_a_refill, True, collected=True), Layout())
+
+
+async def miss_a_row_before_the_restore_is_announced(world, clients, faults, operator):
+    faults.loses_data, west = True, world.storage.sites["west"]
+    await asyncio.sleep(2)
+    assert (await operator.order(Failover("west"))).outcome == "done"
+    await asyncio.sleep(2)
+    site, backup = world.services["west-auditor-0"]._site, copy.deepcopy(west.rows[0].tables)
+    first, second = [await write(clients, PAGE, "west") for _ in range(2)]
+    await asyncio.sleep(0.2)
+    west.rows[0].restore(backup)
+    missed = settle_absent_rows(site, site.stores.cells[0], [Intent(PAGE, first)], with_peer=False)
+    await world.ask("west-auditor-0", missed, 10)
+    assert [line.restored_at >= second for line in west.findings(each=True) if line.version == first] == [True]
+
+
+def test_a_loss_that_is_found_ahead_of_the_announcement_is_dated_by_the_journal():
+    assert run_script(miss_a_row_before_the_restore_is_announced, Layout()).offences == []

@@ -117,6 +117,15 @@ def replacement(
     return None
 
 
+def replaced_before_its_restore(damage: Finding, history: Iterable[Revision]) -> Ending | None:
+    """By a write that is back. One from after the restore never saw it, and a conditional delete may have spared it."""
+    for later in history:
+        follows = epoch_of(later.version) == epoch_of(damage.version) and not (later.deleted and later.conditional)
+        if follows and damage.version < later.version < damage.restored_at:
+            return Ending("removed", f"{REPLACED}: {show(later.version)}")
+    return None
+
+
 def _follows(earlier: Version, later: Version, state: State, voids: Sequence[tuple[Version, Version]]) -> bool:
     """The later write's site held the earlier. From before its list of failovers, the state has only each site's last
     move, so once both have moved since the earlier write, it cannot show that."""

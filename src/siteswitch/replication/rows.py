@@ -53,7 +53,7 @@ async def settle_absent_rows(site: Site, cell: Cell, intents: Sequence[Intent], 
     # The peer has collected these rows, so none here will ever name a body that was copied ahead of them.
     await discard_bodies(site.stores, [i for i in lacking if i.key in heads and heads[i.key].version > i.version])
     if gone := [i for i in lacking if i.key not in heads or heads[i.key].version < i.version]:
-        await _record_lost(site, peer, gone)
+        await _record_lost(site, cell, peer, gone)
 
 
 async def _owe_transactions(cell: Cell, through: Version) -> None:
@@ -65,7 +65,14 @@ async def _owe_transactions(cell: Cell, through: Version) -> None:
         await cell.rows.admit(record.life, record.incarnations["rows"], through)
 
 
-async def _record_lost(site: Site, peer: Stores | None, gone: list[Intent]) -> None:
+async def _restored_at(site: Site, cell: Cell) -> Version:
+    """A follower may miss a row before the restore is announced. The database has then committed nothing since."""
+    state, last = site.journal.state, site.journal.tip.last
+    unchecked = state.writer == site.name and not (await cell.rows.record()).admitted
+    return last if unchecked else site.journal.state.sites[site.name].rolled_back
+
+
+async def _record_lost(site: Site, cell: Cell, peer: Stores | None, gone: list[Intent]) -> None:
     """A row is lost only once the journal says so, since until then it may yet arrive. So its finding comes second.
 
     One that a site has set aside meanwhile has its finding. A second would be repaired apart from the first.
@@ -75,10 +82,10 @@ async def _record_lost(site: Site, peer: Stores | None, gone: list[Intent]) -> N
     # A restore may have taken that record, and the finding have come back before it.
     listed = await site.stores.findings_of(list({intent.key: None for intent in gone}))
     known |= {line.version for line in listed if line.is_loss and line.operation != DAMAGE}
+    loss = partial(Loss, certain=True, restored_at=await _restored_at(site, cell))
     pending = site.journal.state.failover
     # A report that is still being written may come upon the loss too.
     reported_below = pending.opened if pending else 0
-    loss = partial(Loss, certain=True, restored_at=site.journal.state.sites[site.name].rolled_back)
     losses = [loss(i, damage=i.version not in known and i.version >= reported_below) for i in gone]
     await lose(site, losses)
     if pending:

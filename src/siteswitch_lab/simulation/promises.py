@@ -282,7 +282,9 @@ class Promises:
             in_its_epoch = (v for v in in_its_epoch if not self._is_void(v) and v not in self._gone)
             if line.operation == cases.DAMAGE:
                 in_its_epoch = self._acknowledged_before_the_loss(line, set(in_its_epoch))
-            elif taken := self._world.storage.taken_when_listed.get((line.operation, line.version)):
+            taken = self._world.storage.taken_when_listed.get((line.operation, line.version))
+            # A refill asks the other site for it, unless that is fenced. Its repair must then make nothing of the line.
+            if taken and (line.operation != cases.DAMAGE or line.state == "removed"):
                 in_its_epoch = iter(set(in_its_epoch) - taken)  # So may one that a restore had taken.
             if line.version not in self._lost:
                 if not self._was_withdrawn(line):

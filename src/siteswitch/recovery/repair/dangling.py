@@ -80,6 +80,14 @@ async def make_whole(means: Means, findings: Sequence[Finding], at_peer: bool) -
     return Mended(remedies, links, await _replaced(means, findings, heads))
 
 
+async def put_back_beneath(means: Means, losses: Sequence[Finding]) -> None:
+    """These lost writes stay open. Their lines stand for the older revisions that their keys serve meanwhile."""
+    heads = await means.site.stores.heads(lost := newest_by_key(losses))
+    lacking = await _lacking(means, [head for key, head in heads.items() if head.version < lost[key]], at_peer=False)
+    for keys in runs_of_rows(lacking, lambda key: [heads[key]]):
+        await _restore(means, heads, {key: lacking[key] for key in keys}, {})
+
+
 async def _replaced(means: Means, findings: Sequence[Finding], heads: dict[Key, Head]) -> set[Version]:
     """A repair's own later write has the same body, or the same row rendered again."""
     here = means.site.stores
@@ -115,7 +123,7 @@ async def _lacking(means: Means, heads: list[Head], at_peer: bool) -> dict[Key, 
 async def _restore(
     means: Means, heads: dict[Key, Head], lacking: dict[Key, list[Stores]], ours: dict[Key, list[Finding]]
 ) -> dict[Key, Ending]:
-    """What became of those whose own body could not be put back."""
+    """What became of those whose own body could not be put back. A key with no findings in `ours` is not written."""
     here = means.site.stores
     revisions = await here.revisions((key, heads[key].version) for key in lacking)
     remedies = dict.fromkeys(lacking, OPEN)
@@ -128,7 +136,7 @@ async def _restore(
                     bodies = stores.cell(revision.key).at(Priority.RECOVERY).bodies[revision.body.store]
                     await bodies.put((revision.key, revision.version), body, replace=True)
                 del remedies[revision.key]
-            else:
+            elif revision.key in ours:
                 remedies[revision.key] = await _last_resort(means, revision, heads[revision.key], ours[revision.key])
 
     await each_by_size((r for r in revisions if r.body and r.key in remedies), body_size, restore, _AT_ONCE)

@@ -11,7 +11,7 @@ from siteswitch.protocol.findings import OPEN, Ending, end
 from siteswitch.protocol.lost_writes import REPLACED, left_at
 from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.recovery.accounts import expect_whole
-from siteswitch.recovery.repair.dangling import Mended, make_whole
+from siteswitch.recovery.repair.dangling import Mended, make_whole, put_back_beneath
 from siteswitch.recovery.repair.listing import Listing, with_whole_links
 from siteswitch.recovery.repair.means import Means
 from siteswitch.recovery.repair.stranded import Replay, replay_write, settle_lost
@@ -39,7 +39,11 @@ async def repair_keys(means: Means, findings: Sequence[Finding]) -> list[Finding
 
 async def restore_keys(means: Means, findings: Sequence[Finding]) -> Repaired:
     """`repair_page`, for keys that are not rows of adopted tables."""
-    return await repair_page(means, partial(replay_write, means), partial(make_whole, means), findings)
+    repaired = await repair_page(means, partial(replay_write, means), partial(make_whole, means), findings)
+    whole = {finding.key for finding in repaired.ended} | {listing.finding.key for listing in repaired.listing}
+    if means.peer and (left := [finding for finding in findings if finding.is_loss and finding.key not in whole]):
+        await put_back_beneath(means, left)
+    return repaired
 
 
 async def repair_page(means: Means, replay: Replay, mend: Mend, findings: Sequence[Finding]) -> Repaired:

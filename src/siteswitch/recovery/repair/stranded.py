@@ -138,6 +138,8 @@ async def _settle(means: Means, finding: Finding, evidence: _Evidence, replay: R
         return ending
     if lost_writes.was_deleted_unseen(case, evidence.voids):
         return DELETED
+    if ending := await _refilled_over(means, case):
+        return ending
     if loss and any(loss.intent.request == request_for("resolve", conflict) for conflict in known.discarded):
         return OVERRULED
     unshared = finding.operation in evidence.voided_failovers and not _is_voided(version, evidence)
@@ -158,6 +160,15 @@ async def _settle(means: Means, finding: Finding, evidence: _Evidence, replay: R
     if with_peer and case.head and case.head.last_delete > version:  # Its own site has swept its row or its body.
         return DELETED
     return GIVEN_UP if means.give_up else OPEN
+
+
+async def _refilled_over(means: Means, case: Case) -> Ending | None:
+    """A restored writer lists what it lacks while the other site is fenced, and copies the rest once that rejoins."""
+    finding = case.finding
+    if not (finding.restored_at and case.head and case.head.version > finding.version) or is_row(finding.key):
+        return None
+    history = await means.site.stores.shard(finding.key).history(finding.key, data=False)
+    return lost_writes.replaced_before_its_restore(finding, history)
 
 
 async def _gives_up_what_is_back(means: Means, lost: Intent, head: Head | None) -> bool:
