@@ -10,6 +10,11 @@
 
 **Cost.** Two more small calls a second to each body store, for each shard.
 
-**What stays open.** A store that is restored within a second, to a snapshot less than a second old, and fails no call meanwhile, has both copies right. Only the bodies themselves show that. Catching it before the watermark moves would take a second look at every body after the copy is written, and so twice the reads and a second more of lag. That was not built: a real store that is restored stops answering, and any failed call has that second checked again. The scrubber finds the rest.
+**What stays open.** A store that is restored within a second, to a snapshot less than a second old, and fails no call meanwhile, has both copies right. Only the bodies themselves show that. Catching it before the watermark moves would take a second look at every body after the copy is written, and so twice the reads and a second more of lag. A real store that is restored stops answering, and any failed call has that second checked again. The scrubber finds the rest.
+
+**What was tried.** Each auditor followed the journal once more, and gave every new body to the mender as soon as the store had the watermark that covers it. A snapshot that lacks a body is then older than that watermark, so a restore shows in one or the other.
+In the simulator the test below then passed, and so did 27 tests near it. With 200 pages and 200 files, the writer's reads of bodies rose from 554 to 954, and the standby's from 954 to 1,354: one more whole read of each body at each site.
+
+It was not kept. It only shortens the wrong answer, since the watermark still covers the body until the second look, a second or two later. It was never run on real stores, and the auditors' reads already starve a writer whose Cassandra is short of processor.
 
 **Test.** `test_a_store_that_goes_back_just_as_its_watermark_is_written_is_refilled` in tests/simulation/test_store_states.py. Only its restored case fails without the fix. `test_no_watermark_covers_a_body_that_a_restore_took_within_a_second_of_its_snapshot` shows what stays open, and is expected to fail. In it, the scrubber has the body back by the end of the next switch.
