@@ -5,16 +5,17 @@ from collections.abc import Sequence
 from siteswitch.protocol.findings import End
 from siteswitch.protocol.journal import Loss
 from siteswitch.protocol.lost_writes import dossiers
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.transactions import is_row
 from siteswitch.site import Site
 from siteswitch.stores.base import Rows
 
 
 async def moot_among(site: Site, source: Rows, page: Sequence[Loss]) -> list[End]:
-    """Less those whose write is stranded here and needed by an unsettled finding, since this may be its only copy."""
+    """Less those whose write is stranded here and needed by an unsettled finding, since this may be its only copy.
+    One that was replayed stays too, until both sites have the replay."""
     keys = {loss.intent.version: loss.intent.key for loss in page}
     ends = await source.ends(list(keys))
-    needed: set[Version] = set()
+    needed = {end.version for end in ends if end.state == "restored" and not is_row(keys[end.version])}
     for stores in (site.stores, site.peer) if ends else ():
         known = dossiers(await stores.findings_of(list({keys[end.version]: None for end in ends}), "open", "conflict"))
         needed |= {end.version for end in ends if known[keys[end.version]].needs(end.version)}
