@@ -237,7 +237,38 @@ The first 150 dated a `damage` line's loss by every shard's writes, which is str
 | 310269 | `bc71282` | [A finding that could never end](bugs/presumed-replay-never-ends.md). Fixed. |
 | 310560 | `244267b` | [A mistake in a rule](strict-checks.md#the-limits-of-the-excuses). |
 | 310611 | `244267b` | [A lone site's writes, unlisted after a restore](bugs/lone-write-unlisted-after-a-restore.md). Fixed. |
-| 310670 | `244267b` | `fresh_reads`. Not explained. |
+| 310670 | `244267b` | [A mistake in a rule](strict-checks.md#the-limits-of-the-excuses). |
 
-In seed 310670 east acknowledged a put while it wrote alone, and west was told to go on without it. West said "not found", as an incomplete report allows, and in the end both sites served the put under a new version.
-The rule excuses such a read only if a site still has a record of the loss at the end, and east's database had been restored. So the rule may be wrong, but we have not shown that, and it is unchanged.
+Two more failed in a run of seeds 100 to 159 with `--lose-data`, and were traced later.
+
+| Seed | At | What it showed |
+| --- | --- | --- |
+| 114 | `822986c` | [A deleted write in a report](bugs/deleted-write-listed-after-a-wipe.md). Fixed. |
+| 119 | `2be51c3` | [Refused puts listed as maybe lost](bugs/put-abandoned-during-a-refill.md). Fixed. |
+
+## The fifth run
+
+Two runs of 2,000 seeds were begun side by side, from 400000 and, with `--lose-data`, from 410000. They had six jobs at the lowest priority, at a load of 20 to 350 on 32 cores.
+After 90 minutes 875 and 850 had ended. The runs moved to a later commit three times, so that they also tried the fixes.
+
+| At | Ordinary seeds | With `--lose-data` |
+| --- | --- | --- |
+| `2be51c3` | 400000 to 400374 | 410000 to 410349 |
+| `5f725f2` | 400375 to 400674 | 410350 to 410649 |
+| `23c849a` | 400675 to 400824 | 410650 to 410799 |
+| `28baf00` | 400825 to 400874 | 410800 to 410849 |
+
+| Seed | At | What it showed |
+| --- | --- | --- |
+| 400060 | `2be51c3` | [A report that never ended](bugs/report-waits-for-a-void-opening.md). Fixed. |
+| 400161 | `2be51c3` | [A failover in the middle of a rejoin](bugs/failover-back-waits-for-the-rejoin.md). Fixed. |
+| 400193 | `2be51c3` | [A lone site's writes, unlisted after a restore](bugs/lone-write-unlisted-after-a-restore.md), as in seed 310611. With that fix it showed [a mistake in a rule](strict-checks.md#the-limits-of-the-excuses), and with both it passes. |
+| 410180 | `2be51c3` | [A needless conflict](bugs/refill-leaves-a-needless-conflict.md). This form of it is open. |
+| 410323 | `2be51c3` | [A key lost at a site that had been given up on](bugs/given-up-site-lacks-an-earlier-revision.md). Fixed in part. This seed also wipes the other site before the rejoin, which the fix does not survive. |
+| 400503 | `5f725f2` | [A body that a rejoin did not put back](bugs/body-beneath-an-open-loss.md). Fixed. |
+| 410435 | `5f725f2` | The same conflict as 410180, in the form that is fixed. |
+| 410685 | `23c849a` | [A stranded write dropped early](bugs/full-copy-drops-a-replayed-write-early.md). Fixed. |
+| 400814 | `23c849a` | `progress`. A gap in the simulator's operator, which is unchanged. |
+
+In seed 400814 a keeper had lost its disk, so only `--give-up-on` could close its site's `maybe_lost` lines. The operator gives that order only if every open line is `maybe_lost`.
+One `lost` line stayed open too, on a page that had a later `maybe_lost` write and listed a `maybe_lost` file. With the order given, the seed breaks no rule.
