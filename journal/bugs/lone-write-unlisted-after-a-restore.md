@@ -14,6 +14,9 @@ Seven keys were left at older versions, with no line for the lost writes, though
 A put with a receipt and no outcome was first recorded as an uncertain loss. The repair closed it as never acknowledged, because the journal had forgotten the voided range by then, so only east's keepers were asked. It is now a presumed write, which only an operator closes.
 The request is a field of `Read` and no new call, so a keeper of 0.4.0 answers it, with nothing, and holds up no rejoin.
 
+A check of the fix found that an older put whose outcome came late could hide a newer one. Versions are now compared (`test_an_older_put_that_a_lone_site_still_has_hides_no_newer_one`).
+If one voided range holds two histories of a site, a put that is still known of the later one can hide a missing put of the earlier. That was read from the code, and not shown.
+
 **Cost.** After an incomplete report, `rejoin` needs most keepers of each site. A keeper that is emptied or mended before the rejoin has lost these entries with the rest.
 
 **Tests.** `test_a_lone_site_s_write_is_listed_though_its_database_was_restored_before_the_rejoin` and `test_an_unseen_delete_stands_though_its_database_was_restored_before_the_rejoin`, in tests/simulation/test_going_alone.py.

@@ -13,9 +13,11 @@ from steps import holds
 
 from siteswitch.guard.admission import Admission
 from siteswitch.network.calls import NotRunning
+from siteswitch.operations import voided
 from siteswitch.protocol.cases import Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.messages.keepers import Gossip
+from siteswitch.scribe.unreported import Unreported
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout
@@ -429,3 +431,27 @@ async def restore_over_an_unseen_delete(world, clients, *cast):
 
 def test_an_unseen_delete_stands_though_its_database_was_restored_before_the_rejoin():
     assert run_script(restore_over_an_unseen_delete, Layout()).offences == []
+
+
+async def report_an_older_put_last(world, *cast):
+    """The backup has the older put, whose outcome follows the newer one's in the journal, on another page."""
+    stage, settle, held = Stage(world, *cast), Admission.settle, []
+    async with unseen_and_restored(stage):
+        with patch.object(Admission, "settle", lambda *call: held.append(call)), patch.object(Unreported, "look"):
+            await write(stage.clients, "west")
+            restore = stage.back_up("west")
+            with patch.object(Admission, "settle", settle):
+                version = await write(stage.clients, "west")
+                await asyncio.sleep(0.3)
+        for call in held:
+            settle(*call)
+        await asyncio.sleep(1)
+    await restore()
+    await asyncio.sleep(5)
+    with patch.object(voided, "_PAGE", 1):
+        await stage.order(Rejoin("west"))
+    assert (version, "lost", "open") in east_s_lines(world)
+
+
+def test_an_older_put_that_a_lone_site_still_has_hides_no_newer_one():
+    assert run_script(report_an_older_put_last, Layout(witness=False)).offences == []

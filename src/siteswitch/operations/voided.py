@@ -44,8 +44,8 @@ async def recall_voided(site: Site, state: State) -> None:
             for intent in writes:
                 if intent.version in unknown:
                     missing.setdefault(intent.key, []).append(intent)
-                else:
-                    missing.pop(intent.key, None)
+                elif intent.key in missing:  # Outcomes are not recorded in the order of versions.
+                    missing[intent.key] = [put for put in missing[intent.key] if put.version > intent.version]
         if deleted:
             await share_voided_deletes(site, state)
         presumed = [replace(i, origin=UNCONFIRMED) for i in await _maybe_acknowledged(site, state, undecided)]
