@@ -939,6 +939,16 @@ def a_reader_that_writes_publishes_nothing_from_before_an_edit():
         assert (status, cached("titles")) == (200, [None])
 
 
+def the_cache_serves_no_replacement_before_its_commit():
+    files.save("avatar", ContentFile("old"))
+    with reading(), transaction.atomic():
+        files.delete("avatar"), files.save("avatar", ContentFile("new"))
+        cache.set("avatar", read("avatar"))
+        assert (cache.get("avatar"), cached("avatar")) == ("new", [None])
+        transaction.set_rollback(True)
+    assert (cached("avatar"), read("avatar")) == ([None], "old")
+
+
 def a_transaction_s_last_word_on_a_key_stands():
     def view(request):
         add("view")

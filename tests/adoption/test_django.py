@@ -425,3 +425,8 @@ def test_a_compressed_file_is_served_with_its_headers_and_opened_as_before(app, 
         print(Storage("media", gzip=True).open("style", "r").read())"""
     django_site.code = EXAMPLE
     assert django_site.shell(app.writer, code).split() == ["text/css", "gzip", "body{}", "body{}"]
+    call_off_a_delete = """if True:
+        from siteswitch.django import storage
+        storage._store_again(key := ("media", "style"), [before := storage._version(key)])
+        assert storage._version(key) > before\n"""
+    assert django_site.shell(app.writer, call_off_a_delete + code).split() == ["text/css", "gzip", "body{}", "body{}"]

@@ -55,6 +55,24 @@ def test_a_file_is_deleted_with_its_rows_though_the_commit_went_unanswered(shell
     assert not failure
 
 
+SEPARATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its entries have other keys.")
+
+
+@pytest.mark.parametrize("release", [pytest.param("0.3.0", marks=SEPARATE), "0.4.0"])
+def test_an_earlier_release_s_eviction_reaches_this_one(django_site, shell, releases, release, monkeypatch):
+    def cache(call):
+        said = django_site.shell("east", f"from django.core.cache import cache; print(cache.{call})", check=False)
+        if "Traceback" in said:
+            raise RuntimeError(said)
+        return said
+
+    cache("set('mixed', 'old')")
+    with monkeypatch.context() as patch:
+        patch.setitem(django_site.environments["east"], "PYTHONPATH", releases(release)["PYTHONPATH"])
+        cache("delete('mixed')")
+    assert cache("get('mixed')") == "None"
+
+
 async def test_an_eviction_reaches_the_standby_s_cache(app, django_site, shell):
     read = (
         "from django.core.cache import cache; print(cache.get_or_set('text', lambda: Page.objects.get(title='E').text))"

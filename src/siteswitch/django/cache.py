@@ -67,7 +67,7 @@ def _counts(name: str) -> str:
 
 
 def _writing() -> DatabaseWrapper | None:
-    return connection if (connection := open_transaction()) and connection.wrote else None
+    return connection if (connection := open_transaction()) and connection.has_changes else None
 
 
 def _pending(entry: _Entry) -> _AtTheEnd | None:

@@ -182,7 +182,7 @@ def _store_again(key: Key, condemned: list[Version]) -> None:
 
     def attempt() -> None:
         if (found := guard().get(*key)).version in condemned:
-            _put_unseen(*key, body=found.body, condition=Condition(one_of=(found.version,)))
+            _unseen(SyncGuard.run, work=lambda opened: opened.absence.store_again(key, found.version, found.body))
 
     with contextlib.suppress(NotFound):
         _until_unraced(attempt)

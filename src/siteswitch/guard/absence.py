@@ -3,11 +3,13 @@
 import asyncio
 from typing import TYPE_CHECKING
 
-from siteswitch.guard.errors import Missing, asking_the_database
+from siteswitch.guard.errors import Missing, Overtaken, asking_the_database
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.reads import Reader
+from siteswitch.guard.writes import Writer
+from siteswitch.payload import Payload
 from siteswitch.protocol.journal import Lane
-from siteswitch.protocol.keys import Head, Key
+from siteswitch.protocol.keys import Condition, Head, Key, Write
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.site import Site
@@ -20,9 +22,9 @@ _AGAIN_S = 0.05
 
 
 class Absence:
-    def __init__(self, site: Site, lease: Lease, reader: Reader) -> None:
+    def __init__(self, site: Site, lease: Lease, reader: Reader, writer: Writer) -> None:
         self._site, self._stores, self._lease, self._reader = site, site.stores, lease, reader
-        self._lagging_until = 0.0
+        self._writer, self._lagging_until = writer, 0.0
 
     async def tenure(self) -> str | None:
         """The operation that made this site the writer, or None if it is not. A lapse of the lease is no answer."""
@@ -102,6 +104,14 @@ class Absence:
 
         with asking_the_database():
             return await absence.spare(tables, key, owner, change=change) if (tables := self._stores.tables()) else 0
+
+    async def store_again(self, key: Key, version: Version, body: Payload | None) -> None:
+        """Under a new version. Unlike `put`, it keeps the row's data, which has an adopted file's headers."""
+        with asking_the_database():
+            revisions = await self._stores.revisions([(key, version)])
+        if not revisions:
+            raise Overtaken("The key has been written since.")
+        await self._writer.write(Write(revisions[0], Condition(one_of=(version,))), body)
 
     async def settle(self, key: Key, *, staged: bool = False) -> None:
         """For a key that a read did not find. Once this returns, the next read's "not found" can be believed.

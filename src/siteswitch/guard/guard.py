@@ -56,7 +56,7 @@ class Guard:
         self._fillers: list[Filler] = []
         self._commits: set[asyncio.Future[None]] = set()
         site.tasks.spawn(drop_unheard_deletes(site, self._lease, self.reader))
-        self.absence = Absence(site, self._lease, self.reader)
+        self.absence = Absence(site, self._lease, self.reader, self._writer)
         self._viewer = Viewer(site, self._lease)
         self.transactions = Transactions(site, self._writer)
         self.cells: Sequence[int] = ()

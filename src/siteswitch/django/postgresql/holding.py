@@ -53,10 +53,15 @@ class HoldingWrapper(base.DatabaseWrapper):
         return self.connection is not None and (self.held or not self.autocommit)
 
     @property
+    def has_changes(self) -> bool:
+        """To rows, or to files."""
+        return self.wrote or any(effect.writes for effect in self.effects)
+
+    @property
     def drops_writes(self) -> bool:
         """An error was caught, so the block will end in a rollback of writes that nobody has given up."""
         failed = self.needs_rollback or self._status() == TransactionStatus.INERROR
-        return failed and (self.wrote or any(effect.writes for effect in self.effects)) and not self._abandoned
+        return failed and self.has_changes and not self._abandoned
 
     @property
     def last_effects(self) -> list[Effect]:
