@@ -6,7 +6,7 @@
 
 **Cause.** The cache's keys begin with the era, which a request or a job learns once. The scribe may admit a request before its process has heard of the switch.
 
-**Fix.** Such a request first waits up to 2 s for that news. And after each commit, the next use of the cache asks for the era again. If it has changed, the transaction's keys are evicted in the new era too,
+**Fix.** Such a request first waits up to 2 s for that news. And after each commit, the next use of the cache asks for the era again. If it has changed, the transaction's keys are evicted and its counts repeated in the new era,
 and whatever the request or job stores from then on is void. Refusing the commit instead would have ended every long job at a switch.
 
 **Cost.** One more read check for a request that writes and uses the cache.

@@ -6,8 +6,10 @@
 
 **Cause.** Django cancels the request. That is no `Exception`, so it passed the code which ends the transaction and takes back the rest.
 
-**Fix.** A cancelled request is concluded like any other. A view that has returned is committed, as under `ATOMIC_REQUESTS`, and one that was broken off is undone whole. So is a request that meets `SystemExit`.
+**Fix.** A request that is cancelled, or meets `SystemExit`, is undone whole.
 
-**Cost.** None.
+The first fix committed a view that had returned, as `ATOMIC_REQUESTS` does. But the other middleware does not run then, so a second check got an order whose cart stayed in the session.
+
+**Cost.** Under ASGI a client must wait for its answer, where plain Django would commit a sync view without it.
 
 **Test.** `tests/adoption/test_django_answers.py`, `a_request_that_is_broken_off_takes_effect_whole_or_not_at_all`.

@@ -5,6 +5,7 @@ Each case asserts what the client is told, and what is left in the database, the
 
 import asyncio
 import contextlib
+import contextvars
 import json
 import sys
 import threading
@@ -13,7 +14,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor, wait
 from unittest import mock
 
-from asgiref.sync import async_to_sync, sync_to_async
+from asgiref.sync import async_to_sync
 from django.conf import settings
 from django.contrib.sessions.exceptions import SessionInterrupted
 from django.contrib.sessions.models import Session
@@ -359,7 +360,7 @@ def a_request_that_is_broken_off_takes_effect_whole_or_not_at_all():
         return name in titles(), files.exists(name), not cache.add(name, True)
 
     async def cancelled(request):
-        await sync_to_async(work)("orphan")
+        await cache.aadd("orphan", True)
         LATER["hang up"]()
         await asyncio.sleep(120)
 
@@ -376,11 +377,39 @@ def a_request_that_is_broken_off_takes_effect_whole_or_not_at_all():
 
     tasks = []
     with mock.patch.object(ASGIHandler, "_get_response_async", respond):
-        assert (ask(returns, asgi=True), left("shared")) == (None, (True, True, True))
+        assert (ask(returns, asgi=True), left("shared")) == (None, (False, False, False))
     assert (ask(cancelled, asgi=True), left("orphan")) == (None, (False, False, False))
     with contextlib.suppress(SystemExit):
         ask(lambda _: work("retried") or sys.exit())
     assert left("retried") == (False, False, False)
+
+
+def a_thread_that_outlives_the_view_deletes_only_if_that_is_committed():
+    def delete():
+        assert may_delete.wait(60)
+        files.delete("avatar")
+
+    def view(request):
+        add(request.method)
+        deleting.append(POOL.submit(contextvars.copy_context().run, delete))
+        if request.method == "POST":
+            raise PermissionDenied
+        return HttpResponse()
+
+    def commit(*arguments, **options):
+        may_delete.set(), deleting[1].result()
+        seen.append(elsewhere(lambda: files.exists("avatar")))  # It is too late to join the transaction.
+        return SyncGuard.commit(guard(), *arguments, **options)
+
+    may_delete, deleting, seen = threading.Event(), [], []
+    files.save("avatar", ContentFile("old"))
+    assert ask(view) == 403
+    may_delete.set()
+    assert isinstance(deleting[0].exception(), Unavailable) and files.exists("avatar")
+    may_delete.clear()
+    with mock.patch.object(guard(), "commit", commit):
+        assert ask(view, method="PUT") == 200
+    assert seen == [False]
 
 
 def a_file_is_deleted_and_saved_again():
@@ -974,6 +1003,37 @@ def a_generation_or_a_clear_retires_what_was_filled_before_the_commit():
         assert cached(f"titles {cache.get('generation')}") == [titles()]
 
 
+def a_clear_spares_what_its_transaction_stores_next():
+    def view(request):
+        add("view"), cache.clear(), cache.add("lock", True), cache.set("warm", "new")
+        return HttpResponse()
+
+    assert (ask(view), cache.add("lock", True), cached("warm")) == (200, False, ["new"])
+
+
+def a_request_that_reads_its_count_keeps_what_it_stores():
+    def view(request):
+        add(request.method), cache.incr("tally"), cache.get("tally"), cache.set("code", request.method)
+        return HttpResponse()
+
+    cache.add("tally", 0)
+    for method in ("POST", "GET"):
+        assert (ask(view, method=method), cached("code")) == (200, [method])
+
+
+def a_generation_that_is_undone_fills_no_key():
+    def get(name, *arguments, real=cache._cache.get):
+        number = real(name, *arguments)
+        if number == 1:
+            elsewhere(lambda: cache.decr("generation"))  # As the end of a refused transaction does.
+        return number
+
+    cache.add("generation", 0), cache.incr("generation")
+    with reading(), mock.patch.object(cache._cache, "get", get):
+        cache.set(f"titles {cache.get('generation')}", "old")
+    assert cached("titles 1") == [None]
+
+
 def a_slow_fill_overwrites_no_newer_value():
     def slow():
         elsewhere(lambda: cache.set("text", "new"))
@@ -986,11 +1046,13 @@ def a_request_evicts_in_the_era_of_its_commit():
     def view(request):
         current().pinned = View("before a switch", current().pinned.tokens)
         add("view"), cache.delete("deleted"), cache.set("set", "new")
+        cache.add("generation", 0), cache.incr("generation")
         transaction.on_commit(lambda: cache.delete("later"))
         return HttpResponse()
 
     elsewhere(lambda: cache.set_many(dict.fromkeys(["deleted", "set", "later"], "old")))
-    assert (ask(view), cached("deleted", "set", "later")) == (200, [None] * 3)
+    cache.add("generation", 0)
+    assert (ask(view), cached("deleted", "set", "later", "generation")) == (200, [None, None, None, 1])
 
 
 def an_async_fill_is_evicted_at_the_commit():

@@ -12,7 +12,7 @@ import operator
 import pickle
 import secrets
 import time
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Container, Hashable, Iterable
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple
@@ -144,7 +144,7 @@ class RedisCache(redis.RedisCache):
         name, mark, number = self.make_and_validate_key(key, version), secrets.token_hex(8), None
         if connection := _writing():
             self._begin_count(name, mark)
-            end = partial(self._end_count, name, mark)
+            end = partial(self._end_count, key, version, name, mark)
             connection.effects.append(_AtTheEnd(mark, lambda fate: end(0 if number is None else delta, fate)))
         if (number := self._count(name, delta)) is None:
             raise ValueError(f"Key '{key}' not found.")
@@ -160,10 +160,9 @@ class RedisCache(redis.RedisCache):
         super().delete_many(keys, version)
 
     def clear(self) -> Any:
-        clear = super().clear
         if connection := _writing():
-            connection.effects.append(_AtTheEnd(self._slot(""), lambda fate: fate != Fate.REFUSED and clear()))
-        return clear()
+            connection.effects.append(_AtTheEnd(self._slot(""), partial(self._evict_all, connection.effects)))
+        return super().clear()
 
     def _client(self, name: str) -> Any:
         return self._cache.get_client(name, write=True)
@@ -241,10 +240,18 @@ class RedisCache(redis.RedisCache):
         if (now := self.make_and_validate_key(key, version)) != name:
             self._evict(now)
 
-    def _evict(self, name: str) -> None:
+    def _evict_all(self, effects: list[Effect], fate: Fate) -> None:
+        """What has been stored since a `clear`, except by the transaction that has these effects."""
+        ours = {effect.mark for effect in effects if isinstance(effect, _AtTheEnd)}
+        if fate != Fate.REFUSED:
+            for name in self._client("").scan_iter(f"*siteswitch{_FORMAT}:*", count=1000, _type="string"):
+                self._evict(name, ours)
+
+    def _evict(self, name: str, spared_marks: Container[str | None] = ()) -> None:
         """It spares a lock. An entry that waits for another commit may be from the old rows too."""
         raw, stored = self._load(name)
-        if raw and isinstance(stored, tuple) and not _Entry(*stored).added:
+        entry = _Entry(*stored) if isinstance(stored, tuple) else None
+        if raw and entry and not entry.added and entry.sources.get(VOID) not in spared_marks:
             self._drop(name, _digest(raw))
 
     def _count(self, name: str, delta: int) -> int | None:
@@ -273,16 +280,24 @@ class RedisCache(redis.RedisCache):
         waiting = self._client(name).pipeline()
         waiting.zadd(_counts(name), {mark: time.time() + _COUNTING_S}).expire(_counts(name), _COUNTING_S).execute()
 
-    def _end_count(self, name: str, mark: str, delta: int, fate: Fate) -> None:
+    def _end_count(self, key: Any, version: int | None, name: str, mark: str, delta: int, fate: Fate) -> None:
         if fate == Fate.REFUSED and delta:
             self._count(name, -delta)
         self._client(name).zrem(_counts(name), mark)
+        if fate != Fate.REFUSED and delta and (now := self.make_and_validate_key(key, version)) != name:
+            self._count(now, delta)  # A new era has begun.
 
     def _found(self, key: Any, version: int | None, stored: Any) -> Any:
         """A number may be part of other keys, and be raised to retire them. Until the transaction that raised it has
-        committed, a reader would fill the new keys from the old rows."""
-        if type(value := _unwrap(stored)) is int:
+        committed, a reader would fill the new keys from the old rows.
+
+        What a transaction or a request stores as it writes is more often data, such as a one-time code, and is kept.
+        """
+        value, request = _unwrap(stored), current().request
+        if type(value) is int and (not request or request.is_safe) and not _writing():
             name = self.make_and_validate_key(key, version)
-            if self._client(name).zcount(_counts(name), time.time(), "+inf"):
+            both = self._client(name).pipeline().get(name).zcount(_counts(name), time.time(), "+inf")
+            raw, waiting = both.execute()  # At one instant, since a count may have been undone meanwhile.
+            if waiting or not raw or self._cache._serializer.loads(raw) != stored:  # type: ignore[attr-defined]
                 current().outdate()
         return value

@@ -1,6 +1,5 @@
 """Checks each request, makes it one transaction, and answers for the guard's errors. It goes first in `MIDDLEWARE`."""
 
-import asyncio
 import contextlib
 import functools
 import time
@@ -67,10 +66,8 @@ class GuardMiddleware:
     def _respond(self, request: HttpRequest, whole: RequestTransaction) -> HttpResponseBase:
         try:
             return self._get_response(request)
-        except asyncio.CancelledError:  # Under ASGI, the client has hung up. A view that has returned is committed.
-            _conclude(request, whole, HttpResponse(status=200 if whole.returned else 500))
-            raise
-        except BaseException:
+        except BaseException:  # Under ASGI, a hang-up. The other middleware has not run, so it would be half a request.
+            whole.outcome.undone = True
             whole.roll_back()
             _take_back(whole, entries=True)
             raise

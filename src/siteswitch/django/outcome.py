@@ -1,5 +1,6 @@
 """What has become of a request's writes so far. Its answer is decided from this, whoever caught which exception."""
 
+import threading
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -21,6 +22,9 @@ class Outcome:
     entries: list[Callable[[bool], None]] = field(default_factory=list)
     """Each takes an entry out of the cache. It is told whether the request was refused whole."""
     commits: int = 0
+    undone: bool = False
+    """The view's work is. A thread that it has started may not know."""
+    thread: threading.Thread = field(default_factory=threading.current_thread)
 
     @property
     def took_effect(self) -> bool:

@@ -35,22 +35,23 @@ class RequestTransaction:
         """Something raised after the view had returned."""
         self.dropped = False
         """That has undone writes which the view took for done."""
-        self.returned = False
-        """The view has, and its work stands so far."""
-        self._thread, self._saves = threading.current_thread(), False
+        self.lent: list[DatabaseWrapper] = []
+        """The connections whose transactions other threads may add to, while they hold `lending`."""
+        self.lending = threading.Lock()
+        self._returned = self._saves = False
         self.name = secrets.token_hex(8)
-        self.connections = [
+        self._connections = [
             one for one in connections.all() if isinstance(one, DatabaseWrapper) and one.settings_dict["AUTOCOMMIT"]
         ]
-        self._rollbacks = sum(one.rollbacks for one in self.connections)
+        self._rollbacks = sum(one.rollbacks for one in self._connections)
 
     @property
     def undid_writes(self) -> bool:
-        return sum(one.rollbacks for one in self.connections) > self._rollbacks
+        return sum(one.rollbacks for one in self._connections) > self._rollbacks
 
     def run_view(self, view: Callable[[], Any], exempt: set[str]) -> Any:
         imposed = getattr(settings, "SITESWITCH_ATOMIC_REQUESTS", True)
-        covered = [one for one in self.connections if one.alias not in exempt]
+        covered = [one for one in self._connections if one.alias not in exempt]
         with ExitStack() as blocks:
             for connection in covered if imposed else ():
                 connection.holds = True
@@ -60,7 +61,14 @@ class RequestTransaction:
                     blocks.callback(setattr, connection, "settings_dict", connection.settings_dict)
                     connection.settings_dict = connection.settings_dict | {"ATOMIC_REQUESTS": True}
             self.rolled_back = any(one.in_atomic_block for one in covered)  # Unless the view returns.
-            response = view()
+            self._lend([one for one in covered if one.in_atomic_block])
+            try:
+                response = view()
+            except BaseException:
+                self.outcome.undone = self.rolled_back
+                raise
+            finally:
+                self._lend([])
             for connection in covered:
                 if connection.in_atomic_block and connection.drops_writes:
                     connection.needs_rollback = True
@@ -69,8 +77,13 @@ class RequestTransaction:
                             "The view caught a database error, or closed its connection, so its writes are undone."
                         )
             self.rolled_back = any(one.needs_rollback for one in covered)
-        self.returned = True
+        self._returned = True
+        self._lend([one for one in covered if one.held])
         return response
+
+    def _lend(self, lent: list[DatabaseWrapper]) -> None:
+        with self.lending:
+            self.lent = lent
 
     def note_exception(self, error: BaseException) -> None:
         """Whichever middleware goes on to answer for it."""
@@ -79,25 +92,28 @@ class RequestTransaction:
         if isinstance(error, GuardError):
             self.raised = error
             self.outcome.note(error)
-            for connection in self.connections:  # A refusal must leave nothing, so later writes wait for the answer.
+            for connection in self._connections:  # A refusal must leave nothing, so later writes wait for the answer.
                 connection.holds = True
-        if self.returned and not self.broke_late:
+        if self._returned and not self.broke_late:
             self.broke_late = True
-            if threading.current_thread() is self._thread:
+            if threading.current_thread() is self.outcome.thread:
                 self.settle_exceptions()
 
     def settle_exceptions(self) -> None:
         """Under ASGI they may have been noted in a thread that cannot use the connections."""
-        if self.broke_late and self.returned:
-            self.returned = False
+        if self.broke_late and self._returned:
+            self._returned = False
             self.roll_back()
 
     def roll_back(self) -> None:
-        if any([connection.discard() for connection in self.connections]):  # noqa: C419 - each must be called
+        self.outcome.undone |= any(one.held for one in self._connections)
+        self._lend([])
+        if any([connection.discard() for connection in self._connections]):  # noqa: C419 - each must be called
             self.dropped = self.rolled_back = True
 
     def commit(self) -> None:
-        for connection in self.connections:
+        self._lend([])
+        for connection in self._connections:
             connection.release()
 
     def expect_file(self, key: Key) -> None:
@@ -113,7 +129,7 @@ class RequestTransaction:
         try:
             self.roll_back()
         finally:
-            for connection in self.connections:
+            for connection in self._connections:
                 connection.holds = False
             if self._saves:
                 guard().end_sequel(self.name)

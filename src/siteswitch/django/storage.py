@@ -6,6 +6,7 @@ import math
 import mimetypes
 import secrets
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -137,6 +138,14 @@ def _stays_taken(key: Key) -> bool:
 
 def _replacements(key: Key) -> list[Replacement]:
     return guard().run(lambda opened: opened.absence.replacements(key))
+
+
+def _defer(effect: Effect) -> bool:
+    """False if no transaction is open. That of a request may end meanwhile, on another thread."""
+    with request.lending if (request := current().request) else contextlib.nullcontext():
+        if connection := open_transaction():
+            connection.effects.append(effect)
+    return connection is not None
 
 
 def _unfinished(noted: list[Replacement]) -> Replacement | None:
@@ -450,8 +459,8 @@ class Storage(storage.Storage):
     def _save(self, name: str, content: "File[Any]") -> str:
         expect_first_run()
         body = Payload.collect(chunk.encode() if isinstance(chunk, str) else chunk for chunk in content.chunks())
-        if (change := self._change(name)) and change.body is None and (connection := open_transaction()):
-            connection.effects.append(_Change(change.key, change.version, change.earlier, body))
+        change = self._change(name)
+        if change and change.body is None and _defer(_Change(change.key, change.version, change.earlier, body)):
             return name
         scope = current()
         while True:
@@ -470,18 +479,19 @@ class Storage(storage.Storage):
     def delete(self, name: str) -> None:
         """In a transaction, it waits for the commit: until then the rows may still name the file."""
         expect_first_run()
-        key, connection = (self.kind, name), open_transaction()
-        if connection and (change := self._change(name)):
-            connection.effects.append(_Change(change.key, change.version, change.earlier))
+        key, outcome = (self.kind, name), current().outcome
+        if (change := self._change(name)) and _defer(_Change(change.key, change.version, change.earlier)):
             return
         earlier = current().writing(partial(_finish_replacements, key))
-        if not connection:
-            for one in (name, *earlier):
-                _remove(guard().delete, self.kind, one)
-            return
-        version = current().writing(partial(_version, key))
-        if version or earlier or _lost_digests(key) or _stays_taken(key):
-            connection.effects.append(_Change(key, version, earlier))
+        if open_transaction():
+            version = current().writing(partial(_version, key))
+            exists = version or earlier or _lost_digests(key) or _stays_taken(key)
+            if not exists or _defer(_Change(key, version, earlier)):
+                return
+        if outcome.undone and threading.current_thread() is not outcome.thread:
+            raise Unavailable("The request that began this work has been undone, so its rows may still name the file.")
+        for one in (name, *earlier):
+            _remove(guard().delete, self.kind, one)
 
     def exists(self, name: str) -> bool:
         self._catch_up(name)
@@ -499,9 +509,8 @@ class Storage(storage.Storage):
         (scope := current()).forbid_caching()
         if scope.lists_files or (scope.request and scope.request.is_safe):
             return
-        if not (connection := open_transaction()):
+        if not _defer(_Need((self.kind, name), error)):
             raise error
-        connection.effects.append(_Need((self.kind, name), error))
 
     def _catch_up(self, name: str) -> None:
         """A request that only reads, and has waited for no lock, may see a file until its delete is acknowledged."""

@@ -253,5 +253,5 @@ def open_transaction() -> DatabaseWrapper | None:
     """
     found = [one for one in _guarded() if one.in_transaction]
     if not found and (request := current().request):
-        found = [one for one in request.connections if one.in_transaction]
+        found = [one for one in request.lent if one.in_transaction]
     return max(found, key=lambda one: one.wrote, default=None)
