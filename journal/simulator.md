@@ -272,3 +272,5 @@ After 90 minutes 875 and 850 had ended. The runs moved to a later commit three t
 
 In seed 400814 a keeper had lost its disk, so only `--give-up-on` could close its site's `maybe_lost` lines. The operator gives that order only if every open line is `maybe_lost`.
 One `lost` line stayed open too, on a page that had a later `maybe_lost` write and listed a `maybe_lost` file. With the order given, the seed breaks no rule.
+
+Of the tests' own 200 seeds, seed 197 failed at `6e8b32d`, with [a write that was listed twice](bugs/late-loss-from-the-old-writer.md). That is open. All 200 passed at `28baf00`, but only because later changes had shifted that seed.

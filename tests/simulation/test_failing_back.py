@@ -6,9 +6,10 @@ from functools import partial
 import pytest
 from steps import PAGE, until, write
 
-from siteswitch.protocol.cases import Failover
+from siteswitch.protocol.cases import Failover, Rejoin
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.sequences import Stage
 from siteswitch_lab.simulation.servers import at_once
 
 CONTROLLER = "east-controller-0"
@@ -36,3 +37,25 @@ async def kill_the_controller_before_the_seal(overtaken, world, clients, faults,
 @pytest.mark.parametrize("overtaken", [False, True])
 def test_a_failover_back_ends_without_waiting_for_a_rejoin(overtaken):
     assert run_script(partial(kill_the_controller_before_the_seal, overtaken), Layout()).offences == []
+
+
+async def restore_a_fenced_site_to_the_middle_of_its_failover(world, clients, faults, operator):
+    """No controller at east is there to give it the true record."""
+    stage, casebook = Stage(world, clients, faults, operator), world.storage.sites["west"].casebook
+    await asyncio.sleep(2)
+    failover = asyncio.create_task(operator.order(Failover("west")))
+    await until(lambda: (record := at_once(casebook.operation("op1"))) and "after" in record.resume)
+    restore, revision = stage.back_up("west"), at_once(casebook.operation("op1")).revision
+    assert (await failover).outcome == (await operator.order(Rejoin("east"))).outcome == "done"
+    with faults.stopped("west"):
+        assert (await operator.order(Failover("east"))).outcome == "done"
+        world.kill(CONTROLLER)
+        restored = restore()
+    await restored
+    await asyncio.sleep(20)
+    assert at_once(casebook.operation("op1")).revision == revision
+    world.start(CONTROLLER)
+
+
+def test_a_fenced_site_takes_up_no_failover_that_it_has_written_since():
+    assert run_script(restore_a_fenced_site_to_the_middle_of_its_failover, Layout()).offences == []

@@ -101,8 +101,10 @@ class Orphans:
             # Only a scribe can have a restarted database checked, and a move may be what is to bring one.
             no_scribe = min(tip.silent_s for tip in journal.tips.values()) > _NO_SCRIBE_S
             is_move = isinstance(operation.order, cases.Switch | cases.Failover)
-            # Nor is it checked at a site that has not rejoined, unless by this failover.
-            is_out = state.sites[site.name].standing in ("fenced", "abandoned")
+            # Nor is it checked at a site that has not rejoined, unless by this failover. If the site has written
+            # since the order, the record can only be a backup's.
+            here = state.sites[site.name]
+            is_out = here.standing in ("fenced", "abandoned") and here.wrote_until <= operation.position
             if (is_move and no_scribe) or (is_out and isinstance(operation.order, cases.Failover)):
                 return True
             return all(await together(self._is_checked(cell, state) for cell in site.stores.cells))
