@@ -14,7 +14,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor, wait
 from unittest import mock
 
-from asgiref.sync import async_to_sync
+from asgiref.sync import async_to_sync, sync_to_async
 from django.conf import settings
 from django.contrib.sessions.exceptions import SessionInterrupted
 from django.contrib.sessions.models import Session
@@ -360,7 +360,7 @@ def a_request_that_is_broken_off_takes_effect_whole_or_not_at_all():
         return name in titles(), files.exists(name), not cache.add(name, True)
 
     async def cancelled(request):
-        await cache.aadd("orphan", True)
+        await (sync_to_async(work)("orphan") if request.method == "POST" else cache.aadd("added", True))
         LATER["hang up"]()
         await asyncio.sleep(120)
 
@@ -379,6 +379,7 @@ def a_request_that_is_broken_off_takes_effect_whole_or_not_at_all():
     with mock.patch.object(ASGIHandler, "_get_response_async", respond):
         assert (ask(returns, asgi=True), left("shared")) == (None, (False, False, False))
     assert (ask(cancelled, asgi=True), left("orphan")) == (None, (False, False, False))
+    assert (ask(cancelled, method="PUT", asgi=True), cache.add("added", True)) == (None, True)
     with contextlib.suppress(SystemExit):
         ask(lambda _: work("retried") or sys.exit())
     assert left("retried") == (False, False, False)
@@ -1019,6 +1020,15 @@ def a_request_that_reads_its_count_keeps_what_it_stores():
     cache.add("tally", 0)
     for method in ("POST", "GET"):
         assert (ask(view, method=method), cached("code")) == (200, [method])
+
+
+def lapsed_count():
+    cache.add("generation", 0)
+    with mock.patch("siteswitch.django.cache._COUNTING_S", 0), transaction.atomic():
+        add("edit"), cache.incr("generation")
+        elsewhere(lambda: cache.set(f"titles {cache.get('generation')}", titles()))
+    [found] = cached("titles 1")
+    assert found is None
 
 
 def a_generation_that_is_undone_fills_no_key():

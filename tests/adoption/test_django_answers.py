@@ -55,6 +55,14 @@ def test_a_file_is_deleted_with_its_rows_though_the_commit_went_unanswered(shell
     assert not failure
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its mark lapses, in case its process has died.")
+def test_a_generation_retires_what_was_filled_during_a_long_transaction(shell):
+    print("lapsed_count", False, file=shell.stdin, flush=True)
+    if (failure := json.loads(shell.stdout.readline())) and "assert found is None" not in failure:
+        raise RuntimeError(failure)
+    assert not failure
+
+
 SEPARATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its entries have other keys.")
 
 
