@@ -77,7 +77,7 @@ def test_a_hook_that_only_the_standby_cannot_run_is_named(make_lab, wait_for):
 
 def test_a_rolling_check_allows_unlike_schemas_only_while_the_auditors_releases_differ():
     problems = list(readiness.of_shapes("rows 0", {"east": {"table": "new"}, "west": {"table": "old"}}))
-    for releases, left in ((["0.4.0", "0.5.0"], []), (["0.5.0", "0.5.0"], problems)):
+    for releases, left in ((["0.4.0", "0.5.0"], []), ([], []), (["0.5.0", "0.5.0"], problems)):
         assert readiness.while_rolling(problems, [Process("", "", "auditor", one) for one in releases]) == left
 
 

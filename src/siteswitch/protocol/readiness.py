@@ -268,7 +268,8 @@ def of_shapes(where: str, shapes: Mapping[str, Mapping[str, str]]) -> Iterator[P
 
 def while_rolling(problems: Iterable[Problem], processes: Iterable[Process]) -> list[Problem]:
     """Less those that end once every process has been restarted with the same file and release."""
-    upgrading = len({process.version for process in processes if process.role == "auditor"}) > 1
+    releases = {process.version for process in processes if process.role == "auditor"}
+    upgrading = len(releases) != 1  # A controller of 0.3.0 names no process.
     return [found for found in problems if found.where != CONFIGURATION and not (upgrading and found.fix == _UPGRADE)]
 
 
