@@ -1,5 +1,6 @@
 """Old code changes a bucket while the guard changes its files. Neither `adopt` nor `--remove` may undo either."""
 
+import asyncio
 import runpy
 from functools import partial
 from pathlib import Path
@@ -9,6 +10,7 @@ import pytest
 
 from siteswitch import guard
 from siteswitch.adoption import command, give_back
+from siteswitch.adoption.files import Files
 from siteswitch.site.wiring import open_site
 from siteswitch_lab import http
 from siteswitch_lab.lab import Lab
@@ -188,6 +190,47 @@ async def test_a_blob_store_from_before_the_removal_brings_no_deleted_file_back(
     old.delete("passport")
     app.must("adopt")
     assert await served(app, "passport") is None
+
+
+@pytest.mark.parametrize("again", [(), ("--remove",)], ids=["adopt", "remove"])
+async def test_a_database_from_before_the_removal_brings_no_deleted_file_back(app, old, again):
+    name, database = f"visa {len(again)}", f"{app.standby}-rows-0"
+    old.put(name, b"private")
+    app.must("adopt")
+    app.lab.snapshot(database)
+
+    async def is_done(*arguments):
+        return app.adopt(*arguments)["outcome"] == "done"
+
+    await app.until(partial(is_done, "--remove"), 180)
+    old.delete(name)
+    app.lab.restore(database)
+    await app.until(partial(is_done, *again), 180)
+    assert old.get(name) is None
+    await app.until(is_done, 180)
+    assert await served(app, name) is None
+
+
+async def test_a_removal_leaves_out_no_file_that_a_restore_takes_from_beneath_it(app, old, monkeypatch):
+    app.must("adopt")
+    database, pages = f"{app.writer}-rows-0", Files.pages
+    app.lab.snapshot(database)
+    async with app.guard() as opened:
+        await app.until(partial(opened.put, "media", "late", body=guard.Payload(b"acknowledged")))
+    await app.until(partial(served, app, "late", app.standby))
+
+    async def pages_of_the_backup(files):
+        monkeypatch.undo()
+        app.lab.stall("rows")
+        await asyncio.to_thread(app.lab.restore, database)
+        async for page in pages(files):
+            yield page
+        app.lab.unstall("rows")
+
+    monkeypatch.setattr(Files, "pages", pages_of_the_backup)
+    async with command.open_job(guard.load_config(app.path), print) as job:
+        await command.remove(job, [])
+    assert (job.problems, old.get("late")) == ([], b"acknowledged")
 
 
 async def test_a_file_that_goes_back_to_another_prefix_keeps_its_headers(app, old):

@@ -66,7 +66,7 @@ async def adopt(job: Job) -> None:
         copy = FirstCopy(job, files, finished=finished)
         if (
             await patiently(partial(_is_gone, files))
-            or await copy.run()
+            or await job.while_whole(copy.run)
             or (finished and not await files.was_another())
         ):
             await job.await_standby()  # Its watermark moves only past objects whose digests it has checked.
@@ -79,6 +79,6 @@ async def adopt(job: Job) -> None:
 async def give_back(job: Job, kind: str) -> bool:
     """Makes the original bucket hold what was written through the guard. False if it has left out a file."""
     files = Files(job, Originals(job.site, job.writer), kind)
-    if whole := await GiveBack(job, files, finished=await files.was_finished()).run():
+    if whole := await job.while_whole(GiveBack(job, files, finished=await files.was_finished()).run):
         await files.record_finished(finished=False)
     return whole

@@ -93,6 +93,7 @@ async def _remove(job: Job, names: Sequence[str]) -> None:
     if unnamed := [kind for kind in kinds if not kind.startswith(TABLE) and kind not in job.site.config.adopt.buckets]:
         raise Refusal(f"Put `adopt.buckets.{unnamed[0]}` back in the configuration, to say where its files go.")
 
+    await job.follow_releases()
     for kind in list(kinds):
         if kind.startswith(TABLE):
             job.tables[table_of(kind)] = {}

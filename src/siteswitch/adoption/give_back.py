@@ -26,10 +26,10 @@ class GiveBack:
     def __init__(self, job: Job, files: Files, *, finished: bool) -> None:
         self._job, self._files, self._bucket, self._finished = job, files, files.bucket, finished
         self._tally = job.buckets[files.kind] = {"objects": 0}
-        self._troubles = Troubles(files.kind)
 
     async def run(self) -> bool:
         """False if it has added to the job's problems."""
+        self._troubles, self._tally["objects"] = Troubles(self._files.kind), 0
         await patiently(self._finish_replacements)
         async for page in self._files.pages():
             await each(page, lambda file: patiently(partial(self._give_back, file)), at_once=32)

@@ -39,7 +39,7 @@ async def let_go(job: Job, kinds: list[str]) -> None:
             await patiently(partial(at.call, "let_go", kind, timeout_s=LOCK_S))
     # The writer's own auditors would put back the revisions of any transactions that they have not passed.
     version = await job.await_writer()
-    releases = {kind: version for kind in kinds if kind.startswith(TABLE)}
+    releases = dict.fromkeys(kinds, version)
     for at in sites.values():
         await patiently(partial(at.note_releases, releases))
     await job.publish(raised=bool(releases))

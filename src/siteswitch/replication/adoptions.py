@@ -56,7 +56,7 @@ async def unreleased(sites: Sequence[Stores], intents: Sequence[Intent]) -> Sequ
     """Less the rows of adoptions that have ended. They were forgotten on purpose, and are not lost."""
     for stores in sites if any(is_row(intent.key) for intent in intents) else ():
         releases = await tables.releases() if (tables := stores.tables()) else {}
-        intents = [intent for intent in intents if intent.version > releases.get(intent.key[0], 0)]
+        intents = [one for one in intents if not is_row(one.key) or one.version > releases.get(one.key[0], 0)]
     return intents
 
 
@@ -109,6 +109,8 @@ async def follow_releases(own: Tables, theirs: Tables) -> None:
         return
     for kind, version in releases.items():
         replaced = kind in adopted and adopted[kind].is_complete
+        if replaced and not kind.startswith(TABLE):  # A bucket's keys are kept from one adoption to the next.
+            await own.note_releases({kind: version})
         await own.call("catch_up_release", kind, version, replaced, timeout_s=3600)
         after = ""
         while after := await own.call("forget_through", kind, version, after, 1_000):
