@@ -295,14 +295,17 @@ async def test_an_object_that_old_code_rolls_back_to_an_earlier_revision_is_name
 
 
 async def test_no_object_is_removed_because_its_file_was_given_up(app, old):
-    names = "read again", "not read again", "made anew", "refilled"
+    names = "read again", "not read again", "made anew", "refilled", "rolled back"
+    await through_the_guard(app, "rolled back", b"draft")
+    app.must("adopt", "--remove")
+    app.must("adopt", "--observe")
     for name in names:
         old.put(name, b"original")
         assert await served(app, name) == b"original"
     await through_the_guard(app, "made anew", None, b"another")
 
     async def has_crossed():
-        return [await served(app, name, app.standby) for name in names[2:]] == [b"another", b"original"]
+        return [await served(app, name, app.standby) for name in names[2:]] == [b"another", b"original", b"original"]
 
     await app.until(has_crossed)
     async with open_site(app.lab.config(), app.writer) as site:
@@ -313,7 +316,7 @@ async def test_no_object_is_removed_because_its_file_was_given_up(app, old):
                 await stores.bodies["blobs"].remove([(head.key, head.version) for head in heads.values()])
             app.lab.run("audit")
             app.lab.run("reconcile", "--give-up-on", app.standby)
-            return all(head.deleted for head in (await site.stores.heads(heads)).values())
+            return all(now.version > heads[key].version for key, now in (await site.stores.heads(heads)).items())
 
         await app.until(is_given_up, 180)
     # As a full copy leaves it.
@@ -322,12 +325,13 @@ async def test_no_object_is_removed_because_its_file_was_given_up(app, old):
             UPDATE revisions SET data = '' WHERE key = 'media\000refilled';
             UPDATE revisions r SET checksum = checksum(r) WHERE key = 'media\000refilled'"""
     )
-    assert [await served(app, name) for name in names[::2]] == [b"original", None]
+    assert [await served(app, name) for name in names[::2]] == [b"original", None, b"draft"]
     for arguments in (("--remove",), ()):
         problems = app.adopt(*arguments)["problems"]
-        assert [old.get(name) for name in names] == [b"original"] * 4
-        assert len(problems) == 1 and "given up" in problems[0] and "such as 'made anew', 'refilled'." in problems[0]
-    assert [await served(app, name) for name in names] == [b"original", b"original", None, None]
+        assert [old.get(name) for name in names] == [b"original"] * 5
+        assert len(problems) == 1 and "given up" in problems[0]
+        assert "such as 'made anew', 'refilled', 'rolled back'." in problems[0]
+    assert [await served(app, name) for name in names] == [b"original", b"original", None, None, b"draft"]
     for name in names[2:]:
         old.delete(name)
 

@@ -1,5 +1,6 @@
 """A bucket that 0.4.0 gave back, under today's nodes."""
 
+import contextlib
 import runpy
 import shutil
 import subprocess
@@ -38,7 +39,11 @@ def module_lab(releases, tmp_path_factory):
             shutil.rmtree(lab.folder.path / part, ignore_errors=True)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="That release left no trace of its removal.")
+class Served(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=Served, strict=True, reason="That release left no trace of its removal.")
 async def test_a_file_that_was_deleted_since_the_release_gave_it_back_is_not_served(app, releases):
     app.configure('\n[adopt]\nbuckets.media = { site = "east", bucket = "uploads" }\n')
     config = replace(app.lab.config().places["east"].blobs, bucket="uploads")
@@ -56,5 +61,5 @@ async def test_a_file_that_was_deleted_since_the_release_gave_it_back_is_not_ser
 
     await app.until(adopted, 180)
     async with app.guard() as opened:
-        with pytest.raises(guard.NotFound):
-            await opened.get("media", "passport")
+        with contextlib.suppress(guard.NotFound):
+            raise Served(await opened.get("media", "passport"))

@@ -5,17 +5,19 @@ then may be carried to the other. If both have, or nothing is on record, only th
 """
 
 from collections.abc import AsyncIterator, Collection, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
 from siteswitch.adoption.job import Job, Refusal, patiently
 from siteswitch.guard.originals import Originals
-from siteswitch.protocol.cases import newest_by_key
+from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.originals import FINISHED, GIVEN_BACK, SOURCE, Original, beacon_of
 from siteswitch.protocol.requests import giving_up
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.tasks import together
+from siteswitch.stores.adopted_bucket import Archived
 from siteswitch.stores.base import Bodies
 from siteswitch.stores.postgres.originals import Entry, originals_of, record_originals
 from siteswitch.stores.postgres.tables import Tables
@@ -32,12 +34,7 @@ class File:
     changed: bool
     """Through the guard, since then. A file with no agreement on record counts as changed."""
     given_up: bool
-    """`--give-up-on` removed it, which is nobody's delete. That is no change if only the object's copy was lost."""
-
-    def is_in_doubt(self, *, finished: bool) -> bool:
-        """Its object may be wanted, or have been deleted. Once the first copy has finished, the guard no longer fetches
-        it, and so a delete leaves no record."""
-        return self.given_up and (self.changed or finished)
+    """`--give-up-on` removed it or rolled it back, which no user asked for. Removing only a copy is no change."""
 
     def agreed_on(self, etag: str) -> bool:
         return any(original.etag == etag for original in self.agreed)
@@ -64,6 +61,15 @@ class Files:
     async def lost_digests(self, file: File) -> list[bytes]:
         """For a file with no agreement on record: a failover may have lost its copy, and replayed the replacement."""
         return [] if file.agreed else await self._tables(self._job.site.name, file.head.key).lost_digests(file.head.key)
+
+    async def is_in_doubt(self, file: File, *, finished: bool) -> bool:
+        """After a give-up, its object may be wanted, or have been deleted. Once the first copy has finished, the guard
+        no longer fetches it, and so a delete leaves no record."""
+        if file.given_up and file.head.body:
+            with suppress(Archived):
+                found = await self.bucket.read(file.head.key[1])
+                return bool(found and not found[1].matches(file.head.body))
+        return file.given_up and (file.changed or finished)
 
     async def was_finished(self) -> bool:
         """Any one record of it is enough, unless the files were given back later. The operator may then empty the
@@ -101,12 +107,14 @@ class Files:
         for entry in (entry for record in records for entry in record if entry[2].source == self.bucket.source):
             by_key.setdefault(entry[0], []).append(entry)
         files, newest = [], []
-        requests, removed = await self.originals.given_up(heads), await self._removed(heads)
+        requests = await self.originals.given_up(heads)
+        lines = await self._job.site.stores.findings_of(keys, "given_up")
         for head in heads:
             entries = [entry for entry in by_key.get(head.key, ()) if entry[1] <= head.version]
             version = max((entry[1] for entry in entries), default=0)
             entries = [entry for entry in entries if entry[1] == version]
-            if version < head.version and (head.key in requests or removed.get(head.key, -1) >= version):
+            listed = any(_parts(line, head, version) for line in lines if line.key == head.key)
+            if version < head.version and (head.key in requests or listed):
                 files.append(File(head, [], changed=requests.get(head.key) != giving_up(version), given_up=True))
             else:
                 files.append(File(head, [e[2] for e in entries], changed=version != head.version, given_up=False))
@@ -115,12 +123,6 @@ class Files:
             held = {entry[:2] for entry in record}
             await self._record(site, [entry for entry in newest if entry[:2] not in held])
         return files
-
-    async def _removed(self, heads: Collection[Head]) -> dict[Key, Version]:
-        """The newest version of each deleted key that was given up with nothing to go back to. A full copy and a
-        failover make tombstones with no request."""
-        findings = await self._job.site.stores.findings_of([head.key for head in heads if head.deleted], "given_up")
-        return newest_by_key(finding for finding in findings if finding.note == "removed")
 
     async def _read(self, site: str, keys: Sequence[Key]) -> list[Entry]:
         parts = await self._job.site.stores_of(site).by_shard(
@@ -142,6 +144,16 @@ class Files:
 
     def _blobs(self, site: str) -> Bodies:
         return self._job.site.stores_of(site).cells[0].bodies["blobs"]
+
+
+def _parts(given_up: Finding, head: Head, agreed_at: Version) -> bool:
+    """Whether the give-up may be all that parts a file from its object: it took the object's copy, or removed the key.
+
+    The tombstone's request is not enough, since a full copy and a failover make tombstones with none.
+    """
+    return given_up.version == agreed_at or (
+        head.deleted and given_up.note == "removed" and given_up.version > agreed_at
+    )
 
 
 class Troubles:

@@ -86,7 +86,7 @@ class FirstCopy:
 
     async def _follow(self, item: Listed, file: File | None) -> None:
         """For an object that is not the one on record."""
-        if file and file.is_in_doubt(finished=self._finished):
+        if file and await self._files.is_in_doubt(file, finished=self._finished):
             self._troubles.note(GIVEN_UP, item.name)
             return
         try:

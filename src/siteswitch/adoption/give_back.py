@@ -59,7 +59,7 @@ class GiveBack:
     async def _give_back(self, file: File) -> None:
         name = file.head.key[1]
         listed = await self._bucket.find(name)
-        if listed and file.is_in_doubt(finished=self._finished):
+        if listed and await self._files.is_in_doubt(file, finished=self._finished):
             self._troubles.note(GIVEN_UP, name)
         elif not file.changed:
             # Old code may have replaced or deleted the object, but a bucket is emptied only after its first copy.
