@@ -182,3 +182,46 @@ async def test_plain_sql_that_is_run_again_on_a_restored_writer_converts_no_row_
     once = ["(1,1000,)", "(2,700,)"]
     found = {table: await app.agree(table) for table in TO_CENTS}
     assert found == {table: once[1:] if table == "was_empty" else once for table in TO_CENTS}
+
+
+async def test_a_restore_loses_no_conversion_that_no_write_has_followed(app):
+    """The backup has the change to `kept`, and not those to `twice`. Neither has been taken in by `adopt`."""
+    tenfold = "ALTER TABLE {} ALTER price TYPE int USING price * 10".format
+    await app.everywhere(
+        "CREATE TABLE kept (id int PRIMARY KEY, price int); CREATE TABLE twice (LIKE kept INCLUDING ALL)"
+    )
+    app.configure('\n[adopt]\ntables = ["kept", "twice"]\n')
+    app.must("adopt")
+    await app.write("INSERT INTO kept VALUES (1, 1)")
+    await app.agree("kept")
+
+    async def has_noted(site, table, changes):
+        files = f"SELECT DISTINCT body->'file' FROM siteswitch_tables.notes WHERE key LIKE '%:{table}'"
+        return len(await app.rows(site, files)) == changes
+
+    async def refusal(*arguments):
+        answer = app.adopt(*arguments)
+        return answer["outcome"] == "done" or ("fail over to" in str(answer) and str(answer["problems"]))
+
+    async def is_the_only_one_named():
+        return "a change to twice was" in str(app.lab.run("check")[1]["problems"])
+
+    await app.everywhere(tenfold("kept"))
+    await app.until(partial(has_noted, app.writer, "kept", 1))
+    dump = await asyncio.to_thread(run, app, app.writer, "pg_dump", "-Fc")
+    await app.everywhere(tenfold("twice"))
+    await app.write("INSERT INTO kept VALUES (2, 20); INSERT INTO twice VALUES (1, 70)")
+    await app.agree("twice")
+    await app.everywhere(tenfold("twice"))
+    await app.until(partial(has_noted, app.standby, "twice", 2))
+    await restore(app, app.writer, dump)
+    assert "a change to twice. Run it again" in await app.until(partial(refusal, "--remove", "twice"), 180)
+    await app.until(is_the_only_one_named)
+    known = "SELECT FROM siteswitch_tables.adopted WHERE (verified->>'table')::oid = 'twice'::regclass"
+    await app.until(partial(app.rows, app.writer, known))
+    await app.sql(app.writer, f"{tenfold('twice')}; {tenfold('twice')}")
+    assert "has converted rows of twice" in await app.until(refusal)
+    app.fail_over("needs_attention")
+    app.rejoin()
+    app.must("adopt")
+    assert (await app.agree("kept"), await app.agree("twice")) == (["(1,10)", "(2,20)"], ["(1,700)"])

@@ -448,6 +448,15 @@ async def test_what_a_site_wrote_alone_is_kept_as_conflicts(app):
     assert {"(9100,taken,100)", "(9100,9100,)"} <= set(await app.agree(*TABLES))
 
 
+async def test_a_stranded_row_is_not_kept_once_its_table_s_values_may_have_been_converted(app):
+    """The test before this one has left the conflict."""
+    keep = "conflicts", "resolve", "table:accounts", "80", "--keep", "stranded"
+    await app.everywhere("ALTER TABLE accounts ALTER balance TYPE integer USING balance + 0")
+    assert "has been rewritten" in app.must_refuse(*keep)
+    app.must("adopt")
+    assert "has been rewritten" in app.must_refuse(*keep)
+
+
 async def test_a_transaction_that_a_forced_failover_missed_becomes_conflicts_with_its_deletes(app):
     await app.write("INSERT INTO cards VALUES (9200, NULL, 'moved')")
     before = await app.agree(*TABLES)

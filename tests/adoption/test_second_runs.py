@@ -103,17 +103,24 @@ def test_a_second_run_stops_at_a_later_row_of_a_table_that_it_reaches_through_a_
     assert "1 in wiki_names (such as 2)." in said and " in wiki_page" not in said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new writer is not held until `adopt`.")
-async def test_plain_sql_that_is_run_after_a_failover_converts_no_row_twice(app, moved):
+@pytest.fixture(scope="module")
+def run_after_a_failover(app, moved):
+    """Plain SQL. Each site takes a row while it is the writer: the first after its run, and the second before."""
     tenfold = "ALTER TABLE wiki_prices ALTER price TYPE bigint USING price * 10"
-    insert = "from django.db import connection; connection.cursor().execute('INSERT INTO wiki_prices VALUES (4, 50)')"
-    try:
-        await app.sql(app.writer, tenfold)
-        moved.shell(app.writer, insert)
-        app.writer = app.lab.run("failover", "--to", app.standby, "--via", app.standby)[1]["writer"]
-        await app.sql(app.writer, tenfold)
-        app.rejoin()
-        app.must("adopt")
-    except AssertionError as error:
-        raise RuntimeError("A step before the question failed.") from error
-    assert "(4,50)" in await app.agree("wiki_prices")
+    insert = "from django.db import connection; connection.cursor().execute('INSERT INTO wiki_prices VALUES {}')"
+    asyncio.run(app.sql(app.writer, tenfold))
+    moved.shell(app.writer, insert.format((4, 50)))
+    app.fail_over("needs_attention")
+    moved.shell(app.writer, insert.format((5, 6)))
+    asyncio.run(app.sql(app.writer, tenfold))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new writer is not held until `adopt`.")
+async def test_a_new_writer_serves_no_row_that_plain_sql_has_converted_twice(app, run_after_a_failover):
+    assert await app.rows(app.writer, "SELECT price FROM wiki_prices WHERE id = 4") == [(50,)]
+
+
+async def test_adopt_puts_back_the_rows_that_plain_sql_has_converted_twice_after_a_failover(app, run_after_a_failover):
+    app.rejoin()
+    app.must("adopt")
+    assert await app.agree("wiki_prices") == ["(1,10000)", "(2,3000)", "(3,7000)", "(4,50)", "(5,60)"]

@@ -105,8 +105,8 @@ async def adopt(job: Job, plan: Plan) -> None:
             await _take(job, site, table, enforce=True, source=site == writer and name in plan.from_writer)
         await patiently(tables.place_again)  # A migration may just have made room.
     await job.share_numbers()
-    await rewrites.check(job)
     await rewrites.put_back(job, kinds := [TABLE + name for name in chosen[writer]])
+    await rewrites.put_back_inherited(job)
     await job.publish(raised=plan.begins_any)
     await job.site.journal.survey()
     # As they are before the copy, so that a table which changes meanwhile stays unverified.

@@ -29,3 +29,5 @@ async def _watch(site: Site, tables: Tables) -> None:
         return
     if site.journal.state.writer == site.name and not (await tables.standing()).unfilled:
         await adoptions.announce(site, tables)
+        if changed := list(site.journal.state.adoptions.changed):
+            await tables.call("note_changes_at", changed, site.journal.tip.last)

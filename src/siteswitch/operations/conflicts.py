@@ -189,6 +189,12 @@ async def _keep_stranded(site: Site, order: cases.Resolve) -> Version:
         next_step = "To use its contents, take them from `conflicts show` and write them anew."
         happened = "The key was deleted, or removed by `--give-up-on`, after that write, and a delete is never undone."
         raise Ended("refused", happened, next_step)
+    tables = site.stores.tables() if is_row(key) and not revision.deleted else None
+    if tables and await tables.call("was_rewritten_since", key[0], revision.version):
+        happened = (
+            "The table has been rewritten since that write, whose values have not been converted with the others."
+        )
+        raise Ended("refused", happened, "Take them from `conflicts show`, write them anew, and use `--keep current`.")
     unchanged = Condition.unchanged(head)
     try:
         with repair_writer(site) as writer:

@@ -16,7 +16,7 @@ from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.layouts import Adopted, Layout, Table
 from siteswitch.protocol.transactions import TABLE, table_of
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime.batcher import batches
 from siteswitch.stores.base import Floors, StoreError
 from siteswitch.stores.postgres.columns import from_key
@@ -61,6 +61,7 @@ _KNOWN = f"ARRAY(SELECT kind FROM {_SCHEMA}.adopted WHERE enforced OR relation I
 _LIFE = f"life() || ' ' || to_regnamespace('{_SCHEMA}')::oid AS life, {_OUTDATED} AS outdated, {_UNINSTALLED}"
 _STANDING = f"SELECT *, {_LIFE}, {_STRAY.format(known=_KNOWN)} FROM floors, {_SCHEMA}.standing($1, $2)"
 _QUICK_STANDING = f"SELECT *, {_LIFE}, ARRAY[]::text[] AS stray FROM floors, {_SCHEMA}.standing($1, $2)"
+_IS_STAGED = f"EXISTS (SELECT FROM heads h WHERE h.key = {_SCHEMA}.staged_key(n.key, n.body) AND NOT h.deleted)"
 _KEEPALIVES = "set_config('tcp_keepalives_idle', '5', false), set_config('tcp_keepalives_interval', '2', false)"
 """So that a machine which loses its power does not keep a session's lock."""
 _TURN_S = 60.0
@@ -114,16 +115,19 @@ class Description(Struct, frozen=True):
     rekeyed: bool
     unwatched: bool
     compared_at: Version
+    file: str | None
 
 
-class Forgotten(Struct, frozen=True):
-    """The changes to one table that a restore has taken from a database."""
+class Change(Struct, frozen=True):
+    """One to a table, which a database knows only by its note."""
 
+    noted: Version
     since: Version
-    """Rows of this version or a later one have been through the earliest."""
-    latest_since: Version
-    latest: Version
-    """When the latest was noted."""
+    """Rows of this version or a later one have been through it."""
+    file: str
+    """The table's afterwards, in the database that made it."""
+    rewritten: bool
+    """By this change, or by an earlier one that `adopt` had not taken in."""
 
 
 class Tables:
@@ -174,6 +178,11 @@ class Tables:
             yield
 
     async def uninstall(self) -> None:
+        """Unless a note says that a staged file stands in for another, whose process died before replacing it."""
+        if await self.is_upgraded() and await self.database.value(
+            f"SELECT EXISTS (SELECT FROM {_SCHEMA}.true_notes n WHERE {_IS_STAGED})"
+        ):
+            return
         await self.database.fetch(
             f"""DO $$ BEGIN
                     SET LOCAL lock_timeout = '200ms';
@@ -320,22 +329,34 @@ class Tables:
 
     async def descriptions(self) -> dict[str, Description]:
         sql = f"""SELECT kind, present, rekeyed, verified @> '{{"unwatched": true}}',
-                         coalesce((verified->>'at')::bigint, 0)
+                         coalesce((verified->>'at')::bigint, 0), present->'storage'->>'file'
                   FROM {_SCHEMA}.changes JOIN {_SCHEMA}.adopted USING (kind)"""
         rows = await self.database.fetch(sql, timeout_s=6 * TIMEOUT_S)
-        return {kind: Description(text, rekeyed, bool(unwatched), at) for kind, text, rekeyed, unwatched, at in rows}
+        return {
+            kind: Description(text, rekeyed, bool(unwatched), *rest) for kind, text, rekeyed, unwatched, *rest in rows
+        }
 
-    async def forgotten_changes(self) -> dict[str, Forgotten]:
-        sql = f"""SELECT kind, min(since), max(since), max(noted) FROM (
-                      SELECT kind, min((body->>'first')::bigint) AS since, min(version) AS noted
-                      FROM {_SCHEMA}.forgotten_changes() GROUP BY kind, body - 'first') each_change
-                  GROUP BY kind"""
-        rows = await self.database.fetch(sql) if await self.is_upgraded() else []
-        return {kind: Forgotten(*versions) for kind, *versions in rows}
+    async def forgotten_changes(self) -> dict[str, list[Change]]:
+        return await self._changes("forgotten_changes()")
+
+    async def arrived_changes(self) -> dict[str, list[Change]]:
+        return await self._changes(f"arrived_changes({NEWER_THAN_ANY})")
+
+    async def _changes(self, call: str) -> dict[str, list[Change]]:
+        """By kind. The earliest comes first."""
+        sql = f"""SELECT kind, min(version), min((body->>'first')::bigint), body->>'file',
+                         bool_or(body @> '{{"rewritten": true}}')
+                  FROM {_SCHEMA}.{call} GROUP BY kind, body->>'file', body->'columns' ORDER BY 2"""
+        changes: dict[str, list[Change]] = {}
+        for kind, *parts in await self.database.fetch(sql) if await self.is_upgraded() else ():
+            changes.setdefault(kind, []).append(Change(*parts))
+        return changes
 
     async def mark_verified(self, kind: str, description: Description, at: Version) -> None:
-        sql = f"""UPDATE {_SCHEMA}.adopted SET verified = $2::jsonb || jsonb_build_object('at', $3::bigint),
-                         leads = false WHERE kind = $1"""
+        """A table that has changed since it was described, or been restored, keeps its earlier version."""
+        sql = f"""UPDATE {_SCHEMA}.adopted SET leads = false, verified = $2::jsonb || jsonb_build_object('at', CASE
+                      WHEN {_SCHEMA}.description(relation) = $2::jsonb THEN to_jsonb($3::bigint) ELSE verified->'at'
+                  END) WHERE kind = $1"""
         await self.database.fetch(sql, kind, description.text, at)
 
     async def note_standby(self) -> None:
@@ -373,8 +394,7 @@ class Tables:
             numbers = await other.call("all_numbers", timeout_s=6 * TIMEOUT_S)
             await self.call("take_numbers", numbers, timeout_s=6 * TIMEOUT_S)
             sql = f"""SELECT key, version, body::text FROM {_SCHEMA}.true_notes n
-                      WHERE body ? 'columns' OR version <= $1 AND (body ? 'backwards' OR EXISTS (
-                          SELECT FROM heads h WHERE h.key = {_SCHEMA}.staged_key(n.key, n.body) AND NOT h.deleted))"""
+                      WHERE body ? 'columns' OR version <= $1 AND (body ? 'backwards' OR {_IS_STAGED})"""
             if notes := await other.database.fetch(sql, (await self.standing()).floors.rows):
                 sql = f"""INSERT INTO {_SCHEMA}.notes SELECT k, v, b::jsonb, true
                           FROM unnest($1::bytea[], $2::bigint[], $3::text[]) n (k, v, b) ON CONFLICT DO NOTHING"""

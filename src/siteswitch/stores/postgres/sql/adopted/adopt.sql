@@ -88,7 +88,7 @@ BEGIN
     END IF;
     INSERT INTO adopted VALUES (of_kind, of, enforce, enforce AND source, own_parity, description(of))
     ON CONFLICT (kind) DO UPDATE SET parity = own_parity;
-    PERFORM pass_restores(of_kind) WHERE afresh;
+    PERFORM pass_restores(of_kind, NULL) WHERE afresh;
     DELETE FROM released WHERE kind = of_kind;
     IF enforce AND EXISTS (SELECT FROM sequences WHERE relation = of AND increment <> 2) THEN
         PERFORM lock_table(of, 'SHARE ROW EXCLUSIVE');  -- Whoever inserts keeps its sequences locked too.

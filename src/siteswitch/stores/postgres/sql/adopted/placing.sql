@@ -412,7 +412,7 @@ BEGIN
                 FROM unplaced u ORDER BY state, tried LIMIT 1);
     gaps := EXISTS (SELECT FROM siteswitch_tables.gaps);
     IF EXISTS (SELECT FROM forgotten_changes()) THEN
-        problem := (SELECT format('its database was restored to before a change to %s, which must be run there again before `adopt`',
+        problem := (SELECT format('its database was restored to before a change to %s was recorded. If it lacks that change, run it there again before `adopt`',
                                   string_agg(DISTINCT substr(kind, 7), ', ')) FROM forgotten_changes());
         gaps := true;
     END IF;

@@ -9,43 +9,69 @@ END $$;
 
 -- The notes that these tables' changes still lack. A change keeps its table locked until it commits, so each row from
 -- before it has a revision by now. Several transactions may write the same note, and the lowest `first` counts.
-CREATE FUNCTION unnoted_changes(kinds text[], OUT kind text, OUT body jsonb) RETURNS SETOF record LANGUAGE sql STABLE
-WITH SETTINGS AS $$
-    SELECT kind, made || jsonb_build_object('first', latest_version() + 1)
+-- Only a note that a transaction has `carried` is sure to be wherever its rows are. A column that is only added converts nothing.
+CREATE FUNCTION unnoted_changes(kinds text[], carried boolean, OUT kind text, OUT body jsonb) RETURNS SETOF record
+LANGUAGE sql STABLE WITH SETTINGS AS $$
+    SELECT kind, made || jsonb_build_object('first', latest_version() + 1, 'carried', carried,
+                                            'rewritten', refiled OR flagged AND NOT verified @> '{"unwatched": true}')
     FROM adopted, description(relation) present,
-         jsonb_build_object('file', present->'storage'->'file', 'columns', present->'columns') made
-    WHERE kind = ANY (kinds) AND enforced AND is_rewritten(verified, present, 'columns') AND NOT EXISTS (
-        SELECT FROM true_notes WHERE key = key_of('siteswitch:change', kind) AND NOT arrived AND body @> made
-        AND version > coalesce((verified->>'at')::bigint, 0))
+         jsonb_build_object('file', present->'storage'->'file', 'columns', present->'columns') made,
+         LATERAL (SELECT verified->'storage'->'file' <> made->'file', verified @> '{"rewritten_columns": true}') r (refiled, flagged)
+    WHERE kind = ANY (kinds) AND enforced AND is_rewritten(verified, present, 'columns')
+      AND (refiled OR flagged OR verified->>'columns' NOT IN (
+          SELECT md5(string_agg(attnum || ' ' || attname, ' ') OVER (ORDER BY attnum)) FROM pg_attribute
+          WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped))
+      AND NOT EXISTS (
+          SELECT FROM true_notes WHERE key = key_of('siteswitch:change', kind) AND NOT arrived AND body @> made
+          AND version > coalesce((verified->>'at')::bigint, 0) AND (NOT carried OR body @> '{"carried": true}'))
 $$;
 
 -- The guard calls this in a transaction that writes to tables which have changed. True if its rows now carry more notes.
 CREATE FUNCTION note_changes() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 BEGIN
-    PERFORM note('siteswitch:change', kind, body) FROM unnoted_changes(ARRAY(SELECT DISTINCT kind FROM changed() WHERE image IS NOT NULL));
+    PERFORM note('siteswitch:change', kind, body)
+    FROM unnoted_changes(ARRAY(SELECT DISTINCT kind FROM changed() WHERE image IS NOT NULL), true);
     RETURN FOUND;
 END $$;
 
--- For `adopt`, after which no transaction will find that these tables have changed.
-CREATE FUNCTION note_changes_at(kinds text[], at bigint) RETURNS void LANGUAGE sql WITH SETTINGS AS $$
-    INSERT INTO notes SELECT key_of('siteswitch:change', kind), at, body, false FROM unnoted_changes(kinds) ON CONFLICT DO NOTHING
+-- Whether a row of this version may hold values that the table's rows have since been converted from.
+CREATE FUNCTION was_rewritten_since(of_kind text, write bigint) RETURNS boolean LANGUAGE sql STABLE WITH SETTINGS AS $$
+    SELECT EXISTS (
+        SELECT FROM (SELECT body FROM true_notes WHERE key = key_of('siteswitch:change', of_kind) AND version > write
+                     UNION ALL SELECT body FROM unnoted_changes(ARRAY[of_kind], false)) later
+        WHERE body @> '{"rewritten": true}')
 $$;
 
--- The changes that a restore has taken from this database, while the refill has brought back the rows that followed them.
--- Until `adopt`, nothing says whether such a table's values are converted once, twice or not at all.
-CREATE FUNCTION forgotten_changes(OUT kind text, OUT version bigint, OUT body jsonb) RETURNS SETOF record
+-- The changes that were noted elsewhere since this database's tables were compared, but for those that it had noted itself.
+CREATE FUNCTION arrived_changes(through bigint, OUT kind text, OUT version bigint, OUT body jsonb) RETURNS SETOF record
 LANGUAGE plpgsql STABLE WITH SETTINGS AS $$
 BEGIN
     RETURN QUERY SELECT a.kind, n.version, n.body FROM notes n JOIN adopted a ON a.kind = name_in(n.key)
     WHERE n.key > key_of('siteswitch:change', '') AND n.key < 'siteswitch:change\001'::bytea AND arrived AND enforced
-      AND n.version <= (SELECT owed FROM store_states WHERE store = 'rows')
-      AND CASE WHEN n.version > coalesce((verified->>'at')::bigint, 0) THEN NOT was_undone(n.version) END;
+      AND n.version <= through
+      AND CASE WHEN n.version > coalesce((verified->>'at')::bigint, 0) THEN NOT was_undone(n.version) AND NOT EXISTS (
+          SELECT FROM notes own WHERE own.key = n.key AND NOT own.arrived AND own.version <= n.version
+          AND (own.body->'file', own.body->'columns') = (n.body->'file', n.body->'columns')) END;
 END $$;
 
--- No restore so far has taken a change from this table.
-CREATE FUNCTION pass_restores(of_kind text) RETURNS void LANGUAGE sql WITH SETTINGS AS $$
+-- Those that a restore has taken from this database, while the refill has brought back the rows that followed them.
+-- Until `adopt`, nothing says whether such a table's values are converted once, twice or not at all.
+CREATE FUNCTION forgotten_changes(OUT kind text, OUT version bigint, OUT body jsonb) RETURNS SETOF record
+LANGUAGE plpgsql STABLE WITH SETTINGS AS $$
+BEGIN
+    RETURN QUERY SELECT * FROM arrived_changes((SELECT owed FROM store_states WHERE store = 'rows'));
+END $$;
+
+-- For the writer's auditors and `adopt`, since no transaction may follow a change. A run that makes up for a restore is no new one.
+CREATE FUNCTION note_changes_at(kinds text[], at bigint) RETURNS void LANGUAGE sql WITH SETTINGS AS $$
+    INSERT INTO notes SELECT key_of('siteswitch:change', kind), at, body, false FROM unnoted_changes(kinds, false)
+    WHERE kind NOT IN (SELECT f.kind FROM forgotten_changes() f) AND (SELECT rows FROM floors) > 0 ON CONFLICT DO NOTHING
+$$;
+
+-- No restore so far has taken a change from this table. Given what the database owed then, only if none has come since.
+CREATE FUNCTION pass_restores(of_kind text, owed_then bigint) RETURNS void LANGUAGE sql WITH SETTINGS AS $$
     UPDATE adopted SET verified = verified || jsonb_build_object('at', greatest(owed, (verified->>'at')::bigint))
-    FROM store_states WHERE store = 'rows' AND kind = of_kind
+    FROM store_states WHERE store = 'rows' AND kind = of_kind AND owed = coalesce(owed_then, owed)
 $$;
 
 -- Those of the rows whose heads are in this range, and that hold another value than their heads in a column that both have.
