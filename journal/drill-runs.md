@@ -42,6 +42,18 @@ That first took a stall of 30 s for the round trip, and then queued 45 s of copi
 Five `ha` labs and a small one at once took a 32-thread machine to a load average of 500, with their disks in memory. They all passed, in up to 15 minutes each,
 and nothing else could run. One lab on each 8-core machine went through the whole list in a quarter of an hour.
 
+## On 0.5.0
+
+`make drills` has not been run whole on this release. We tried on a 32-thread machine that other labs shared, and repeated the mistake above.
+
+- At `2be51c3`, four at a time and at a load average of 200 to 350, 21 passed and 6 failed before we stopped the run. None of the six showed a lost write or a wrong answer.
+  `returning-deletes`, `hung-fence`, `frozen-nodes` and `stalled-replica` had uploads refused for 135 to 374 s. That was in the same ten minutes, and in three of them Garage logged timeouts or a locked database.
+  `swamped-stores` had its switch refused. In `overload` the clients did not keep up, and writes went unanswered.
+- At `28baf00`, with less beside them, 23 passed and none failed. Those were the tests of restores, upgrades and store checks, with `returning-deletes` and `hung-fence`.
+- At `1db7c48`, `swamped-stores`, `second-failover` and `frozen-site` passed.
+
+So we take the first run's failures for a starved machine. That is not shown for `frozen-nodes`, `stalled-replica` or `overload`.
+
 ## The runs
 
 S is a shared 32-thread machine, at load averages of 150 to 500. V is a virtual machine with 8 slow cores, and one lab. We stopped some runs, for want of time or processor,
