@@ -50,9 +50,9 @@ and nothing else could run. One lab on each 8-core machine went through the whol
   `returning-deletes`, `hung-fence`, `frozen-nodes` and `stalled-replica` had uploads refused for 135 to 374 s. That was in the same ten minutes, and in three of them Garage logged timeouts or a locked database.
   `swamped-stores` had its switch refused. In `overload` the clients did not keep up, and writes went unanswered.
 - At `28baf00`, with less beside them, 23 passed and none failed. Those were the tests of restores, upgrades and store checks, with `returning-deletes` and `hung-fence`.
-- At `1db7c48`, `swamped-stores`, `second-failover` and `frozen-site` passed.
+- At `1db7c48`, `swamped-stores`, `frozen-nodes`, `stalled-replica` and seven other drills passed, and none had failed when this was written.
 
-So we take the first run's failures for a starved machine. That is not shown for `frozen-nodes`, `stalled-replica` or `overload`.
+So we take the first run's failures for a starved machine. That is not shown for `overload`, which was not run again.
 
 ## The runs
 
