@@ -49,6 +49,8 @@ async def test_a_table_that_the_release_could_not_keep_exactly_must_be_compared_
     assert await app.until(changed) == {"app_codes", "app_sales"}
     app.must("adopt")
     assert await app.agree("app_codes") == ['(1,"a  ")']
+    # The note of a conversion would stop the writes of a database that is restored to before the upgrade.
+    assert await app.rows("east", "SELECT key FROM siteswitch_tables.notes") == []
 
 
 async def test_a_backup_from_before_the_upgrade_is_upgraded_by_the_running_auditors(app):

@@ -10,13 +10,15 @@ END $$;
 -- The notes that these tables' changes still lack. A change keeps its table locked until it commits, so each row from
 -- before it has a revision by now. Several transactions may write the same note, and the lowest `first` counts.
 -- Only a note that a transaction has `carried` is sure to be wherever its rows are. A column that is only added converts nothing.
+-- Nor does an upgrade, which only asks for some tables to be compared again.
 CREATE FUNCTION unnoted_changes(kinds text[], carried boolean, OUT kind text, OUT body jsonb) RETURNS SETOF record
 LANGUAGE sql STABLE WITH SETTINGS AS $$
     SELECT kind, made || jsonb_build_object('first', latest_version() + 1, 'carried', carried,
                                             'rewritten', refiled OR flagged AND NOT verified @> '{"unwatched": true}')
     FROM adopted, description(relation) present,
          jsonb_build_object('file', present->'storage'->'file', 'columns', present->'columns') made,
-         LATERAL (SELECT verified->'storage'->'file' <> made->'file', verified @> '{"rewritten_columns": true}') r (refiled, flagged)
+         LATERAL (SELECT verified->'storage'->'file' <> made->'file', verified @> '{"rewritten_columns": true}'
+                  AND (verified @> '{"unwatched": true}' OR NOT verified ? 'as_it_stood')) r (refiled, flagged)
     WHERE kind = ANY (kinds) AND enforced AND is_rewritten(verified, present, 'columns')
       AND (refiled OR flagged OR verified->>'columns' NOT IN (
           SELECT md5(string_agg(attnum || ' ' || attname, ' ') OVER (ORDER BY attnum)) FROM pg_attribute

@@ -62,7 +62,7 @@ DECLARE
 BEGIN
     FOR c IN SELECT * FROM adopted, description(relation) present WHERE enforced AND present IS NOT NULL LOOP
         IF c.verified IS NULL THEN
-            noted := c.present || jsonb_build_object('rewritten_columns',
+            noted := c.present || jsonb_build_object('as_it_stood', true, 'rewritten_columns',
                 EXISTS (SELECT FROM pg_trigger
                         WHERE tgrelid = c.relation AND tgenabled IN ('A', 'R') AND tgfoid <> 'capture'::regproc)
                 OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.relation AND keeps_blanks(atttypid, atttypmod)));
