@@ -13,4 +13,4 @@ A transaction that deletes a given-up file may save another under its name.
 
 **Cost.** None. A give-up's tombstone that a failover applied from the journal has no data, and so leaves the name free.
 
-**Test.** In `tests/adoption/test_django_answers.py`, `test_a_lost_file_that_was_deleted_leaves_its_name_free` and `test_a_file_whose_body_was_given_up_keeps_its_name_until_it_is_replaced`.
+**Test.** In `tests/adoption/test_django_answers.py`, the end of `test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_given_up`.

@@ -1100,6 +1100,168 @@ def a_delete_voids_a_counter():
     assert cached("pages") == [None]
 
 
+def a_task_that_outlives_its_undone_view_changes_nothing():
+    """asgiref runs such a task's calls on the request's thread, between those of the middleware."""
+
+    def view(request):
+        add("view")
+        contexts.append(contextvars.copy_context())
+        raise PermissionDenied
+
+    def after(response):
+        add("log")
+        for step in (
+            lambda: add("half"),
+            lambda: files.delete("avatar"),
+            lambda: files.save("orphan", ContentFile("")),
+        ):
+            with contextlib.suppress(Unavailable):
+                contexts[0].run(step)
+        return response
+
+    contexts = []
+    files.save("avatar", ContentFile("old"))
+    assert (ask(view, after), titles(), files.exists("avatar"), files.exists("orphan")) == (403, ["log"], True, False)
+
+
+def a_save_that_its_undone_view_left_running_is_taken_back():
+    def put(*arguments, real=SyncGuard.put, **options):
+        receipt = real(*arguments, **options)
+        stored.set()
+        answered.wait(1)
+        return receipt
+
+    def view(request):
+        saving.append(POOL.submit(contextvars.copy_context().run, files.save, "orphan", ContentFile("x")))
+        assert stored.wait(60)
+        raise PermissionDenied
+
+    stored, answered, saving = threading.Event(), threading.Event(), []
+    with mock.patch.object(SyncGuard, "put", put):
+        status = ask(view)
+        answered.set(), wait(saving)
+    assert (status, files.exists("orphan")) == (403, False)
+
+
+def a_job_that_outlives_its_request_holds_up_no_switch():
+    def view(request):
+        with reading():
+            contexts.append(contextvars.copy_context())
+        return HttpResponse()
+
+    contexts = []
+    assert ask(view) == 200
+    with mock.patch.object(Transactions, "begin_sequel") as begin_sequel:
+        contexts[0].run(files.save, "shared", ContentFile("export"))
+    assert (begin_sequel.call_count, read("shared")) == (0, "export")
+
+
+def an_exempt_view_that_raises_keeps_a_file_only_after_a_commit():
+    @transaction.non_atomic_requests
+    def view(request):
+        files.save("orphan", ContentFile("x"))
+        if request.method == "PUT":
+            add("names it")
+        raise PermissionDenied
+
+    assert (ask(view), files.exists("orphan")) == (403, False)
+    assert (ask(view, method="PUT"), files.exists("orphan")) == (403, True)
+
+
+def a_view_that_reconnects_commits_no_half():
+    def view(request):
+        add("first") if request.method == "POST" else titles()
+        connection.close(), connection.connect()
+        return create(request)
+
+    assert (ask(view), titles()) == (500, [])
+    assert (ask(view, method="PUT"), titles()) == (201, ["view"])
+
+
+def a_reader_s_add_never_outlasts_a_committed_set():
+    def view(request):
+        if request.method == "POST":
+            doom()
+        add(request.method), cache.set(request.method, "new")
+        if request.method == "PATCH":
+            elsewhere(lambda: cache.delete("PATCH"))
+        added.append(elsewhere(lambda: cache.add(request.method, "old")))
+        return HttpResponse()
+
+    added = []
+    assert [ask(view, method=method) for method in ("PUT", "PATCH", "POST")] == [200, 200, 400]
+    assert (added, cached("PUT", "PATCH"), cache.add("POST", "old")) == ([False, True, False], ["new", None], True)
+    with reading(), transaction.atomic():
+        add("job"), cache.set("job", "new"), transaction.set_rollback(True)
+    assert cache.add("job", "old")
+
+
+def a_request_is_not_served_what_it_has_deleted():
+    def view(request):
+        Page.objects.all().delete()
+        transaction.on_commit(lambda: seen.append(cache.get("titles")))
+        return HttpResponse()
+
+    for one in (view, transaction.non_atomic_requests(lambda request: view(request))):
+        seen = []
+        add("secret"), ask(lambda _: HttpResponse(cache.get_or_set("titles", titles)), method="GET")
+        assert (cached("titles"), ask(one), seen) == ([["secret"]], 200, [None])
+
+
+def a_delete_voids_what_was_read_with_the_guard():
+    for look in (lambda: guard().get("media", "avatar"), lambda: guard().keys("media")):
+        files.save("avatar", ContentFile("secret"))
+        ask(lambda _, look=look: HttpResponse(look() and cache.set("read", "secret")), method="GET")
+        assert cached("read") == ["secret"]
+        files.delete("avatar")
+        assert cached("read") == [None]
+
+
+def a_delete_voids_what_a_command_s_thread_has_stored():
+    add("secret")
+    with mock.patch("siteswitch.django.scope._has_served", threading.Event()), reading():
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(cache.set, "warmed", found := titles()).result()
+        assert cached("warmed") == [["secret"]]
+        Page.objects.all().delete()
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(cache.set, "warmed late", found).result()
+    assert cached("warmed", "warmed late") == [None, None]
+
+
+def a_busy_tally_voids_no_entry():
+    def get(name, *arguments, real=cache._cache.get):
+        number = real(name, *arguments)
+        cache.incr("tally")
+        return number
+
+    def view(request):
+        with mock.patch.object(cache._cache, "get", get):
+            cache.get("tally")
+        return HttpResponse(cache.set("state", "kept"))
+
+    cache.add("tally", 0)
+    assert (ask(view, method="GET"), cached("state")) == (200, ["kept"])
+
+
+def reused_key():
+    add("secret"), ask(lambda _: HttpResponse(cache.set("text", Page.objects.get().text)), method="GET")
+    with transaction.atomic():
+        Page.objects.all().delete(), Page.objects.create(title="secret", text="another")
+    [found] = cached("text")
+    assert found is None
+
+
+def late_thread():
+    read_before = []
+    add("secret"), ask(lambda _: HttpResponse(read_before.extend(titles())), method="GET")
+    Page.objects.all().delete()
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(cache.set, "titles", read_before).result()
+    [found] = cached("titles")
+    assert found is None
+
+
 def serve():
     """Runs each case that is named on the standard input."""
     for line in sys.stdin:

@@ -55,12 +55,26 @@ def test_a_file_is_deleted_with_its_rows_though_the_commit_went_unanswered(shell
     assert not failure
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its mark lapses, in case its process has died.")
-def test_a_generation_retires_what_was_filled_during_a_long_transaction(shell):
-    print("lapsed_count", False, file=shell.stdin, flush=True)
+def expect_a_miss(shell, case):
+    print(case, False, file=shell.stdin, flush=True)
     if (failure := json.loads(shell.stdout.readline())) and "assert found is None" not in failure:
         raise RuntimeError(failure)
     assert not failure
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its mark lapses, in case its process has died.")
+def test_a_generation_retires_what_was_filled_during_a_long_transaction(shell):
+    expect_a_miss(shell, "lapsed_count")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The transaction is carried as an edit of that key.")
+def test_a_delete_voids_an_entry_though_its_transaction_uses_the_key_again(shell):
+    expect_a_miss(shell, "reused_key")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="Nothing says which request the thread's value came from.")
+def test_a_delete_voids_what_a_thread_stores_after_its_request(shell):
+    expect_a_miss(shell, "late_thread")
 
 
 SEPARATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its entries have other keys.")
@@ -364,6 +378,13 @@ RESENT = """if True:
         return HttpResponse(files.save("overwritten.txt", ContentFile("new")))
 
     print(ask(upload), "Resent" in titles(), ask(overwrite))"""
+SAVE_OVER_GIVEN_UP = """if True:
+    from answering import ContentFile, files, transaction
+
+    print(files.exists("bodiless.txt"), files.save("bodiless.txt", ContentFile("another")) == "bodiless.txt")
+    with transaction.atomic():
+        files.delete("bodiless.txt")
+        print(files.save("bodiless.txt", ContentFile("new")))"""
 LOST_FILE = """if True:
     from django.core.files.storage import default_storage as files
     from siteswitch.django import guard
@@ -428,23 +449,7 @@ async def test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_giv
     assert django_site.shell(standby, LOST_FILE) == "8"
     app.must("reconcile", "--give-up-on", writer)
     assert re.fullmatch(r"scan_\w+\.txt", django_site.shell(standby, save.format("scan.txt")))
-
-
-def test_a_lost_file_that_was_deleted_leaves_its_name_free(app, django_site, shell):
-    """The test before this one has lost and deleted the file."""
-    save = "from answering import ContentFile, files; print(files.save('unwanted.txt', ContentFile('x')))"
-    assert django_site.shell(app.writer, save) == "unwanted.txt"
-
-
-SAVE_OVER_GIVEN_UP = """if True:
-    from answering import ContentFile, files, transaction
-
-    print(files.exists("bodiless.txt"), files.save("bodiless.txt", ContentFile("another")) == "bodiless.txt")
-    with transaction.atomic():
-        files.delete("bodiless.txt")
-        print(files.save("bodiless.txt", ContentFile("new")))"""
-
-
-def test_a_file_whose_body_was_given_up_keeps_its_name_until_it_is_replaced(app, django_site, shell):
-    """That test has also given up a file whose row had crossed without its body."""
-    assert django_site.shell(app.writer, SAVE_OVER_GIVEN_UP).split() == ["False", "False", "bodiless.txt"]
+    # A lost file that was deleted leaves its name free.
+    assert django_site.shell(standby, save.format("unwanted.txt")) == "unwanted.txt"
+    # One whose row had crossed without its body keeps its name until it is replaced.
+    assert django_site.shell(standby, SAVE_OVER_GIVEN_UP).split() == ["False", "False", "bodiless.txt"]

@@ -43,6 +43,10 @@ class _Entry(NamedTuple):
     added: bool
     """It came from `add`, so it may be a lock, and keeps its key even when void."""
 
+    @property
+    def awaits_commit(self) -> bool:
+        return self.sources.get(VOID, "never") != "never"
+
 
 @dataclass
 class _AtTheEnd(Effect):
@@ -86,7 +90,7 @@ def _unwrap(stored: Any) -> Any:
     if not isinstance(stored, tuple):
         return stored
     entry, scope = _entry_of(stored), current()
-    view = scope.view()
+    view = scope.latest_view()
     if any(token_of(view, kind) != token for kind, token in entry.sources.items()):
         return _ABSENT
     scope.depend_on(entry.sources)
@@ -187,8 +191,10 @@ class RedisCache(redis.RedisCache):
         scope, client, seconds = current(), self._client(name), self.get_backend_timeout(timeout)
         if if_absent:
             old, stored = self._load(name)
-            if old and _unwrap(stored) is _ABSENT and not (added and _Entry(*stored).added):
-                self._drop(name, _digest(old))
+            if old and _unwrap(stored) is _ABSENT:
+                void = _Entry(*stored)
+                if not (added and (void.added or void.awaits_commit)):
+                    self._drop(name, _digest(old))
         if seconds == 0:
             return not client.exists(name) if if_absent else bool(client.delete(name))
         if added and type(value) is int and value == 0:  # It starts a tally, and comes from no row.
@@ -215,8 +221,13 @@ class RedisCache(redis.RedisCache):
         assert entry
         if fate != Fate.REFUSED:
             if not (fate == Fate.COMMITTED and self._swap(name, digest, entry)):
-                self._evict(name)
+                if entry.added:
+                    self._evict(name)
+                else:  # Like any `set`, it outranks what `add` has made.
+                    self._client(name).delete(name)
             self._evict_in_a_new_era(key, version, name)
+        elif not entry.added:  # Or else `add` would go on failing.
+            self._drop(name, digest)
 
     def _take_out(self, name: str, digest: str, added: bool, refused: bool) -> None:
         """What `add` made may say that the request has been seen, which must hold unless it was refused whole."""
@@ -265,7 +276,7 @@ class RedisCache(redis.RedisCache):
                     return int(self._cache.incr(name, delta))
                 return None
             if (value := _unwrap(stored)) is _ABSENT:
-                if _Entry(*stored).sources.get(VOID, "never") == "never":
+                if not _Entry(*stored).awaits_commit:
                     self._drop(name, _digest(raw))
                 return None
             number = operator.index(value) + operator.index(delta)
@@ -298,6 +309,7 @@ class RedisCache(redis.RedisCache):
             name = self.make_and_validate_key(key, version)
             both = self._client(name).pipeline().get(name).zcount(_counts(name), time.time(), "+inf")
             raw, waiting = both.execute()  # At one instant, since a count may have been undone meanwhile.
-            if waiting or not raw or self._cache._serializer.loads(raw) != stored:  # type: ignore[attr-defined]
+            value = _unwrap(self._cache._serializer.loads(raw)) if raw else _ABSENT  # type: ignore[attr-defined]
+            if waiting:
                 current().outdate()
         return value

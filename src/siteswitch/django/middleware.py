@@ -115,7 +115,7 @@ def _conclude(request: HttpRequest, whole: RequestTransaction, response: HttpRes
             response = exception.response_for_exception(request, failure)
         error = error or _objection(whole, response.status_code, ended=True)
     whole.roll_back()
-    if error or (response.status_code >= 400 and (whole.raised or whole.rolled_back)):
+    if error or (response.status_code >= 400 and (whole.raised or whole.rolled_back or whole.view_raised)):
         error = _take_back(whole, entries=bool(error or whole.raised or whole.undid_writes)) or error
     if error and _says(answer := _answer(request, error, whole.outcome)) != _says(response):
         response = answer
@@ -154,6 +154,7 @@ def _take_back(whole: RequestTransaction, *, entries: bool) -> GuardError | None
     outcome = whole.outcome
     for take_out in outcome.entries if entries else ():
         take_out(not outcome.took_effect)
+    outcome.await_saves()
     try:
         while outcome.files:
             outcome.files.pop()()

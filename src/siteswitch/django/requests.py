@@ -31,6 +31,7 @@ class RequestTransaction:
         """An error of the guard that the view, or a middleware, did not catch."""
         self.rolled_back = False
         """The view's work is undone."""
+        self.view_raised = False
         self.broke_late = False
         """Something raised after the view had returned."""
         self.dropped = False
@@ -39,6 +40,8 @@ class RequestTransaction:
         """The connections whose transactions other threads may add to, while they hold `lending`."""
         self.lending = threading.Lock()
         self._returned = self._saves = False
+        self.is_open = True
+        self._closing = threading.Lock()
         self.name = secrets.token_hex(8)
         self._connections = [
             one for one in connections.all() if isinstance(one, DatabaseWrapper) and one.settings_dict["AUTOCOMMIT"]
@@ -63,20 +66,22 @@ class RequestTransaction:
             self.rolled_back = any(one.in_atomic_block for one in covered)  # Unless the view returns.
             self._lend([one for one in covered if one.in_atomic_block])
             try:
-                response = view()
+                with self.outcome.in_view():
+                    response = view()
             except BaseException:
-                self.outcome.undone = self.rolled_back
+                self.outcome.undone, self.view_raised = self.rolled_back, True
                 raise
             finally:
                 self._lend([])
             for connection in covered:
                 if connection.in_atomic_block and connection.drops_writes:
-                    connection.needs_rollback = True
+                    connection.needs_rollback = self.outcome.undone = True
                     if getattr(response, "status_code", 500) < 400:
                         raise transaction.TransactionManagementError(
                             "The view caught a database error, or closed its connection, so its writes are undone."
                         )
             self.rolled_back = any(one.needs_rollback for one in covered)
+            self.outcome.undone |= any(one.needs_rollback and one.has_changes for one in covered)
         self._returned = True
         self._lend([one for one in covered if one.held])
         return response
@@ -119,7 +124,9 @@ class RequestTransaction:
     def expect_file(self, key: Key) -> None:
         """Before a file is saved, which goes again if the request fails. A planned switch must wait for that, and
         whoever finds the file meanwhile must know."""
-        if not self.outcome.took_effect:
+        with self._closing:  # A thread may outlive the request, and nobody would end what it began then.
+            if not self.is_open or self.outcome.took_effect:
+                return
             if not self._saves:
                 guard().run(lambda opened: opened.transactions.begin_sequel(self.name))
                 self._saves = True
@@ -131,6 +138,8 @@ class RequestTransaction:
         finally:
             for connection in self._connections:
                 connection.holds = False
+            with self._closing:
+                self.is_open = False
             if self._saves:
                 guard().end_sequel(self.name)
                 with suppress(GuardError):  # Whoever finds its files then clears the notes away.

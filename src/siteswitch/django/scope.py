@@ -11,7 +11,7 @@ from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar, cast
 from weakref import WeakValueDictionary
 
 from django.conf import settings
@@ -44,8 +44,22 @@ def expect_first_run() -> None:
         raise Unavailable("This migration has already changed the files and keys, at the other site.")
 
 
+def _noting_kind(read: F) -> F:
+    @functools.wraps(read)
+    def noted(self: SyncGuard, kind: str, *args: Any, **kwargs: Any) -> object:
+        current().read(kind)
+        return read(self, kind, *args, **kwargs)
+
+    return cast(F, noted)
+
+
 class _NotedGuard(SyncGuard):
-    """An application's own writes of keys count towards its request's answer too."""
+    """An application's own writes of keys count towards its request's answer too, and its reads for what it caches."""
+
+    get = _noting_kind(SyncGuard.get)
+    get_as = _noting_kind(SyncGuard.get_as)
+    size = _noting_kind(SyncGuard.size)
+    keys = _noting_kind(SyncGuard.keys)
 
     def put(self, *args: Any, **kwargs: Any) -> Receipt:
         return self._write(functools.partial(super().put, *args, **kwargs))
@@ -72,6 +86,8 @@ def guard() -> SyncGuard:
 
 _live: WeakValueDictionary[int, "Scope"] = WeakValueDictionary()
 _has_served = threading.Event()
+_jobs: set["Scope"] = set()
+"""Those of `reading` that are running. A copied context can keep one alive for longer."""
 
 
 def _scopes() -> list["Scope"]:
@@ -89,6 +105,7 @@ class Scope:
     lists_files: bool = False
     """A missing file makes only its own URL unavailable, and not this request."""
     _commits_seen: int = 0
+    _since_commit: View | None = None
 
     def __post_init__(self) -> None:
         _live[id(self)] = self
@@ -107,8 +124,12 @@ class Scope:
                 if (now := guard().expect_read()).era != self.pinned.era:
                     self.pinned = now
                     self.outdate()
-                self._commits_seen = commits
+                self._since_commit, self._commits_seen = now, commits
         return self.view().era
+
+    def latest_view(self) -> View:
+        """It shows the deletes that the scope itself had committed when it last asked for the `era`."""
+        return (self.pinned and self._since_commit) or self.view()
 
     def outdate(self) -> None:
         """What it stores from now on is void."""
@@ -147,13 +168,21 @@ class Scope:
             _merge(scope.sources, sources)
 
     def entry_sources(self) -> dict[str, str]:
-        """Outside a request, the value may have come from one. Then it depends on every table, from when that began."""
+        """Outside a request, the value may have come from one, or from a job in another thread.
+
+        Then it depends on every table, from when that began.
+        """
         sources = self.sources.copy()
-        if not self.request and _has_served.is_set():
-            views = [self.view(), *(view for scope in _scopes() if scope.request and (view := scope.pinned))]
+        helps = not self.pinned and threading.current_thread() is not threading.main_thread()
+        if not self.request and (helps or _has_served.is_set()):
+            origins = (one for one in _scopes() if one._is_serving() or (helps and one in _jobs))
+            views = [self.view(), *(view for one in origins if (view := one.pinned))]
             for token in {token_of(view, _EVERYTHING) for view in views}:
                 _merge(sources, {_EVERYTHING: token})
         return sources
+
+    def _is_serving(self) -> bool:
+        return bool((request := self.request) and request.is_open)
 
     def forbid_caching(self) -> None:
         self.sources[VOID] = "never"
@@ -216,8 +245,12 @@ def reading() -> Iterator[Scope]:
     if outer:
         scope.sources, scope.outcome, scope.request = outer.sources, outer.outcome, outer.request
         scope.lists_files = outer.lists_files
-    with within(scope):
-        yield scope
+    _jobs.add(scope)
+    try:
+        with within(scope):
+            yield scope
+    finally:
+        _jobs.discard(scope)
 
 
 @contextmanager

@@ -6,7 +6,6 @@ import math
 import mimetypes
 import secrets
 import tempfile
-import threading
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -462,24 +461,30 @@ class Storage(storage.Storage):
         change = self._change(name)
         if change and change.body is None and _defer(_Change(change.key, change.version, change.earlier, body)):
             return name
+        with current().outcome.saving():
+            return self._add(name, body)
+
+    def _add(self, name: str, body: Payload) -> str:
         scope = current()
+        request = scope.request
         while True:
-            if scope.request:
-                scope.writing(partial(scope.request.expect_file, (self.kind, name)))
+            if request:
+                scope.writing(partial(request.expect_file, (self.kind, name)))
             put = partial(SyncGuard.put, guard(), self.kind, name, body=body, condition=_ABSENT)
             try:
                 version = scope.writing(put).version
             except (ConditionFailed, Overtaken):
                 name = self.get_available_name(name, max_length=len(name) + 8)
                 continue
-            if scope.request and not scope.outcome.took_effect:  # Or else a committed row may name it.
-                scope.outcome.files.append(partial(_take_back, (self.kind, name), scope.request.name, version))
+            if request and not scope.outcome.took_effect:  # Or else a committed row may name it.
+                scope.outcome.files.append(partial(_take_back, (self.kind, name), request.name, version))
             return name
 
     def delete(self, name: str) -> None:
         """In a transaction, it waits for the commit: until then the rows may still name the file."""
         expect_first_run()
         key, outcome = (self.kind, name), current().outcome
+        outcome.expect_not_undone()  # Its rows may still name the file, whatever transaction is open by now.
         if (change := self._change(name)) and _defer(_Change(change.key, change.version, change.earlier)):
             return
         earlier = current().writing(partial(_finish_replacements, key))
@@ -488,8 +493,7 @@ class Storage(storage.Storage):
             exists = version or earlier or _lost_digests(key) or _stays_taken(key)
             if not exists or _defer(_Change(key, version, earlier)):
                 return
-        if outcome.undone and threading.current_thread() is not outcome.thread:
-            raise Unavailable("The request that began this work has been undone, so its rows may still name the file.")
+        outcome.expect_not_undone(in_any_thread=True)
         for one in (name, *earlier):
             _remove(guard().delete, self.kind, one)
 

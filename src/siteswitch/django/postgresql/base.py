@@ -150,6 +150,8 @@ class DatabaseWrapper(HoldingWrapper):
         return _DebugCursor(cursor, self)
 
     def _execute(self, execute: Callable[..., Any], sql: Any, params: Any, many: bool, context: Any) -> Any:
+        if self.holds:  # An async view's other tasks go on using the request's connection after it has raised.
+            current().outcome.expect_not_undone()
         text = sql if isinstance(sql, str) else sql.as_string(self.connection)
         self._in_public = self._in_public and not _MOVES_PATH.search(text)
         if not self._migrating and not _CONTROL.match(text):

@@ -236,6 +236,8 @@ class HoldingWrapper(base.DatabaseWrapper):
         super()._close()  # type: ignore[misc]
 
     def connect(self) -> None:
+        """Django forgets an open block here, so the rest of a view would be committed without its earlier writes."""
+        self._lost |= self.holds and self.in_atomic_block and self.has_changes
         self.wrote = False
         super().connect()
 
