@@ -1124,6 +1124,25 @@ def a_task_that_outlives_its_undone_view_changes_nothing():
     assert (ask(view, after), titles(), files.exists("avatar"), files.exists("orphan")) == (403, ["log"], True, False)
 
 
+def a_thread_deletes_no_file_after_its_view_has_rolled_back_quietly():
+    def view(request):
+        add(request.method)
+        contexts.append(contextvars.copy_context())
+        if request.method == "POST":
+            transaction.set_rollback(True)
+        else:
+            with contextlib.suppress(IntegrityError):
+                add(request.method)
+        return HttpResponse(status=409)
+
+    contexts = []
+    files.save("avatar", ContentFile("old"))
+    for method in ("POST", "PUT"):
+        assert ask(view, method=method) == 409
+        assert isinstance(POOL.submit(contexts.pop().run, files.delete, "avatar").exception(), Unavailable)
+    assert (titles(), files.exists("avatar")) == ([], True)
+
+
 def a_save_that_its_undone_view_left_running_is_taken_back():
     def put(*arguments, real=SyncGuard.put, **options):
         receipt = real(*arguments, **options)
@@ -1249,6 +1268,17 @@ def reused_key():
     with transaction.atomic():
         Page.objects.all().delete(), Page.objects.create(title="secret", text="another")
     [found] = cached("text")
+    assert found is None
+
+
+def early_eviction():
+    def view(request):
+        cache.delete("titles"), add("view")
+        elsewhere(lambda: cache.set("titles", titles()))
+        return HttpResponse()
+
+    assert ask(view) == 200
+    [found] = cached("titles")
     assert found is None
 
 

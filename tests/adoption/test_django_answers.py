@@ -77,6 +77,11 @@ def test_a_delete_voids_what_a_thread_stores_after_its_request(shell):
     expect_a_miss(shell, "late_thread")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a transaction that has written repeats it.")
+def test_an_eviction_before_the_first_write_is_repeated_at_the_commit(shell):
+    expect_a_miss(shell, "early_eviction")
+
+
 SEPARATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its entries have other keys.")
 
 

@@ -68,6 +68,8 @@ class RequestTransaction:
             try:
                 with self.outcome.in_view():
                     response = view()
+                # Before its threads find the transaction gone.
+                self.outcome.undone |= any(one.in_atomic_block and one.will_undo_changes for one in covered)
             except BaseException:
                 self.outcome.undone, self.view_raised = self.rolled_back, True
                 raise
@@ -75,13 +77,12 @@ class RequestTransaction:
                 self._lend([])
             for connection in covered:
                 if connection.in_atomic_block and connection.drops_writes:
-                    connection.needs_rollback = self.outcome.undone = True
+                    connection.needs_rollback = True
                     if getattr(response, "status_code", 500) < 400:
                         raise transaction.TransactionManagementError(
                             "The view caught a database error, or closed its connection, so its writes are undone."
                         )
             self.rolled_back = any(one.needs_rollback for one in covered)
-            self.outcome.undone |= any(one.needs_rollback and one.has_changes for one in covered)
         self._returned = True
         self._lend([one for one in covered if one.held])
         return response

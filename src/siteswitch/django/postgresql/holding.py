@@ -58,10 +58,13 @@ class HoldingWrapper(base.DatabaseWrapper):
         return self.wrote or any(effect.writes for effect in self.effects)
 
     @property
+    def will_undo_changes(self) -> bool:
+        return (self.needs_rollback or self._status() == TransactionStatus.INERROR) and self.has_changes
+
+    @property
     def drops_writes(self) -> bool:
         """An error was caught, so the block will end in a rollback of writes that nobody has given up."""
-        failed = self.needs_rollback or self._status() == TransactionStatus.INERROR
-        return failed and self.has_changes and not self._abandoned
+        return self.will_undo_changes and not self._abandoned
 
     @property
     def last_effects(self) -> list[Effect]:
