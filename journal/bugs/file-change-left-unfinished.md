@@ -20,6 +20,8 @@ It stops if somebody has called it off, or if the writes have moved. Whoever ask
 **Cost.** A process that exits waits for that thread. A replacement that is finished this way keeps its staged file until the file next changes.
 
 **Still open.** If the commit itself goes unanswered, or the process dies, the file stays though its rows have gone. Nothing tells the process that the commit is safe, and a guess could delete a file that rows still name.
+A process that lives on could ask the journal for the transaction's fate, and then finish the delete in that thread. That is not built: the error would have to carry the transaction's version,
+and others would wait up to 10 s for the file after every unanswered commit.
 
 **Test.** `tests/adoption/test_django_answers.py`, `a_change_is_finished_when_the_database_is_back` and `a_late_delete_spares_a_file_that_may_have_been_used`.
 `test_a_file_is_deleted_with_its_rows_though_the_commit_went_unanswered` is expected to fail.
