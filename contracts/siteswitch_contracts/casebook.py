@@ -2,7 +2,8 @@
 
 from msgspec.structs import replace
 
-from siteswitch.protocol.cases import Finding, Operation, Switch
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.operations import Operation, Switch
 
 A, B, C = ("media", "z"), ("page", "100%_\0"), ("page", "b")
 

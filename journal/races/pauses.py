@@ -9,7 +9,7 @@ import sys
 from collections import Counter
 from functools import partial
 
-from siteswitch.protocol.cases import Audit, Failover, Rejoin, Switch
+from siteswitch.protocol.operations import Audit, Failover, Rejoin, Switch
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

@@ -14,7 +14,7 @@ import sys
 from collections import Counter, defaultdict
 
 from siteswitch.guard import Payload, WrongSite
-from siteswitch.protocol.cases import Switch
+from siteswitch.protocol.operations import Switch
 from siteswitch_lab.simulation import servers
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

@@ -22,7 +22,8 @@ from playwright.sync_api import sync_playwright
 from siteswitch import api, config
 from siteswitch.operations.conflicts import Side, Sides
 from siteswitch.payload import Payload
-from siteswitch.protocol.cases import Failover, Finding, Operation, SiteStatus, Status, Step, StoreLag
+from siteswitch.protocol.cases import Finding, SiteStatus, Status, StoreLag
+from siteswitch.protocol.operations import Failover, Operation, Step
 from siteswitch.protocol.versions import pack
 
 CONFIG = """

@@ -14,7 +14,7 @@ import msgspec
 import pytest
 
 from siteswitch.api.routing import Refusal
-from siteswitch.protocol.cases import Switch
+from siteswitch.protocol.operations import Switch
 from siteswitch.stores.base import StoreError
 
 SWITCH = "switch", "--to", "west"

@@ -7,7 +7,8 @@ from playwright.sync_api import expect
 
 from siteswitch.operations.conflicts import Side, Sides
 from siteswitch.payload import Payload
-from siteswitch.protocol.cases import Audit, Failover, Finding, Operation, Rejoin, Step, Switch
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.operations import Audit, Failover, Operation, Rejoin, Step, Switch
 from siteswitch.protocol.versions import pack
 from siteswitch.stores.base import StoreError
 

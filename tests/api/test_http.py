@@ -6,7 +6,7 @@ from urllib.parse import urlencode
 
 import pytest
 
-from siteswitch.protocol.cases import Resolve, Switch
+from siteswitch.protocol.operations import Resolve, Switch
 from siteswitch.protocol.versions import pack
 from siteswitch.stores.base import StoreError
 

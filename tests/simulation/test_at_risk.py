@@ -2,7 +2,7 @@
 
 import asyncio
 
-from siteswitch.protocol.cases import Failover
+from siteswitch.protocol.operations import Failover
 from siteswitch_lab.simulation.application import transact
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

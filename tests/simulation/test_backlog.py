@@ -8,9 +8,9 @@ import pytest
 from msgspec import structs
 
 from siteswitch.payload import Payload
-from siteswitch.protocol.cases import Switch
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Condition
+from siteswitch.protocol.operations import Switch
 from siteswitch.replication import backlog, follower, rendering, stream
 from siteswitch.replication.progress import what_is_left
 from siteswitch.replication.source import Nowhere

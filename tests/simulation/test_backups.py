@@ -8,7 +8,7 @@ from functools import partial
 import pytest
 from steps import FILE, PAGE, write
 
-from siteswitch.protocol.cases import Failover, Rejoin, Switch
+from siteswitch.protocol.operations import Failover, Rejoin, Switch
 from siteswitch_lab.simulation.clients import FILES, KEYS, PAGES
 from siteswitch_lab.simulation.layout import SITES, Layout
 from siteswitch_lab.simulation.run import run_script

@@ -7,8 +7,8 @@ from functools import partial
 import pytest
 from steps import holds
 
-from siteswitch.protocol.cases import Rejoin, Resolve
 from siteswitch.protocol.findings import UNSETTLED, was_kept
+from siteswitch.protocol.operations import Rejoin, Resolve
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.sequences import PAGE, Stage
 

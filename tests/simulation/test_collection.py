@@ -6,7 +6,8 @@ from functools import partial
 
 import pytest
 
-from siteswitch.protocol.cases import DAMAGE, Failover, Finding, Rejoin
+from siteswitch.protocol.cases import DAMAGE, Finding
+from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

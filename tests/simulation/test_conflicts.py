@@ -6,8 +6,9 @@ from functools import partial
 import pytest
 from steps import holds
 
-from siteswitch.protocol.cases import DAMAGE, Failover, Finding, Reconcile, Rejoin, Resolve
+from siteswitch.protocol.cases import DAMAGE, Finding
 from siteswitch.protocol.journal import LANES
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Resolve
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

@@ -7,8 +7,9 @@ from dataclasses import replace
 import pytest
 from steps import refuse, until
 
-from siteswitch.protocol.cases import DAMAGE, Failover, Reconcile, Rejoin, Resolve
+from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.journal import LANES
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Resolve
 from siteswitch.recovery.repair import means
 from siteswitch.stores.base import Garbage
 from siteswitch_lab.simulation import sequences

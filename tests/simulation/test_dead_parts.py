@@ -3,7 +3,7 @@
 import asyncio
 import copy
 
-from siteswitch.protocol.cases import Switch
+from siteswitch.protocol.operations import Switch
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

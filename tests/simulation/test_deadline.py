@@ -5,10 +5,10 @@ from functools import partial
 
 import pytest
 
-from siteswitch.protocol.cases import Failover, Rejoin
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.messages.recovery import Share
+from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch.recovery.report.window import read_window
 from siteswitch.replication.tombstones import lose
 from siteswitch_lab.simulation.clients import FILES, PAGES, Change

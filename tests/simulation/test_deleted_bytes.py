@@ -4,7 +4,7 @@ import asyncio
 
 from steps import FILE, refuse, until, write
 
-from siteswitch.protocol.cases import Switch
+from siteswitch.protocol.operations import Switch
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

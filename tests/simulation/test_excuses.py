@@ -14,8 +14,9 @@ from steps import FILE, PAGE, until, write
 from test_false_alarms import abandon_a_put, restore_a_site_whose_failover_was_overruled, wipe
 from test_refills import rejoin_in_the_middle_of_a_refill
 
-from siteswitch.protocol.cases import Failover, Finding, Reconcile
+from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Intent, Loss
+from siteswitch.protocol.operations import Failover, Reconcile
 from siteswitch.protocol.versions import NEWER_THAN_ANY
 from siteswitch_lab.simulation import run
 from siteswitch_lab.simulation.application import KIND, transact, watch_tables

@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 from steps import PAGE, until, write
 
-from siteswitch.protocol.cases import Failover, Rejoin
+from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.sequences import Stage

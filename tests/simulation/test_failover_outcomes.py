@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol.cases import Failover, Switch
 from siteswitch.protocol.messages.keepers import Append, Read
 from siteswitch.protocol.messages.moves import Seize
+from siteswitch.protocol.operations import Failover, Switch
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

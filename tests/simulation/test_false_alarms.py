@@ -8,9 +8,9 @@ from functools import partial
 import pytest
 from steps import FILE, PAGE, refuse, until, write
 
-from siteswitch.protocol.cases import Failover, Rejoin, Switch
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.messages.scribes import Lose
+from siteswitch.protocol.operations import Failover, Rejoin, Switch
 from siteswitch.replication.rows import settle_absent_rows
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

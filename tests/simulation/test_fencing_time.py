@@ -5,8 +5,8 @@ import itertools
 from contextlib import contextmanager
 
 from siteswitch.guard import Payload, WrongSite
-from siteswitch.protocol.cases import Switch
 from siteswitch.protocol.messages.transfers import Fetch
+from siteswitch.protocol.operations import Switch
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from siteswitch.protocol.cases import Reconcile
+from siteswitch.protocol.operations import Reconcile
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

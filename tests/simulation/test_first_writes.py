@@ -8,9 +8,9 @@ from unittest.mock import patch
 import pytest
 from steps import holds, lines, refuse, until, write
 
-from siteswitch.protocol.cases import Failover, Switch
 from siteswitch.protocol.messages.moves import Yield
 from siteswitch.protocol.messages.readiness import Probe
+from siteswitch.protocol.operations import Failover, Switch
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

@@ -7,8 +7,8 @@ from functools import partial
 import pytest
 from steps import holds, until, write
 
-from siteswitch.protocol.cases import Reconcile
 from siteswitch.protocol.keys import Revision
+from siteswitch.protocol.operations import Reconcile
 from siteswitch.scrub import copy as full_copy
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout

@@ -7,8 +7,8 @@ from functools import partial
 import pytest
 from steps import FILE, until, write
 
-from siteswitch.protocol.cases import Audit, Failover, Reconcile
 from siteswitch.protocol.journal import LANES
+from siteswitch.protocol.operations import Audit, Failover, Reconcile
 from siteswitch.replication import pace, transfer
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, KEYS

@@ -9,8 +9,8 @@ from msgspec import structs
 from steps import FILE, PAGE, write
 
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol.cases import Failover, Reconcile, Rejoin, Resolve
 from siteswitch.protocol.messages.keepers import Peek
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Resolve
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout

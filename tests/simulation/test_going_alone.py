@@ -13,10 +13,10 @@ from steps import holds
 
 from siteswitch.guard.admission import Admission
 from siteswitch.network.calls import NotRunning
-from siteswitch.operations import voided
-from siteswitch.protocol.cases import Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.messages.keepers import Gossip
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
+from siteswitch.recovery.rejoin import voided
 from siteswitch.scribe.unreported import Unreported
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES

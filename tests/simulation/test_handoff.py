@@ -6,8 +6,8 @@ from functools import partial
 
 from steps import FILE, PAGE, write
 
-from siteswitch.protocol.cases import Switch
 from siteswitch.protocol.journal import Fate
+from siteswitch.protocol.operations import Switch
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

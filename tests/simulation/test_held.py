@@ -19,10 +19,10 @@ from siteswitch.guard.freshness import Freshness, _CacheNode
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.reads import AS_FOUND, Reader
 from siteswitch.guard.renewing import Renewer
-from siteswitch.protocol.cases import Audit, Failover, Rejoin, Switch
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.leases import Holder
-from siteswitch.replication import watch
+from siteswitch.protocol.operations import Audit, Failover, Rejoin, Switch
+from siteswitch.replication.trust import body_stores, watch
 from siteswitch.scrub import mend
 from siteswitch.site.notices import Notice
 from siteswitch.stores.base import NOTICE_ID_BYTES, NOTICES_KEPT, StoreError
@@ -163,7 +163,8 @@ def no_notice_of_findings(patch):
 
 
 def no_notice_of_a_store(patch):
-    patch(watch, "doubt_cell", lambda *_: asyncio.sleep(0))
+    for module in (watch, body_stores):
+        patch(module, "doubt_cell", lambda *_: asyncio.sleep(0))
 
 
 def no_gap_in_the_notices(patch):

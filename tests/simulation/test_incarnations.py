@@ -8,9 +8,10 @@ from functools import partial
 import pytest
 
 from siteswitch.guard.admission import Admission
-from siteswitch.protocol.cases import DAMAGE, Failover, Reconcile, Rejoin, Switch
+from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.messages.scribes import Announce
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import KEYS, PAGES
 from siteswitch_lab.simulation.layout import Layout

@@ -9,7 +9,7 @@ import pytest
 from steps import FILE, write
 
 from siteswitch.operations import reconcile, run
-from siteswitch.protocol.cases import Audit, Failover, Reconcile, Rejoin
+from siteswitch.protocol.operations import Audit, Failover, Reconcile, Rejoin
 from siteswitch.recovery.repair.means import Means
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.layout import Layout

@@ -10,10 +10,10 @@ from functools import partial
 import pytest
 
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol.cases import Reconcile
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.messages.keepers import Read
+from siteswitch.protocol.operations import Reconcile
 from siteswitch.replication import backlog, follower
 from siteswitch.stores.base import Busy, StoreError, Unreadable
 from siteswitch_lab.simulation.clients import FILES, PAGES

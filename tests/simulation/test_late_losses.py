@@ -7,8 +7,9 @@ from functools import partial
 import pytest
 from steps import PAGE, holds, until, write
 
-from siteswitch.protocol.cases import DAMAGE, Failover, Rejoin
+from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.messages.scribes import Lose
+from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch_lab.simulation.layout import Layout
 
 

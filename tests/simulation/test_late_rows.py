@@ -5,7 +5,7 @@ import contextlib
 
 from steps import PAGE, lines, write
 
-from siteswitch.protocol.cases import Failover
+from siteswitch.protocol.operations import Failover
 from siteswitch.recovery.promote import Promotion
 from siteswitch.replication.backlog import Backlog
 from siteswitch_lab.simulation.layout import Layout

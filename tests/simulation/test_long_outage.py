@@ -4,7 +4,7 @@ import asyncio
 
 from steps import PAGE, write
 
-from siteswitch.protocol.cases import Failover, Reconcile
+from siteswitch.protocol.operations import Failover, Reconcile
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

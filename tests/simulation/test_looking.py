@@ -7,9 +7,9 @@ import pytest
 
 from siteswitch.guard import Unavailable
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol.cases import Abort, Failover, Switch
 from siteswitch.protocol.messages.keepers import Read, Renew
 from siteswitch.protocol.messages.moves import Inherit, Inquire
+from siteswitch.protocol.operations import Abort, Failover, Switch
 from siteswitch.protocol.versions import show
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout

@@ -11,8 +11,8 @@ import pytest
 from steps import FILE, PAGE, lines, until, write
 
 from siteswitch.operations import verify
-from siteswitch.protocol.cases import Audit, Failover, Reconcile, Rejoin
 from siteswitch.protocol.keys import key_hash
+from siteswitch.protocol.operations import Audit, Failover, Reconcile, Rejoin
 from siteswitch.protocol.versions import show
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout

@@ -4,9 +4,9 @@ import asyncio
 
 from steps import FILE, PAGE, lines, write
 
-from siteswitch.protocol.cases import Failover, Reconcile, Rejoin
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.messages.scribes import Standing
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.servers import at_once

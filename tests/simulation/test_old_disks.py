@@ -7,8 +7,8 @@ from functools import partial
 import pytest
 from steps import holds, until
 
-from siteswitch.protocol.cases import Failover, Rejoin
 from siteswitch.protocol.messages.keepers import Promise
+from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.sequences import FILE, Stage
 

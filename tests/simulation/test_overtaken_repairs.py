@@ -4,7 +4,8 @@ import asyncio
 
 from steps import FILE, PAGE, until, write
 
-from siteswitch.protocol.cases import Failover, Finding, Reconcile, Rejoin
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
 from siteswitch.recovery.repair import cell
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

@@ -3,7 +3,7 @@
 import asyncio
 
 from siteswitch.journal import chain
-from siteswitch.protocol.cases import Failover
+from siteswitch.protocol.operations import Failover
 from siteswitch_lab.simulation.clients import PAGES, Change
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

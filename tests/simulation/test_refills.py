@@ -8,8 +8,8 @@ import pytest
 from steps import FILE, PAGE, holds, refuse, until, write
 from test_false_alarms import abandon_a_put, wipe
 
-from siteswitch.protocol.cases import Failover, Rejoin
 from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch.replication import backlog
 from siteswitch.replication.rows import settle_absent_rows
 from siteswitch.stores.base import StoreError

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from steps import refuse, until
 
-from siteswitch.protocol.cases import Failover, Reconcile, Rejoin
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

@@ -7,8 +7,8 @@ from functools import partial
 
 import pytest
 
-from siteswitch.protocol.cases import Switch
 from siteswitch.protocol.leases import HELD_S, Holder, Sublessor
+from siteswitch.protocol.operations import Switch
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import SITES, Layout
 from siteswitch_lab.simulation.run import run_script

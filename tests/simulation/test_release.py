@@ -2,7 +2,8 @@
 
 import asyncio
 
-from siteswitch.protocol.cases import Failover, Finding, Rejoin, Resolve
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.operations import Failover, Rejoin, Resolve
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

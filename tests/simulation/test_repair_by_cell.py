@@ -7,9 +7,9 @@ from functools import partial
 import pytest
 from steps import until, write
 
-from siteswitch.protocol.cases import Failover, Reconcile, Rejoin
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.ledger import Ledger
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

@@ -10,7 +10,8 @@ from steps import FILE, PAGE, holds, refuse, until, write
 
 from siteswitch.guard import Payload
 from siteswitch.guard.errors import Unavailable
-from siteswitch.protocol.cases import DAMAGE, Failover, Finding, Reconcile, Rejoin, Switch
+from siteswitch.protocol.cases import DAMAGE, Finding
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

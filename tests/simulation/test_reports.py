@@ -10,8 +10,8 @@ from steps import until, write
 
 from siteswitch.guard.admission import Admission
 from siteswitch.operations import failover as failing_over
-from siteswitch.protocol.cases import Audit, Failover, Reconcile, Rejoin
 from siteswitch.protocol.keys import Condition
+from siteswitch.protocol.operations import Audit, Failover, Reconcile, Rejoin
 from siteswitch.protocol.versions import show
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES

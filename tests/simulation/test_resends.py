@@ -7,8 +7,8 @@ from functools import partial
 import pytest
 from steps import write
 
-from siteswitch.protocol.cases import Failover, Reconcile, Rejoin
 from siteswitch.protocol.keys import Condition
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

@@ -9,7 +9,7 @@ from unittest.mock import patch
 import pytest
 from steps import FILE, holds, write
 
-from siteswitch.protocol.cases import Audit, Failover, Reconcile, Rejoin
+from siteswitch.protocol.operations import Audit, Failover, Reconcile, Rejoin
 from siteswitch.recovery.repair.means import Means
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

@@ -7,7 +7,7 @@ from functools import partial
 import pytest
 from steps import refuse
 
-from siteswitch.protocol.cases import Failover, Switch
+from siteswitch.protocol.operations import Failover, Switch
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 

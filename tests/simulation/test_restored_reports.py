@@ -7,7 +7,7 @@ from functools import partial
 import pytest
 from steps import write
 
-from siteswitch.protocol.cases import Failover, Rejoin
+from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

@@ -10,8 +10,9 @@ import pytest
 from steps import until, write
 
 from siteswitch.guard.admission import Admission
-from siteswitch.protocol.cases import DAMAGE, LOST, Failover, Rejoin, Switch
+from siteswitch.protocol.cases import DAMAGE, LOST
 from siteswitch.protocol.journal import LANES, Fate
+from siteswitch.protocol.operations import Failover, Rejoin, Switch
 from siteswitch.scribe.unreported import Unreported
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, KEYS, PAGES

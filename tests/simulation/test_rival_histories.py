@@ -8,7 +8,7 @@ from functools import partial
 import pytest
 from steps import refuse, until, write
 
-from siteswitch.protocol.cases import Failover, Rejoin, Switch
+from siteswitch.protocol.operations import Failover, Rejoin, Switch
 from siteswitch.protocol.versions import NEWER_THAN_ANY
 from siteswitch_lab.simulation.application import transact
 from siteswitch_lab.simulation.clients import FILES, PAGES

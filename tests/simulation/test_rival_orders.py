@@ -11,8 +11,8 @@ from test_first_writes import once_open
 
 from siteswitch.config import Hook
 from siteswitch.controller import hooks
-from siteswitch.protocol.cases import Abort, Audit, Failover, Switch
 from siteswitch.protocol.messages.moves import Seize
+from siteswitch.protocol.operations import Abort, Audit, Failover, Switch
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 

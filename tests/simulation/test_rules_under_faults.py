@@ -3,7 +3,7 @@
 import asyncio
 from contextlib import ExitStack
 
-from siteswitch.protocol.cases import Failover, Switch
+from siteswitch.protocol.operations import Failover, Switch
 from siteswitch.scribe import handoff
 from siteswitch_lab.simulation import sequences
 from siteswitch_lab.simulation.clients import FILES, PAGES

@@ -14,9 +14,9 @@ from siteswitch.journal.log import Log
 from siteswitch.operations import rejoin
 from siteswitch.payload import Payload
 from siteswitch.protocol import promotion
-from siteswitch.protocol.cases import Failover, Rejoin, Switch
 from siteswitch.protocol.election import Candidate
 from siteswitch.protocol.keys import Condition
+from siteswitch.protocol.operations import Failover, Rejoin, Switch
 from siteswitch.protocol.transactions import Order
 from siteswitch.recovery import drain
 from siteswitch.recovery.promote import Promotion

@@ -5,7 +5,8 @@ import copy
 
 from steps import FILE, until, write
 
-from siteswitch.protocol.cases import DAMAGE, Switch
+from siteswitch.protocol.cases import DAMAGE
+from siteswitch.protocol.operations import Switch
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 

@@ -4,7 +4,7 @@ import asyncio
 
 from steps import write
 
-from siteswitch.protocol.cases import Failover, Rejoin
+from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

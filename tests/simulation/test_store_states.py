@@ -7,7 +7,7 @@ from functools import partial
 import pytest
 from steps import holds, until
 
-from siteswitch.protocol.cases import Failover, Switch
+from siteswitch.protocol.operations import Failover, Switch
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 
-from siteswitch.protocol.cases import Switch
+from siteswitch.protocol.operations import Switch
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

@@ -5,10 +5,10 @@ from dataclasses import replace
 
 from steps import FILE, PAGE, lines, refuse, until, write
 
-from siteswitch.protocol.cases import Failover, Reconcile, Rejoin
 from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.messages.scribes import Standing
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
 from siteswitch.scribe.term import Term
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout

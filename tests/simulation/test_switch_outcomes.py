@@ -8,9 +8,9 @@ import pytest
 from steps import write
 
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol.cases import Abort, Switch
 from siteswitch.protocol.messages.moves import Inquire, Prepare, Seize
 from siteswitch.protocol.messages.scribes import Intend
+from siteswitch.protocol.operations import Abort, Switch
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

@@ -10,10 +10,10 @@ from steps import until
 from siteswitch.auditor import auditor
 from siteswitch.guard import WrongSite, carrying
 from siteswitch.journal import chain
-from siteswitch.protocol.cases import Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Revision, Write
 from siteswitch.protocol.messages.scribes import NoteTables
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
 from siteswitch.replication import backlog, follower
 from siteswitch.replication.rows import settle_absent_rows
 from siteswitch.replication.transactions import apply_transactions, share_keys

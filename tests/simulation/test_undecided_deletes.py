@@ -7,9 +7,9 @@ from functools import partial
 
 import pytest
 
-from siteswitch.protocol.cases import Failover, Rejoin
 from siteswitch.protocol.keys import Condition, Result
 from siteswitch.protocol.messages.scribes import Settle
+from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from steps import FILE, until, write
 from test_vanished_bodies import is_verified, lines, many, written
 
-from siteswitch.protocol.cases import Audit, Failover, Reconcile, Switch
+from siteswitch.protocol.operations import Audit, Failover, Reconcile, Switch
 from siteswitch.stores.base import Unreadable
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

@@ -5,9 +5,10 @@ from functools import partial
 
 import pytest
 
-from siteswitch.protocol.cases import DAMAGE, Audit, Failover, Reconcile, Rejoin, Switch
+from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.messages.scrubbing import Suspect
+from siteswitch.protocol.operations import Audit, Failover, Reconcile, Rejoin, Switch
 from siteswitch.scrub import listing, pace, scrubber
 from siteswitch.scrub.scrubber import Scrubber
 from siteswitch.stores.base import StoreError

@@ -9,7 +9,7 @@ import pytest
 from steps import FILE, write
 
 from siteswitch.payload import Payload
-from siteswitch.protocol.cases import Audit, Reconcile, Switch
+from siteswitch.protocol.operations import Audit, Reconcile, Switch
 from siteswitch.replication import transfer
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

@@ -8,7 +8,8 @@ from functools import partial
 import pytest
 from steps import holds, until
 
-from siteswitch.protocol.cases import Finding, Rejoin, Resolve
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.operations import Rejoin, Resolve
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.sequences import PAGE, Stage
 

@@ -6,8 +6,8 @@ import copy
 from steps import FILE, PAGE, until, write
 
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol.cases import Failover
 from siteswitch.protocol.messages.keepers import Peek, Read
+from siteswitch.protocol.operations import Failover
 from siteswitch.protocol.versions import epoch_of
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout

@@ -7,8 +7,8 @@ import pytest
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.node.services import RecoveringAuditor
-from siteswitch.protocol.cases import Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.messages.recovery import Promote, Repair, Report, Work
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.versions import epoch_of
 from siteswitch.recovery.repair import cell as passes
 from siteswitch.recovery.repair import means

@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from siteswitch.protocol.cases import Audit, Finding, Operation
+from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.keys import key_hash
+from siteswitch.protocol.operations import Audit, Operation
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.casebooks import Casebooks, only, passed_over
 from siteswitch_lab.simulation.stores.casebook import MemoryCasebook

@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 from siteswitch.api import views
 from siteswitch.api.routing import Call, Input, KeyQuery, OperationId, Refusal, Right, Routes
-from siteswitch.protocol import cases
+from siteswitch.protocol import cases, operations
 from siteswitch.protocol.messages.readiness import Process
 
 routes = Routes()
@@ -49,7 +49,7 @@ async def lagging(call: Call, _: Input) -> views.Lagging:
 
 
 class Check(Struct):
-    outcome: cases.Outcome
+    outcome: operations.Outcome
     problems: list[cases.Problem]
     processes: list[Process]
 

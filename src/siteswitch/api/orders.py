@@ -11,11 +11,11 @@ from msgspec import UNSET
 from siteswitch.api import views
 from siteswitch.api.routing import ID_PATTERN, Call, KeyQuery, Refusal, Route, Routes, json_response, version_from
 from siteswitch.config import Config
-from siteswitch.protocol import cases
+from siteswitch.protocol import cases, operations
 from siteswitch.protocol.transactions import is_row
 
 _MAX_WHY = 1000
-_MOST = {"max_pause_s": cases.MAX_WAIT_S, "drain_timeout_s": cases.MAX_WAIT_S, "keys_per_s": 10**9}
+_MOST = {"max_pause_s": operations.MAX_WAIT_S, "drain_timeout_s": operations.MAX_WAIT_S, "keys_per_s": 10**9}
 _WATCH_S = 5
 
 routes = Routes()
@@ -31,11 +31,11 @@ class Resolve(KeyQuery):
 async def _resolve(call: Call, body: Resolve) -> web.Response:
     key, version = call.key(body.kind, body.key), version_from(body.version)
     expected = version_from(body.expect_version)
-    order = cases.Resolve(key, body.keep, version, UNSET if expected is None else expected, why=body.why)
+    order = operations.Resolve(key, body.keep, version, UNSET if expected is None else expected, why=body.why)
     return await _order(call, order)
 
 
-async def _order(call: Call, order: cases.AnyOrder) -> web.Response:
+async def _order(call: Call, order: operations.AnyOrder) -> web.Response:
     _validate(order, call.config)
     id_ = call.request.headers.get("Idempotency-Key") or secrets.token_hex(6)
     if not re.match(ID_PATTERN, id_) or id_ == cases.DAMAGE:
@@ -52,14 +52,14 @@ async def _order(call: Call, order: cases.AnyOrder) -> web.Response:
     return response
 
 
-async def _next(call: Call, operation: cases.Operation) -> cases.Operation:
+async def _next(call: Call, operation: operations.Operation) -> operations.Operation:
     newer = await call.desk.watch(operation.id, operation.revision, _WATCH_S)
     if newer is None or call.request.transport is None:
         raise Refusal(504, f"Contact with operation {operation.id} was lost. It may go on; ask /api/status.")
     return newer
 
 
-def _validate(order: cases.AnyOrder, config: Config) -> None:
+def _validate(order: operations.AnyOrder, config: Config) -> None:
     field = partial(getattr, order)
     for name in ("to", "site", "give_up_on"):
         if field(name, None) not in (None, *config.sites):
@@ -78,12 +78,12 @@ def _validate(order: cases.AnyOrder, config: Config) -> None:
 
 
 for _type, _summary in (
-    (cases.Switch, "Move the writer as planned, losing nothing."),
-    (cases.Failover, "Move the writer in an emergency, and report what may be lost."),
-    (cases.Rejoin, "Bring the old site back as the standby, then reconcile."),
-    (cases.Reconcile, "Repair what can be repaired now."),
-    (cases.Audit, "Compare all stores in both sites."),
-    (cases.Abort, "End a switch that is still draining."),
+    (operations.Switch, "Move the writer as planned, losing nothing."),
+    (operations.Failover, "Move the writer in an emergency, and report what may be lost."),
+    (operations.Rejoin, "Bring the old site back as the standby, then reconcile."),
+    (operations.Reconcile, "Repair what can be repaired now."),
+    (operations.Audit, "Compare all stores in both sites."),
+    (operations.Abort, "End a switch that is still draining."),
 ):
     _path = f"/api/{_type.__struct_config__.tag}"
     routes.append(Route("POST", _path, "operator", _summary, _type, views.Operation, _order))

@@ -7,9 +7,10 @@ from typing import Any, Self
 import msgspec
 from msgspec import Struct
 
-from siteswitch.protocol import cases
-from siteswitch.protocol.cases import FindingName, FindingState, HookResult, Outcome, SiteStatus, Step
+from siteswitch.protocol import cases, operations
+from siteswitch.protocol.cases import FindingName, FindingState, SiteStatus
 from siteswitch.protocol.journal import Store
+from siteswitch.protocol.operations import HookResult, Outcome, Step
 from siteswitch.protocol.versions import show
 
 
@@ -39,11 +40,11 @@ class Operation(Struct):
     revision: int
 
     @classmethod
-    def of(cls, operation: cases.Operation) -> Self:
+    def of(cls, operation: operations.Operation) -> Self:
         fields = msgspec.structs.asdict(operation)
         del fields["resume"]
         order = msgspec.to_builtins(operation.order)
-        if isinstance(operation.order, cases.Resolve):
+        if isinstance(operation.order, operations.Resolve):
             order["kind"], order["key"] = operation.order.key
             order["version"] = operation.order.version and show(operation.order.version)
             order["expect_version"] = show(order["expect_version"]) if "expect_version" in order else None

@@ -19,11 +19,11 @@ from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping, StandAside, Trouble, Troubles
 from siteswitch.protocol.messages.scrubbing import Listing, Scrub, Suspect
 from siteswitch.protocol.messages.transfers import AwaitMarks, Fetch, FetchStranded, Left, WhatIsLeft
-from siteswitch.replication import watch
 from siteswitch.replication.follower import Follower, run_cache_node
 from siteswitch.replication.source import Sender
 from siteswitch.replication.transactions import share_keys
-from siteswitch.replication.watermarks import marks_at
+from siteswitch.replication.trust import body_stores
+from siteswitch.replication.trust.watermarks import marks_at
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import repeat
 from siteswitch.scrub.copy import full_copy
@@ -118,7 +118,7 @@ class Auditor:
         self._place = everyone.index(name)
         self._sender, self._scrubber = Sender(site), Scrubber(site)
         self._lanes: list[Follower] = []
-        self._watches = [{s: watch.BodyWatch(site, cell, s) for s in cell.bodies} for cell in site.stores.cells]
+        self._watches = [{s: body_stores.BodyWatch(site, cell, s) for s in cell.bodies} for cell in site.stores.cells]
         self._duties: list[list[_Duty]] = [[] for _ in everyone]
         """By auditor."""
         for turn, duty in self._all_duties():

@@ -17,7 +17,7 @@ from siteswitch.protocol import readiness
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.readiness import Depth, Probe, Probed
-from siteswitch.replication import watch
+from siteswitch.replication.trust import watch
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.latest import Latest
 from siteswitch.runtime.tasks import together

@@ -8,7 +8,7 @@ import click
 from siteswitch.cli import follow, wording
 from siteswitch.cli.outcome import Failure, Json, need_terminal, note
 from siteswitch.cli.session import Session, complete_site, examples, with_session
-from siteswitch.protocol.cases import MAX_WAIT_S
+from siteswitch.protocol.operations import MAX_WAIT_S
 
 _RESULT_FIELDS = ("operation", "epoch", "writer", "write_pause_seconds", "complete", "stores_verified")
 _SECONDS = click.FloatRange(0, MAX_WAIT_S, min_open=True)

@@ -11,7 +11,6 @@ from siteswitch.controller import hooks, inspect
 from siteswitch.controller.dispatch import perform
 from siteswitch.controller.lagging import lagging
 from siteswitch.controller.orphans import Orphans
-from siteswitch.controller.release import Releaser
 from siteswitch.controller.roll import Roll
 from siteswitch.network.calls import NotDelivered, Unreachable
 from siteswitch.operations import conflicts
@@ -20,16 +19,18 @@ from siteswitch.operations.run import Ended, Run, notable, site_running
 from siteswitch.operations.scrubbing import keep_repairing_damage
 from siteswitch.operations.status import Observer
 from siteswitch.operations.survey import Survey
-from siteswitch.operations.unchecked import Reports
 from siteswitch.operations.verify import as_it_stands, verify_failovers
-from siteswitch.protocol import cases, readiness
-from siteswitch.protocol.cases import AnyOrder, Finding, FindingState, Lagging, Operation, Problem, Status
+from siteswitch.protocol import cases, operations, readiness
+from siteswitch.protocol.cases import Finding, FindingState, Lagging, Problem, Status
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.controllers import Changes, Start, Sync, Watch
 from siteswitch.protocol.messages.readiness import CheckIn, Guards, Process
+from siteswitch.protocol.operations import AnyOrder, Operation
 from siteswitch.protocol.versions import Version
+from siteswitch.recovery.losses.release import Releaser
+from siteswitch.recovery.report.unchecked import Reports
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist, repeat
 from siteswitch.scrub.scrubber import is_compared
@@ -94,7 +95,7 @@ class Controller:
         if home == self.site or id_ in self._runs:
             return await self._start_here(id_, order, who, only_copy)
         try:
-            if isinstance(order, cases.Rejoin | cases.Reconcile):
+            if isinstance(order, operations.Rejoin | operations.Reconcile):
                 await self._colleagues.await_peer()
             call = Start(id_, order, who, only_copy)
             return await self._colleagues.call_peer(call, _CLAIM_S + 2, again=Start(id_, order, who, order.dry_run))
@@ -110,14 +111,14 @@ class Controller:
             return run.operation
 
     async def _home_of(self, order: AnyOrder) -> str:
-        if isinstance(order, cases.Switch | cases.Failover):
+        if isinstance(order, operations.Switch | operations.Failover):
             return order.to
         # A site that is just back still takes itself for the writer, and these are the orders that it then gets.
-        after_failover = isinstance(order, cases.Rejoin | cases.Reconcile)
+        after_failover = isinstance(order, operations.Rejoin | operations.Reconcile)
         await (self._site.journal.survey() if after_failover else self._site.journal.refresh_nearest())
         with contextlib.suppress(Unreachable):
             writer = self._site.journal.state.writer
-            return self._site.config.peer_of(writer) if isinstance(order, cases.Abort) else writer
+            return self._site.config.peer_of(writer) if isinstance(order, operations.Abort) else writer
         return self.site
 
     async def _start_here(self, id_: str, order: AnyOrder, who: str, only_copy: bool, part_of: str = "") -> Operation:
@@ -258,7 +259,7 @@ class Controller:
         if operation == cases.DAMAGE:
             verified = await is_compared(self._site)
             found: Operation | None = Operation(
-                operation, cases.Audit(), "the auditors", 0, outcome="done", stores_verified=verified
+                operation, operations.Audit(), "the auditors", 0, outcome="done", stores_verified=verified
             )
         elif operation:
             found = await self._casebook.operation(operation)

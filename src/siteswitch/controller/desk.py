@@ -4,9 +4,10 @@ from collections.abc import Sequence
 from typing import Any, Protocol
 
 from siteswitch.operations.conflicts import Sides
-from siteswitch.protocol.cases import AnyOrder, Finding, FindingState, Lagging, Operation, Problem, Status
+from siteswitch.protocol.cases import Finding, FindingState, Lagging, Problem, Status
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages.readiness import Process
+from siteswitch.protocol.operations import AnyOrder, Operation
 from siteswitch.protocol.versions import Version
 
 

@@ -17,7 +17,7 @@ from siteswitch.operations.rejoin import rejoin
 from siteswitch.operations.run import Ended, Run
 from siteswitch.operations.status import Observer
 from siteswitch.operations.switch import switch
-from siteswitch.protocol import cases
+from siteswitch.protocol import operations
 from siteswitch.runtime.faults import FAULTS, in_plain_words
 
 log = logging.getLogger(__name__)
@@ -27,26 +27,26 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
     """Repairs take turns, by holding `repairing`."""
     order = run.operation.order
     try:
-        accepted = isinstance(order, cases.Failover) and order.accept_backup
+        accepted = isinstance(order, operations.Failover) and order.accept_backup
         if not accepted and (lost := await lost_journal(run.site)):
             return Ended("refused", lost.problem, lost.fix)
         match order:
-            case cases.Switch() if order.to != run.site.name:
+            case operations.Switch() if order.to != run.site.name:
                 return lost_target.aborted(order.to)
-            case cases.Switch():
+            case operations.Switch():
                 return await switch(run, order, observer)
-            case cases.Failover():
+            case operations.Failover():
                 return await failover(run, order, observer)
-            case cases.Abort():
+            case operations.Abort():
                 return await abort(run)
-            case cases.Audit():
+            case operations.Audit():
                 return await audit(run, order)
-            case cases.Resolve():
+            case operations.Resolve():
                 return await conflicts.resolve(run, order)
-        if isinstance(order, cases.Rejoin) and (joined := await turns.join_earlier_rejoin(run, order)):
+        if isinstance(order, operations.Rejoin) and (joined := await turns.join_earlier_rejoin(run, order)):
             return joined
         async with contextlib.nullcontext() if order.dry_run else repairing:
-            if isinstance(order, cases.Rejoin):
+            if isinstance(order, operations.Rejoin):
                 return await rejoin(run, order)
             if order.expect_epoch is not UNSET and not run.operation.begun:
                 expect_epoch(await run.state(), order.expect_epoch)

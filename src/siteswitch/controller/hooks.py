@@ -16,8 +16,8 @@ import msgspec
 from siteswitch.config import ConfigError, Hook
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.run import Ended, Run
-from siteswitch.protocol import cases
-from siteswitch.protocol.cases import HookResult, Moment
+from siteswitch.protocol import operations
+from siteswitch.protocol.operations import HookResult, Moment
 from siteswitch.runtime import clock
 
 _KEPT_BYTES = 300
@@ -33,7 +33,7 @@ async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
         await _fire(run, ("before",), None)
     failures = _failures(run, ("before",))
     # Nothing that is broken may stand in the way of an emergency.
-    if failures and not run.operation.begun and not isinstance(order, cases.Failover | cases.Abort):
+    if failures and not run.operation.begun and not isinstance(order, operations.Failover | operations.Abort):
         ending = Ended("refused", " ".join(failures), "Mend the hook, then run the same command again.")
         failures = []
     else:

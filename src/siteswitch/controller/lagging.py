@@ -12,9 +12,9 @@ from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.tips import Tips, newest, voting
 from siteswitch.protocol.transactions import rows_of
 from siteswitch.protocol.versions import Version
-from siteswitch.replication import watch
 from siteswitch.replication.bodies import missing_bodies
 from siteswitch.replication.tombstones import objects_of
+from siteswitch.replication.trust import watch
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores

@@ -11,9 +11,9 @@ from siteswitch.operations.colleagues import Colleagues
 from siteswitch.operations.lost_target import has_aborted
 from siteswitch.operations.report import LATE, finish_late
 from siteswitch.operations.run import Ended, Run, notable, site_running
-from siteswitch.protocol import cases
-from siteswitch.protocol.cases import Operation
+from siteswitch.protocol import operations
 from siteswitch.protocol.journal import State
+from siteswitch.protocol.operations import Operation
 from siteswitch.protocol.trust import is_admitted
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
@@ -60,7 +60,7 @@ class Orphans:
         if not site.journal.tips or any(map(self._colleagues.answers, theirs)) or not self._colleagues.leads():
             return
         for operation in await notable(site):
-            unfinished = isinstance(operation.order, cases.Switch) and not operation.outcome
+            unfinished = isinstance(operation.order, operations.Switch) and not operation.outcome
             if unfinished and site_running(site, operation) == site.peer_name and await has_aborted(site, operation):
                 await self._adopt(operation, 3)  # Ahead of the controller that takes it over when that site is back.
 
@@ -77,7 +77,7 @@ class Orphans:
         if (stored := await self._casebook.operation(operation.id)) and stored.revision > operation.revision:
             return  # It has gone on meanwhile.
         owner = operation.controller
-        operation.controller, operation.steps = self._name, operation.steps or [cases.Step(cases.CHECK)]
+        operation.controller, operation.steps = self._name, operation.steps or [operations.Step(operations.CHECK)]
         operation.revision = (operation.revision // _TAKEOVER_REVISIONS + leaps) * _TAKEOVER_REVISIONS
         if await self._casebook.save(operation):
             log.warning("taking over from %s", owner, extra={"operation": operation.id})
@@ -100,12 +100,12 @@ class Orphans:
         if state.sites[site.name].rolled_back <= operation.position:
             # Only a scribe can have a restarted database checked, and a move may be what is to bring one.
             no_scribe = min(tip.silent_s for tip in journal.tips.values()) > _NO_SCRIBE_S
-            is_move = isinstance(operation.order, cases.Switch | cases.Failover)
+            is_move = isinstance(operation.order, operations.Switch | operations.Failover)
             # Nor is it checked at a site that has not rejoined, unless by this failover. If the site has written
             # since the order, the record can only be a backup's.
             here = state.sites[site.name]
             is_out = here.standing in ("fenced", "abandoned") and here.wrote_until <= operation.position
-            if (is_move and no_scribe) or (is_out and isinstance(operation.order, cases.Failover)):
+            if (is_move and no_scribe) or (is_out and isinstance(operation.order, operations.Failover)):
                 return True
             return all(await together(self._is_checked(cell, state) for cell in site.stores.cells))
         with contextlib.suppress(*FAULTS):
@@ -131,9 +131,11 @@ class Orphans:
             state = site.journal.state
             if (pending := state.failover) and state.writer == site.name:
                 report = await self._casebook.operation(pending.operation)
-                report = report or Operation(pending.operation, cases.Failover(site.name), "", time.time(), self._name)
+                report = report or Operation(
+                    pending.operation, operations.Failover(site.name), "", time.time(), self._name
+                )
                 if report.outcome and LATE in report.resume:
                     return unfinished
-                report.outcome, report.steps = None, report.steps or [cases.Step("seal")]
+                report.outcome, report.steps = None, report.steps or [operations.Step("seal")]
                 return [report, *(op for op in unfinished if op.id != report.id)]
         return unfinished

@@ -6,10 +6,10 @@ from typing import Literal
 
 from siteswitch.operations.moves import await_scribe
 from siteswitch.operations.run import Ended, Run, notable
-from siteswitch.protocol import cases
-from siteswitch.protocol.cases import Operation
+from siteswitch.protocol import operations
 from siteswitch.protocol.messages.moves import Inquire
 from siteswitch.protocol.moves import Checked, way_back_of
+from siteswitch.protocol.operations import Operation
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
@@ -57,7 +57,7 @@ async def _unfinished_switches(run: Run) -> list[str]:
         if site.journal.state.writer == site.name:
             why = f"The writes have just moved, and {site.peer_name} does not say whether a switch is draining there."
             raise Ended("unknown", why, "Run the same command again.") from error
-    switches = [one for one in await notable(site) if isinstance(one.order, cases.Switch) and not one.outcome]
+    switches = [one for one in await notable(site) if isinstance(one.order, operations.Switch) and not one.outcome]
     return sorted({switch.part_of or switch.id for switch in switches})
 
 
@@ -79,7 +79,7 @@ async def _end(run: Run, id_: str) -> Fate:
 
 async def _try_to_end(run: Run, switch: Operation) -> Fate | None:
     site, journal, order, checked = run.site, run.site.journal, switch.order, Checked.of(switch)
-    assert isinstance(order, cases.Switch)
+    assert isinstance(order, operations.Switch)
     if switch.outcome in ("aborted", "refused"):
         return "ended"
     if journal.state.operation in (switch.id, way_back_of(switch.id)):
@@ -88,9 +88,9 @@ async def _try_to_end(run: Run, switch: Operation) -> Fate | None:
     heirs, olds = (list(site.config.places[name].scribes) for name in (order.to, site.config.peer_of(order.to)))
     told = [word for word in (await journal.ask(call, _ASK_S, nodes=heirs)).values() if word]
     steps = {*(step.name for step in switch.steps), *(step for word in told for step in word.steps)}
-    if cases.FENCE in steps and not checked.is_overtaken(journal.state):
+    if operations.FENCE in steps and not checked.is_overtaken(journal.state):
         return "fenced"
-    if not call.cancel or journal.state.writer == order.to or any(cases.DRAIN in word.steps for word in told):
+    if not call.cancel or journal.state.writer == order.to or any(operations.DRAIN in word.steps for word in told):
         return "ended"
     # The scribe that has it may be frozen, or may yet get it. So the old site must refuse to hand over.
     words = await journal.ask(call, _ASK_S, nodes=olds)

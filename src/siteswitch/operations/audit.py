@@ -8,7 +8,7 @@ import contextlib
 
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.scrubbing import Walks, repair_dangling
-from siteswitch.protocol import cases
+from siteswitch.protocol import cases, operations
 from siteswitch.protocol.journal import DURABLE, State, whole_through
 from siteswitch.protocol.messages.scrubbing import Scrub, WalkName
 from siteswitch.protocol.versions import ORIGIN
@@ -26,17 +26,17 @@ _STEPS: list[tuple[str, list[WalkName], list[WalkName]]] = [
 """Each with the walks that one site takes for both, and those that each takes for itself."""
 
 
-async def audit(run: Run, order: cases.Audit) -> Ended:
+async def audit(run: Run, order: operations.Audit) -> Ended:
     site, operation = run.site, run.operation
     if not order.keys_per_s > 0:
         return Ended("refused", "The rate must be above 0 keys a second.")
     if not run.resumed:
-        run.step(cases.CHECK)
+        run.step(operations.CHECK)
     state, stuck = await _caught_up(run)
     members = _members(state)
     horizon = min((whole_through(state.sites[name].marks) for name in members), default=0)
     if horizon < ORIGIN or state.failover or site.name not in members:
-        outcome: cases.Outcome = "needs_attention" if run.resumed else "refused"
+        outcome: operations.Outcome = "needs_attention" if run.resumed else "refused"
         return Ended(outcome, "A failover or a full copy is under way.", "Run it again when `status` shows none.")
     both = len(members) == 2
     if stuck:

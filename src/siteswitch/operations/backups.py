@@ -5,7 +5,8 @@ import contextlib
 from collections.abc import Iterable, Mapping
 
 from siteswitch.operations.run import Ended, Run, counted
-from siteswitch.protocol.cases import Failover, Problem
+from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.operations import Failover
 from siteswitch.protocol.trust import Verified
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS

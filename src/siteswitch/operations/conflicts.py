@@ -11,14 +11,14 @@ from siteswitch.guard.errors import ConditionFailed, GuardError, OutcomeUnknown
 from siteswitch.operations import claims
 from siteswitch.operations.run import Ended, Run
 from siteswitch.payload import Payload
-from siteswitch.protocol import cases
+from siteswitch.protocol import operations
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.findings import choose, was_kept
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.requests import request_for
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
-from siteswitch.recovery.accounts import expect_whole
+from siteswitch.recovery.losses.accounts import expect_whole
 from siteswitch.recovery.repair.means import Means, repair_writer
 from siteswitch.recovery.repair.rows import keep_row
 from siteswitch.runtime.faults import FAULTS
@@ -92,7 +92,7 @@ async def show_conflict(site: Site, key: Key, version: Version | None) -> Sides:
     return Sides(stranded, side(current.version, current, await _body(site.stores, current) or "missing"))
 
 
-async def resolve(run: Run, order: cases.Resolve) -> Ended:
+async def resolve(run: Run, order: operations.Resolve) -> Ended:
     site, key = run.site, order.key
     epoch = await _begin(run)
     findings = [f for f in await site.stores.findings_of([key]) if order.version in (None, f.version)]
@@ -117,7 +117,7 @@ async def _begin(run: Run) -> int:
     return state.epoch
 
 
-def _without_conflict(order: cases.Resolve, findings: list[Finding]) -> Ended:
+def _without_conflict(order: operations.Resolve, findings: list[Finding]) -> Ended:
     """Only the key's last conflict can be meant."""
     chosen = [finding for finding in findings if was_kept(finding) or finding.state == "discarded"]
     if last := max(chosen, key=lambda finding: finding.version, default=None):
@@ -128,7 +128,7 @@ def _without_conflict(order: cases.Resolve, findings: list[Finding]) -> Ended:
     return Ended("refused", f"The key has no conflict{which}.", "See `conflicts list`.")
 
 
-async def _settle(run: Run, order: cases.Resolve, conflicts: list[Finding], epoch: int) -> None:
+async def _settle(run: Run, order: operations.Resolve, conflicts: list[Finding], epoch: int) -> None:
     """One key's. Raises `Ended` unless the chosen write is kept. A claim stays while a write's outcome is unknown."""
     site = run.site
     await expect_whole(site, site.stores.cell(order.key))
@@ -164,14 +164,14 @@ async def _kept_already(site: Site, conflicts: Sequence[Finding]) -> Version:
     return 0
 
 
-def _require_expected(order: cases.Resolve, head: Head | None) -> None:
+def _require_expected(order: operations.Resolve, head: Head | None) -> None:
     current = head.version if head else 0
     if order.expect_version is not UNSET and order.expect_version != current:
         changed = f"The key's current version is {show(current)}, not {show(order.expect_version)}."
         raise Ended("refused", changed, "Compare the two writes again.")
 
 
-async def _keep_stranded(site: Site, order: cases.Resolve) -> Version:
+async def _keep_stranded(site: Site, order: operations.Resolve) -> Version:
     """Write it over the head that was checked, and no other. Returns the conflict's version."""
     key = order.key
     try:
@@ -204,7 +204,7 @@ async def _keep_stranded(site: Site, order: cases.Resolve) -> Version:
                 # It is a new write, so it lists keys as they are now. The versions that it saw may be given up.
                 await writer.write(Write(revision, unchanged, request), body, [link.key for link in revision.links])
     except GuardError as error:
-        outcome: cases.Outcome = "unknown" if isinstance(error, OutcomeUnknown) else "refused"
+        outcome: operations.Outcome = "unknown" if isinstance(error, OutcomeUnknown) else "refused"
         advice = _MAKE_IT_FIT if is_row(key) and isinstance(error, ConditionFailed) else "Run the same command again."
         raise Ended(outcome, f"The write did not go through: {error}", advice) from error
     return kept

@@ -12,8 +12,7 @@ from siteswitch.operations.moves import OPEN_S, await_scribe, expect_epoch, foll
 from siteswitch.operations.report import LATE, Reporting, await_report
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status import Observer
-from siteswitch.operations.unchecked import Reports
-from siteswitch.protocol import cases, quorum
+from siteswitch.protocol import cases, operations, quorum
 from siteswitch.protocol.election import Mandate, Refusal, Undecided
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.keepers import Peek, Tip
@@ -21,7 +20,8 @@ from siteswitch.protocol.messages.moves import Inquire, Progress, Seize
 from siteswitch.protocol.messages.scribes import Reported
 from siteswitch.protocol.tips import remembering
 from siteswitch.protocol.versions import ORIGIN
-from siteswitch.replication import watch
+from siteswitch.recovery.report.unchecked import Reports
+from siteswitch.replication.trust import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
@@ -39,7 +39,7 @@ _WAITING_S = 10.0
 _REPORT = "report"
 
 
-async def failover(run: Run, order: cases.Failover, observer: Observer) -> Ended:
+async def failover(run: Run, order: operations.Failover, observer: Observer) -> Ended:
     """It answers within five minutes of the order, its hooks included, whatever hangs."""
     hooks = [hook for hook in run.site.config.hooks.values() if "after" in hook.when and "failover" in hook.operations]
     left_s = _DEADLINE_S - max((hook.timeout_s for hook in hooks), default=0) - run.refresh().seconds
@@ -62,12 +62,12 @@ def _show_progress(run: Run, done: int, total: int) -> None:
 
 
 async def _fail_over(
-    run: Run, order: cases.Failover, observer: Observer, report: Callable[[], Awaitable[Ended]]
+    run: Run, order: operations.Failover, observer: Observer, report: Callable[[], Awaitable[Ended]]
 ) -> Ended:
     site, operation = run.site, run.operation
     await start_over_if_unbegun(run)
     if not run.resumed:
-        run.step(cases.CHECK)
+        run.step(operations.CHECK)
         site.tasks.spawn(watch.look_at_all(site))  # The stores connect while the keepers answer.
         if order.accept_backup and await _goes_on_from_backup(run, order):
             if order.dry_run:
@@ -167,7 +167,7 @@ async def _report(run: Run, reporting: Reporting, written: asyncio.Task[str | No
     return Ended("done", f"Writes have moved. The report is complete, and lists {counted(lines, 'key')}.", next_step)
 
 
-def _note_report(failover: cases.Operation, state: State) -> None:
+def _note_report(failover: operations.Operation, state: State) -> None:
     """It comes after whatever the old site began, which this one may not have heard of when it was ordered."""
     if "report" not in failover.resume:
         failover.resume["report"] = failover.id
@@ -179,7 +179,7 @@ def _overtaken() -> Ended:
     return Ended("needs_attention", overtaken, "Read `report`.")
 
 
-async def _count(run: Run, failover: cases.Operation) -> None:
+async def _count(run: Run, failover: operations.Operation) -> None:
     run.operation.counts = dict(cases.by_finding(await Reports(run.site).counts(failover)))
 
 
@@ -220,7 +220,7 @@ async def _already_the_writer(run: Run, state: State) -> Ended:
     await await_report(site, OPEN_S)
     standing = state.sites[site.peer_name].standing
     earlier = None if standing == "member" else await site.stores.casebook.operation(state.operation)
-    if earlier and isinstance(earlier.order, cases.Failover):
+    if earlier and isinstance(earlier.order, operations.Failover):
         operation.resume["same_as"] = earlier.id
         operation.stores_verified = bool(earlier.stores_verified)
         await _count(run, earlier)
@@ -239,7 +239,7 @@ def _after_the_report(site: Site) -> str:
     return f"Read `report`, and run `rejoin --site {site.peer_name}` when it is back."
 
 
-async def _goes_on_from_backup(run: Run, order: cases.Failover) -> bool:
+async def _goes_on_from_backup(run: Run, order: operations.Failover) -> bool:
     """False if this site writes already, as when the command is given again."""
     site = run.site
     if not await lost_journal(site):
@@ -253,7 +253,7 @@ async def _goes_on_from_backup(run: Run, order: cases.Failover) -> bool:
     return True
 
 
-async def _check_failover(run: Run, order: cases.Failover, *, trusting: bool = False) -> None:
+async def _check_failover(run: Run, order: operations.Failover, *, trusting: bool = False) -> None:
     """If `trusting`, what the keepers said a moment ago will do, which saves a round trip. The scribe asks again."""
     site, journal = run.site, run.site.journal
     if site.name in order.confirm_down:
@@ -297,7 +297,7 @@ async def _check_missed_deletes(run: Run) -> None:
         raise Ended("refused", why, next_step)
 
 
-async def _rehearse(run: Run, order: cases.Failover, observer: Observer) -> Ended:
+async def _rehearse(run: Run, order: operations.Failover, observer: Observer) -> Ended:
     doubt = ""
     if order.confirm_down:  # Without that, a failover whose election has a doubt is refused.
         with contextlib.suppress(Refusal, Undecided, *FAULTS):

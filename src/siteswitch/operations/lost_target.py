@@ -2,9 +2,9 @@
 
 from siteswitch.operations.moves import await_scribe
 from siteswitch.operations.run import Ended
-from siteswitch.protocol.cases import Operation
 from siteswitch.protocol.messages.moves import Inquire
 from siteswitch.protocol.moves import Checked
+from siteswitch.protocol.operations import Operation
 from siteswitch.site import Site
 
 _ASK_S = 1.5

@@ -12,7 +12,7 @@ from functools import partial
 
 from siteswitch.network.calls import NotDelivered, Unreachable
 from siteswitch.operations.run import Ended, Run
-from siteswitch.protocol import cases
+from siteswitch.protocol import operations
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.moves import Inquire, Progress
@@ -36,7 +36,7 @@ async def start_over_if_unbegun(run: Run) -> None:
     if not run.resumed or operation.begun:
         return
     if checked := "after" in operation.resume:
-        if isinstance(operation.order, cases.Switch):
+        if isinstance(operation.order, operations.Switch):
             return  # `abort` may have ended it at a scribe that has since restarted. It aborts, which loses nothing.
         scribes = list(site.config.places[site.name].scribes)
         told = await site.journal.ask(Inquire(operation.id), _SCRIBE_SILENT_S, nodes=scribes)
@@ -75,7 +75,7 @@ async def follow(run: Run, call: Callable[[str, bool], Call[Progress]], patience
     begun = run.resumed
     while scribe and clock.now() - heard_at < _SCRIBE_SILENT_S and clock.now() - started < patience_s + 5:
         try:
-            message, begun = call(progress.step if progress else cases.CHECK, begun), True
+            message, begun = call(progress.step if progress else operations.CHECK, begun), True
             progress = await run.site.network.call(scribe, message, 1.5)
         except NotDelivered:
             break
@@ -91,7 +91,7 @@ async def follow(run: Run, call: Callable[[str, bool], Call[Progress]], patience
         run.advance(0, progress.behind or None)
         if progress.outcome:
             break
-        if progress.step == cases.OPEN and run.refresh().steps[-1].seconds > MAX_PAUSE_S / 2:
+        if progress.step == operations.OPEN and run.refresh().steps[-1].seconds > MAX_PAUSE_S / 2:
             break
     return progress
 

@@ -8,18 +8,17 @@ from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.colleagues import Partly
 from siteswitch.operations.run import Run, counted
-from siteswitch.protocol.cases import CHECK, REPAIR, SAVE
 from siteswitch.protocol.journal import LANES, Lane, whole_through
 from siteswitch.protocol.messages.auditors import Ping, Troubles
 from siteswitch.protocol.messages.keepers import Peek
+from siteswitch.protocol.operations import CHECK, REPAIR, SAVE
 from siteswitch.protocol.versions import Version, sequence_of
-from siteswitch.replication.watermarks import peer_marks
+from siteswitch.replication.trust.watermarks import UNREACHABLE_S, peer_marks
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 
-UNREACHABLE_S = 15.0
 _DURABLE: tuple[Lane, ...] = ("tombstones", "rows", "content", "blobs")
 _STRAGGLERS_S = 3.0
 _PATIENT_S = 180.0

@@ -7,9 +7,9 @@ from siteswitch.operations.repair import Repairs
 from siteswitch.operations.report import await_report
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.verify import verify_now
-from siteswitch.protocol import cases
+from siteswitch.protocol import operations
 from siteswitch.protocol.journal import State
-from siteswitch.recovery.accounts import recall_failover
+from siteswitch.recovery.losses.accounts import recall_failover
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
 
@@ -18,12 +18,12 @@ _ANSWERED = "answered"
 
 
 async def reconcile(
-    run: Run, order: cases.Reconcile, repairs: Repairs | None = None, standings: tuple[str, ...] = ("member",)
+    run: Run, order: operations.Reconcile, repairs: Repairs | None = None, standings: tuple[str, ...] = ("member",)
 ) -> Ended:
     """`repairs` are those that the caller has made already. The other site is asked if it has one of the standings."""
     site = run.site
     if not run.operation.steps:
-        run.step(cases.CHECK)
+        run.step(operations.CHECK)
     if repairs is None:
         repairs = Repairs(run, (await as_writer(run, whole_report=bool(order.give_up_on)))[1])
     state = site.journal.state
@@ -65,7 +65,7 @@ async def _abandon(run: Run, repairs: Repairs, state: State) -> None:
     await run.set_peer_standing("abandoned", state)
 
 
-async def _rehearse(run: Run, order: cases.Reconcile, repairs: Repairs, *, gone: bool) -> Ended:
+async def _rehearse(run: Run, order: operations.Reconcile, repairs: Repairs, *, gone: bool) -> Ended:
     site, peer, left = run.site, bool(repairs.peer_cells), (await repairs.count())["open"]
     run.operation.counts = {"open": left}
     source = "both sites" if peer else f"{site.name} alone"
@@ -100,7 +100,7 @@ async def _hand_over(run: Run, repairs: Repairs) -> str:
     return ""
 
 
-async def _sum_up(run: Run, order: cases.Reconcile, repairs: Repairs, moved_by: str, behind: str) -> Ended:
+async def _sum_up(run: Run, order: operations.Reconcile, repairs: Repairs, moved_by: str, behind: str) -> Ended:
     site, peer = run.site, len(repairs.peer_cells) == len(run.site.stores.cells)
     counts = await repairs.count(sorted({*repairs.operations, moved_by} - {""}))
     # Another run may have begun on other operations' findings, so what still needs someone is counted for them all.

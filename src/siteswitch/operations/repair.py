@@ -5,11 +5,11 @@ from collections.abc import Collection, Iterable
 from functools import partial
 
 from siteswitch.operations.run import Ended, Run
-from siteswitch.protocol.cases import REPAIR
 from siteswitch.protocol.findings import UNSETTLED
 from siteswitch.protocol.messages.recovery import Repair, Share, Tally
+from siteswitch.protocol.operations import REPAIR
 from siteswitch.protocol.versions import Version
-from siteswitch.recovery.accounts import expect_whole, list_losses
+from siteswitch.recovery.losses.accounts import expect_whole, list_losses
 from siteswitch.recovery.worker import Workers
 from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.runtime.retry import persist

@@ -12,9 +12,9 @@ from msgspec.structs import replace
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.colleagues import Colleagues
-from siteswitch.protocol.cases import Failover, Operation, Outcome, Step, Switch
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.scribes import Standing
+from siteswitch.protocol.operations import Failover, Operation, Outcome, Step, Switch
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS

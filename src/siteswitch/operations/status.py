@@ -18,16 +18,17 @@ from siteswitch.operations.peer import why_stuck
 from siteswitch.operations.run import notable, site_running
 from siteswitch.operations.survey import Survey
 from siteswitch.protocol import quorum
-from siteswitch.protocol.cases import Operation, SiteStatus, Status, StoreLag
+from siteswitch.protocol.cases import SiteStatus, Status, StoreLag
 from siteswitch.protocol.journal import DURABLE, STORES, Intent, Lane, State, Store, whole_through
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.transfers import Copied, Left
+from siteswitch.protocol.operations import Operation
 from siteswitch.protocol.readiness import Verdict, sentences, writes_afar, writes_at
 from siteswitch.protocol.tips import newest, voting
 from siteswitch.protocol.transactions import rows_of
 from siteswitch.protocol.versions import Version, sequence_of
-from siteswitch.replication import watch
 from siteswitch.replication.progress import in_words, what_is_left
+from siteswitch.replication.trust import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import repeat

@@ -9,7 +9,7 @@ from siteswitch.operations.moves import MAX_PAUSE_S, await_scribe, expect_epoch,
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status import Observer
 from siteswitch.operations.turns import await_switch_here, wait_for_moves_away
-from siteswitch.protocol import cases
+from siteswitch.protocol import cases, operations
 from siteswitch.protocol.journal import DURABLE, State, Store
 from siteswitch.protocol.messages.controllers import Sync
 from siteswitch.protocol.messages.moves import Inherit, Inquire, Progress
@@ -21,13 +21,13 @@ _LEAST_ROUND_TRIPS = 4.5
 """See `_budget_s` in `scribe/handoff.py`."""
 
 
-async def switch(run: Run, order: cases.Switch, observer: Observer) -> Ended:
+async def switch(run: Run, order: operations.Switch, observer: Observer) -> Ended:
     await start_over_if_unbegun(run)
     unattended_s = await run.unattended_s() if run.resumed else 0
     if not run.resumed and (ended := await _check(run, order, observer)):
         return ended
     checked = Checked.of(run.operation)
-    order = cases.Switch(order.to, min(order.max_pause_s, MAX_PAUSE_S), order.drain_timeout_s, checked.epoch)
+    order = operations.Switch(order.to, min(order.max_pause_s, MAX_PAUSE_S), order.drain_timeout_s, checked.epoch)
     # The scribe drains, has the old site fenced, drains the rest and opens the new epoch: see `scribe/handoff.py`.
     progress = await follow(run, partial(Inherit, run.operation.id, order), order.drain_timeout_s + order.max_pause_s)
     ended = await _how_it_ended(run, progress, checked)
@@ -47,14 +47,14 @@ async def _as_the_first(run: Run, observer: Observer) -> Ended | None:
     return await trial.after_stuck_switch(run, observer.survey, first.id)
 
 
-async def _check(run: Run, order: cases.Switch, observer: Observer) -> Ended | None:
+async def _check(run: Run, order: operations.Switch, observer: Observer) -> Ended | None:
     """None if the switch is to go ahead. That is then on record."""
     site, operation = run.site, run.operation
-    run.step(cases.CHECK)
+    run.step(operations.CHECK)
     state = await _state_or_refuse(run, order)
     if state.writer == site.name:
         if await wait_for_moves_away(run, order):
-            run.step(cases.CHECK)
+            run.step(operations.CHECK)
         state = await _state_or_refuse(run, order)
     if state.writer == site.name:
         operation.write_pause_seconds = 0
@@ -75,9 +75,9 @@ async def _how_it_ended(run: Run, progress: Progress | None, checked: Checked) -
         operation.write_pause_seconds = progress.pause_s or 0
         await site.journal.survey()
         return _moved(run, f"Writes have moved, and none was lost.{progress.reason and f' {progress.reason}.'}")
-    fenced = any(step.name == cases.FENCE for step in operation.steps)
+    fenced = any(step.name == operations.FENCE for step in operation.steps)
     # A scribe that was told to end a switch before it began may have carried it out in an earlier life.
-    lost = not (progress and progress.outcome and progress.step != cases.CHECK)
+    lost = not (progress and progress.outcome and progress.step != operations.CHECK)
     if fenced or lost:
         now, barred = await _wait_for_writes(run, fenced=fenced)
         if now and now.writer == site.name:
@@ -99,7 +99,9 @@ async def _wait_for_writes(run: Run, *, fenced: bool) -> tuple[State | None, boo
     """
     operation = run.operation
     run.step("wait for writes to reopen")
-    paused = [step for step in operation.steps if step.name not in (cases.CHECK, cases.TURN, cases.DRAIN)]
+    paused = [
+        step for step in operation.steps if step.name not in (operations.CHECK, operations.TURN, operations.DRAIN)
+    ]
     fenced_at = clock.now() - sum(step.seconds for step in paused)
     deadline = fenced_at + MAX_PAUSE_S - 2
     words = await _bar(run, deadline)
@@ -137,7 +139,7 @@ async def _bar(run: Run, deadline: float) -> dict[str, Progress]:
         await asyncio.sleep(0.05)
 
 
-async def _state_or_refuse(run: Run, order: cases.Switch) -> State:
+async def _state_or_refuse(run: Run, order: operations.Switch) -> State:
     try:
         state = await run.state(1.0)
     except Unreachable as error:
@@ -146,7 +148,7 @@ async def _state_or_refuse(run: Run, order: cases.Switch) -> State:
     return state
 
 
-async def _predict_pause(run: Run, order: cases.Switch, observer: Observer) -> Ended:
+async def _predict_pause(run: Run, order: operations.Switch, observer: Observer) -> Ended:
     async def known_lags() -> dict[Store, cases.StoreLag]:
         stores = (await observer.status()).sites[order.to].stores
         if any(stores[store].behind_keys is None for store in DURABLE):

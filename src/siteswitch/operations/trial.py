@@ -13,12 +13,13 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.operations.moves import MAX_PAUSE_S, OPEN_S
 from siteswitch.operations.run import Ended, Run
 from siteswitch.operations.survey import Survey
-from siteswitch.protocol import cases, readiness
-from siteswitch.protocol.cases import Operation, Problem
+from siteswitch.protocol import operations, readiness
+from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.controllers import Start, Watch
 from siteswitch.protocol.messages.moves import Inquire
 from siteswitch.protocol.moves import way_back_of
+from siteswitch.protocol.operations import Operation
 from siteswitch.protocol.trust import recorded_through
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
@@ -61,7 +62,7 @@ async def before_switch(run: Run, state: State, survey: Survey) -> str:
 
 
 async def after_switch(
-    run: Run, order: cases.Switch, survey: Survey, ended: Ended, unattended_s: float | None
+    run: Run, order: operations.Switch, survey: Survey, ended: Ended, unattended_s: float | None
 ) -> Ended:
     """How the switch ends, given how the move of the epoch did, and `Run.unattended_s` if it was taken over."""
     site, operation, began = run.site, run.operation, clock.now()
@@ -78,7 +79,9 @@ async def after_switch(
     failure, back = operation.resume.get("failure", ""), None
     left_s -= earlier_s + clock.now() - began
     if unattended_s is not None and not operation.part_of and left_s >= 1 and _moved_by(run, operation.id):
-        back = cases.Switch(site.peer_name, left_s / 2, left_s / 2, why=f"The way back from switch {operation.id}.")
+        back = operations.Switch(
+            site.peer_name, left_s / 2, left_s / 2, why=f"The way back from switch {operation.id}."
+        )
     elif not returning:
         return _stuck(run, failure)
     run.step(RETURN)
@@ -104,7 +107,7 @@ def _failure(run: Run, problems: list[Problem]) -> str:
     return f"{run.site.name} took over, but cannot take every kind of write. {readiness.summary(problems)}"
 
 
-async def _way_back(run: Run, order: cases.Switch | None, failure: str) -> Ended:
+async def _way_back(run: Run, order: operations.Switch | None, failure: str) -> Ended:
     """Starts the switch back if there is an `order` for it, and follows it."""
     site, operation = run.site, run.operation
     id_ = way_back_of(operation.id)

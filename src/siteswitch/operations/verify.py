@@ -17,10 +17,11 @@ from msgspec.structs import replace
 from siteswitch.operations.run import counted, notable
 from siteswitch.operations.scrubbing import Walks, repair_dangling
 from siteswitch.protocol import cases
-from siteswitch.protocol.cases import DAMAGE, Operation
+from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.messages.scrubbing import Scrub
+from siteswitch.protocol.operations import Failover, Operation
 from siteswitch.protocol.versions import Version, pack
-from siteswitch.replication import watch
+from siteswitch.replication.trust import watch
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import together
@@ -67,7 +68,7 @@ async def _unverified(site: Site) -> list[Operation]:
     return [
         operation
         for operation in operations
-        if isinstance(operation.order, cases.Failover) and operation.order.to == site.name
+        if isinstance(operation.order, Failover) and operation.order.to == site.name
         if operation.outcome and not operation.stores_verified and operation.resume.get("report") == operation.id
         if operation.stores_verified is False or operation.id == state.operation  # Release 0.3.0 left it unset.
     ]

@@ -9,10 +9,10 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from siteswitch.protocol.cases import Operation
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.moves import Progress
 from siteswitch.protocol.messages.transfers import Copied, Left
+from siteswitch.protocol.operations import Operation
 
 SHORT_S = 1.0
 """The longest drain after the fence that is accepted without an apology."""

@@ -19,10 +19,10 @@ from siteswitch.protocol.messages.recovery import Share
 from siteswitch.protocol.messages.transfers import Copied
 from siteswitch.protocol.trust import Trust
 from siteswitch.protocol.versions import Version
-from siteswitch.replication import watch
 from siteswitch.replication.backlog import Backlogs
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
 from siteswitch.replication.transactions import apply_transactions
+from siteswitch.replication.trust import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist, repeat

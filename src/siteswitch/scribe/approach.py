@@ -6,13 +6,13 @@ import logging
 from collections.abc import Callable
 
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol.cases import Switch
 from siteswitch.protocol.holds import Holds
 from siteswitch.protocol.journal import Hold, State, whole_through
 from siteswitch.protocol.messages.auditors import StandAside
 from siteswitch.protocol.messages.moves import Inquire, Prepare, Prepared
 from siteswitch.protocol.messages.transfers import Copied, Left
 from siteswitch.protocol.moves import HUNG_S, Approach, Round, is_backlog_small
+from siteswitch.protocol.operations import Switch
 from siteswitch.protocol.versions import sequence_of
 from siteswitch.replication.progress import what_is_left
 from siteswitch.runtime import clock

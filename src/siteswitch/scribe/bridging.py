@@ -6,17 +6,16 @@ above them, so any store that has not got that far is copied in full.
 """
 
 import asyncio
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Sequence
 
-from siteswitch.protocol.journal import Lane, State
+from siteswitch.protocol.journal import State
 from siteswitch.protocol.versions import ORIGIN, Version, epoch_of, show
+from siteswitch.replication.trust.gaps import ROW_LANES, note_gap
 from siteswitch.runtime.tasks import regardless, together
 from siteswitch.site import Site
 from siteswitch.stores.base import Extent, Rows
 
 _SHARD_S = 2.0
-_GAP = "gap in the backup"
-_LANES: tuple[Lane, ...] = ("tombstones", "rows")
 
 
 async def newest_safe(site: Site) -> Version:
@@ -54,7 +53,7 @@ async def bridge(site: Site, shards: Sequence[Rows], state: State, last: Version
     epoch = max(extent.epoch for extent in before)
     await regardless(rows.fence(epoch, writable=False) for rows in shards)
     after = await together(rows.marks() for rows in shards)
-    marks = {lane: min(min(one[lane]) for one in after) for lane in _LANES}
+    marks = {lane: min(min(one[lane]) for one in after) for lane in ROW_LANES}
     whole = min(marks.values())
     intact = marks["rows"] >= state.sites[site.name].rows_floor
     if intact and all(extent.writable and extent.epoch == epoch for extent in before):
@@ -63,22 +62,10 @@ async def bridge(site: Site, shards: Sequence[Rows], state: State, last: Version
     if whole <= last:
         return last
     if not state.opened:
-        await together(_note_gap(rows, one, whole) for rows, one in zip(shards, after, strict=True))
+        await together(note_gap(rows, one, whole) for rows, one in zip(shards, after, strict=True))
     for lane, mark in marks.items():
         await together(rows.advance(lane, None, mark, whole, r.life) for rows, r in zip(shards, records, strict=True))
     return whole
-
-
-async def _note_gap(rows: Rows, marks: Mapping[Lane, list[Version]], base: Version) -> None:
-    """Backups are taken at different moments, and while writes are in flight. An earlier try has moved the marks."""
-    if not await gap_below(rows, [base]):
-        await rows.set_bookmark(_GAP, f"{min(min(marks[lane]) for lane in _LANES)} {base}")
-
-
-async def gap_below(rows: Rows, bases: Container[Version]) -> list[tuple[Version, Version]]:
-    """The open range in which the shard's backup may lack writes, if a journal began afresh from one of these bases."""
-    mark, base = map(int, (await rows.bookmarks()).get(_GAP, "0 0").split())
-    return [(mark, base + 1)] if base and base in bases else []
 
 
 async def _extents(shards: Sequence[Rows]) -> list[Extent]:

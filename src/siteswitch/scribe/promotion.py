@@ -16,7 +16,7 @@ from siteswitch.protocol.messages.recovery import Promote, Share
 from siteswitch.protocol.messages.scribes import Decide
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.worker import Workers, new_attempt
-from siteswitch.replication import watch
+from siteswitch.replication.trust import watch
 from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.scribe.settling import settle
 from siteswitch.scribe.shards import pass_over_caches

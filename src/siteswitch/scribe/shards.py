@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from siteswitch.protocol.journal import LANES, Incarnation, Lane
 from siteswitch.protocol.messages.scribes import Announce, Marks, marks_every_s
 from siteswitch.protocol.versions import Version
-from siteswitch.replication import watch
+from siteswitch.replication.trust import watch
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 from siteswitch.stores.cell import Cell

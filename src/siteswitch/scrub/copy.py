@@ -19,11 +19,11 @@ from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.trust import Record
 from siteswitch.protocol.versions import ORIGIN, Version
-from siteswitch.replication import watch
-from siteswitch.replication.abandoned import Range, abandoned_ranges
 from siteswitch.replication.bodies import body_size
 from siteswitch.replication.progress import Tally
 from siteswitch.replication.transfer import Wanted
+from siteswitch.replication.trust import watch
+from siteswitch.replication.trust.abandoned import Range, abandoned_ranges
 from siteswitch.runtime.limiter import Priority
 from siteswitch.scrub.bodies import Damage, compare_names, unlisted
 from siteswitch.scrub.listing import sharing

@@ -7,7 +7,7 @@ from collections import Counter
 from siteswitch.config import BodyStore
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import NEWER_THAN_ANY
-from siteswitch.replication import watch
+from siteswitch.replication.trust import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import regardless

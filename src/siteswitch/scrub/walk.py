@@ -19,7 +19,7 @@ from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.messages.scrubbing import Coverage, WalkName
 from siteswitch.protocol.trust import Verified
 from siteswitch.protocol.versions import Version
-from siteswitch.replication import watch
+from siteswitch.replication.trust import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import Fault
 from siteswitch.runtime.retry import Headway

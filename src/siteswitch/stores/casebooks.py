@@ -12,8 +12,9 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 from typing import TypeVar
 
-from siteswitch.protocol.cases import Audit, Finding, FindingState, Operation
+from siteswitch.protocol.cases import Finding, FindingState
 from siteswitch.protocol.keys import Key, key_hash
+from siteswitch.protocol.operations import Audit, Operation
 from siteswitch.runtime.breaker import Breaker
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import Tasks, regardless, together

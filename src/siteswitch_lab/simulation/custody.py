@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 
-from siteswitch.protocol import cases
+from siteswitch.protocol import operations
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
@@ -64,8 +64,8 @@ class Custody:
     def _was_let_go(self, write: Revision) -> bool:
         """By an operator, whose choice a finding of that write records."""
         orders = [command.order for command in self._commands if not command.order.dry_run]
-        chosen = any(isinstance(order, cases.Resolve) and order.key == write.key for order in orders)
-        given_up = any(isinstance(order, cases.Reconcile) and order.give_up_on for order in orders)
+        chosen = any(isinstance(order, operations.Resolve) and order.key == write.key for order in orders)
+        given_up = any(isinstance(order, operations.Reconcile) and order.give_up_on for order in orders)
         states = self._storage.states_of.get(write.version, set())
         return (chosen and bool(states & {"discarded", "restored"})) or (given_up and "given_up" in states)
 
@@ -78,7 +78,7 @@ class Custody:
         orders = [(command.start, command.order) for command in self._commands]
         # Going on from a backup gives up, unlisted, whatever came after it.
         since = max(
-            (at for at, order in orders if isinstance(order, cases.Failover) and order.accept_backup), default=0
+            (at for at, order in orders if isinstance(order, operations.Failover) and order.accept_backup), default=0
         )
         for attempt in (attempt for attempt in self._record.attempts if attempt.start >= since):
             rows = site.shard(attempt.change.key)

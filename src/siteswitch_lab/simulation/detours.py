@@ -6,7 +6,7 @@ import copy
 from dataclasses import replace
 
 from siteswitch.payload import Payload
-from siteswitch.protocol import cases
+from siteswitch.protocol import operations
 from siteswitch.protocol.versions import ORIGIN
 from siteswitch_lab.simulation.clients import FILES, KEYS, PAGES, Clients
 from siteswitch_lab.simulation.faults import Faults
@@ -33,10 +33,10 @@ async def give_up_on_a_file(world: World, clients: Clients, faults: Faults, oper
             at_once(world.storage.sites[new].shard(page).copy_in([write.revision]))
         await asyncio.sleep(0.3)
         disaster.enter_context(faults.stopped(old))
-        await operator.order(cases.Failover(new, confirm_down=() if world.layout.witness else (old,)), 25)
+        await operator.order(operations.Failover(new, confirm_down=() if world.layout.witness else (old,)), 25)
         if dice.random() < 0.3:
             faults.ambush(dice.choice(["rows.commit", "blobs.put", "casebook.record"]))
-        await operator.order(cases.Reconcile(give_up_on=old), 25)
+        await operator.order(operations.Reconcile(give_up_on=old), 25)
     for key in (page, file):
         await clients.read(key, new)
 
@@ -47,10 +47,12 @@ async def overtake_a_move(world: World, clients: Clients, faults: Faults, operat
     switching = dice.random() < 0.5
     moments = ["Inherit", "Yield"] if switching else ["Promise", "rows.fence", "rows.advance", "rows.revisions"]
     faults.ambush(dice.choice(moments))
-    first = asyncio.create_task(operator.order(cases.Switch(new, 5, 5) if switching else cases.Failover(new), 25))
+    first = asyncio.create_task(
+        operator.order(operations.Switch(new, 5, 5) if switching else operations.Failover(new), 25)
+    )
     for site in dice.choice([[old], [new, old]]):
         await asyncio.sleep(dice.choice([0.5, 3]) * dice.random())
-        await operator.order(cases.Failover(site), 15)
+        await operator.order(operations.Failover(site), 15)
     await first
 
 
@@ -59,33 +61,33 @@ async def hang_the_writers_database(world: World, clients: Clients, faults: Faul
     with faults.lagging("rows", 30):
         await clients.write(clients.new_put(PAGES[0]), operator.writer)
         with faults.hung(world.storage.sites[operator.writer].servers["rows"]):
-            await operator.order(cases.Switch(operator.standby), 25)
+            await operator.order(operations.Switch(operator.standby), 25)
 
 
 async def give_mistaken_orders(world: World, clients: Clients, faults: Faults, operator: Operator) -> None:
     dice, writer, standby = world.dice("mistakes"), operator.writer, operator.standby
-    orders: list[cases.AnyOrder] = [
-        cases.Rejoin(writer),
-        cases.Reconcile(give_up_on=writer),
-        cases.Reconcile(give_up_on=standby, dry_run=True),
-        cases.Failover(standby, confirm_down=(standby,)),
-        cases.Failover(writer, dry_run=True),
-        cases.Resolve(dice.choice(KEYS), "stranded"),
+    orders: list[operations.AnyOrder] = [
+        operations.Rejoin(writer),
+        operations.Reconcile(give_up_on=writer),
+        operations.Reconcile(give_up_on=standby, dry_run=True),
+        operations.Failover(standby, confirm_down=(standby,)),
+        operations.Failover(writer, dry_run=True),
+        operations.Resolve(dice.choice(KEYS), "stranded"),
     ]
     for order in dice.sample(orders, 3):
         await operator.order(order, 4)
     if dice.random() < 0.3:
         with faults.stopped(standby):
             await asyncio.sleep(3)
-            await operator.order(cases.Rejoin(standby), 20)
+            await operator.order(operations.Rejoin(standby), 20)
 
 
 async def audit_a_stray_file(world: World, clients: Clients, faults: Faults, operator: Operator) -> None:
     """Someone puts an object straight into a blob store."""
     blobs = world.storage.sites[world.dice("stray").choice(SITES)].bodies["blobs"]
     at_once(blobs.put((("media", "stray"), ORIGIN), Payload(b"stray")))
-    await operator.order(cases.Audit(), 25)
-    await operator.order(cases.Reconcile(), 25)
+    await operator.order(operations.Audit(), 25)
+    await operator.order(operations.Reconcile(), 25)
 
 
 async def fail_over_around_a_restore(world: World, clients: Clients, faults: Faults, operator: Operator) -> None:
@@ -97,8 +99,8 @@ async def fail_over_around_a_restore(world: World, clients: Clients, faults: Fau
     await asyncio.sleep(8 * dice.random())
     with faults.stopped(old) if (stopped := dice.random() < 0.7) else faults.isolated(old):
         await asyncio.sleep(4 * dice.random())
-        await operator.order(cases.Failover(new, confirm_down=(old,) if stopped else ()), 15)
-    await operator.order(cases.Rejoin(operator.standby), 25)
+        await operator.order(operations.Failover(new, confirm_down=(old,) if stopped else ()), 15)
+    await operator.order(operations.Rejoin(operator.standby), 25)
 
 
 async def restore_past_an_answer(world: World, clients: Clients, faults: Faults, operator: Operator) -> None:
@@ -106,7 +108,7 @@ async def restore_past_an_answer(world: World, clients: Clients, faults: Faults,
     dice, site = world.dice("answer"), faults.forgetful_site
     faults.loses_data = True
     if operator.writer != site:
-        await operator.order(cases.Switch(site, drain_timeout_s=5), 10)
+        await operator.order(operations.Switch(site, drain_timeout_s=5), 10)
     for name in (auditors := world.named(site, "auditor")):
         world.kill(name)
     await asyncio.sleep(0.1)
@@ -157,18 +159,18 @@ async def hold_calls_across_a_move(world: World, clients: Clients, faults: Fault
     if repairing := dice.random() < 0.4:
         with faults.lagging("rows", 30), faults.lagging("blobs", 30):
             await asyncio.sleep(1.5)
-            await operator.order(cases.Failover(operator.standby), 15)
+            await operator.order(operations.Failover(operator.standby), 15)
     with faults.lagging("rows", dice.choice([0.4, 30])), faults.lagging("content", dice.choice([0.4, 30])):
         weather.hold = hold
         if repairing or dice.random() < 0.3:
-            await operator.order(cases.Rejoin(operator.standby) if repairing else cases.Audit(), 2)
+            await operator.order(operations.Rejoin(operator.standby) if repairing else operations.Audit(), 2)
         await asyncio.sleep(2 * dice.random())
         weather.hold = None
-        await operator.order(cases.Failover(operator.standby), 8)
+        await operator.order(operations.Failover(operator.standby), 8)
     if dice.random() < 0.8:
-        await operator.order(cases.Rejoin(operator.standby), 8)
+        await operator.order(operations.Rejoin(operator.standby), 8)
         if dice.random() < 0.3:
-            await operator.order(cases.Switch(operator.standby, 5, 5), 8)
+            await operator.order(operations.Switch(operator.standby, 5, 5), 8)
     released.set()
 
 
@@ -176,7 +178,7 @@ async def restart_behind_a_cut(world: World, clients: Clients, faults: Faults, o
     """A site goes on alone, perhaps just after it was fenced, and the others return where they cannot reach it."""
     dice = world.dice("rival")
     if dice.random() < 0.5:
-        await operator.order(cases.Failover(operator.standby), 15)
+        await operator.order(operations.Failover(operator.standby), 15)
     with contextlib.ExitStack() as later:
         await operator.go_alone(dice.choice(SITES), later)
         await asyncio.sleep(10 * dice.random())

@@ -6,10 +6,11 @@ import itertools
 import math
 from dataclasses import dataclass, field
 
-from siteswitch.protocol import cases
-from siteswitch.protocol.cases import AnyOrder, Finding, Operation
+from siteswitch.protocol import operations
+from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.keys import Head, Key
+from siteswitch.protocol.operations import AnyOrder, Operation
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.faults import FAULTS
@@ -123,7 +124,7 @@ class Operator:
             command.disturbed = bool(rivals) or self.faults.blocking_until > command.start - 5
             if outcome == "done" and (state := world.state()) and state.operation == id_:
                 command.inventory = self._left_by.get(id_) or self._take_inventory(state.writer)
-                if isinstance(order, cases.Failover):
+                if isinstance(order, operations.Failover):
                     self._watching.append(asyncio.create_task(self._await_verification(command, state.writer)))
             elif seen.complete is False and (state := world.state()) and state.operation == id_ and not state.failover:
                 command.partial = self._left_by.get(id_) or self._take_inventory(state.writer)
@@ -168,25 +169,25 @@ class Operator:
         with contextlib.suppress(Gone):
             if desk := self.world.services.get(name):
                 await self.world.ask(name, desk.status(), 2)
-        await self.order(self._dice.choice([cases.Switch, cases.Failover])(self.standby, dry_run=True), 2)
+        await self.order(self._dice.choice([operations.Switch, operations.Failover])(self.standby, dry_run=True), 2)
 
     async def _race(self) -> None:
         """A second operator gives another order while a switch is under way."""
         dice, state = self._dice, self.world.state()
-        switch = asyncio.create_task(self.order(cases.Switch(self.standby, drain_timeout_s=5), 15))
+        switch = asyncio.create_task(self.order(operations.Switch(self.standby, drain_timeout_s=5), 15))
         await asyncio.sleep(10 * self.world.layout.round_trip_seconds * dice.random())
         site, epoch = dice.choice(SITES), state.epoch if state and dice.random() < 0.3 else None
-        rivals: list[AnyOrder] = [cases.Failover(site, expect_epoch=epoch)] * 3
-        await self.order(dice.choice([*rivals, cases.Switch(site, 5, 5, epoch), cases.Abort()]), 15)
+        rivals: list[AnyOrder] = [operations.Failover(site, expect_epoch=epoch)] * 3
+        await self.order(dice.choice([*rivals, operations.Switch(site, 5, 5, epoch), operations.Abort()]), 15)
         await switch
 
     async def _switch(self) -> None:
         dice = self._dice
-        order = cases.Switch(self.standby, dice.choice([1, 5, 60]), dice.choice([2, 15]))
+        order = operations.Switch(self.standby, dice.choice([1, 5, 60]), dice.choice([2, 15]))
         if dice.random() < 0.3:
             self.faults.ambush(dice.choice(["Yield", "Yield", "Inherit", "Inquire"]))
         if not await self.order(order, self._draw_patience()) and dice.random() < 0.5:
-            await self.order(cases.Abort(), 5)
+            await self.order(operations.Abort(), 5)
 
     async def _fail_over(self) -> None:
         """The old site is stopped, cut off, or in perfect health."""
@@ -202,9 +203,9 @@ class Operator:
             await asyncio.sleep(dice.choice([0, 0.5, 4]) * dice.random())
             if dice.random() < 0.5:
                 self.faults.ambush(dice.choice(_FAILOVER_MOMENTS))
-            operation = await self.order(cases.Failover(new), self._draw_patience())
+            operation = await self.order(operations.Failover(new), self._draw_patience())
             if stopped and operation and operation.outcome == "refused":
-                await self.order(cases.Failover(new, confirm_down=(old,)))
+                await self.order(operations.Failover(new, confirm_down=(old,)))
             await asyncio.sleep(4 * dice.random())
 
     async def _go_alone(self) -> None:
@@ -213,9 +214,9 @@ class Operator:
     async def go_alone(self, alone: str, cut_off_during: contextlib.ExitStack | None = None) -> None:
         others = tuple(place for place in self.world.config.places if place != alone)
         with self.faults.stopped(*others):
-            operation = await self.order(cases.Failover(alone, confirm_down=others))
+            operation = await self.order(operations.Failover(alone, confirm_down=others))
             if operation and operation.outcome == "refused" and self._has_every_delete(alone):
-                await self.order(cases.Failover(alone, confirm_down=others, accept_missed_deletes=True))
+                await self.order(operations.Failover(alone, confirm_down=others, accept_missed_deletes=True))
             await asyncio.sleep(4 * self._dice.random())
             if cut_off_during:
                 cut_off_during.enter_context(self.faults.isolated(alone))
@@ -237,18 +238,18 @@ class Operator:
         return any(version in undecided and fate == Fate.REFUSED for version, fate in fates)
 
     async def _rejoin(self) -> None:
-        await self.order(cases.Rejoin(self.standby), self._draw_patience())
+        await self.order(operations.Rejoin(self.standby), self._draw_patience())
 
     async def _repair(self) -> None:
         dice = self._dice
         findings = self.world.storage.sites[self.writer].findings()
         conflicts = [finding for finding in findings if finding.state == "conflict"]
-        order: AnyOrder = cases.Reconcile(give_up_on=self.standby if dice.random() < 0.3 else None)
+        order: AnyOrder = operations.Reconcile(give_up_on=self.standby if dice.random() < 0.3 else None)
         if conflicts and dice.random() < 0.7:
             conflict = dice.choice(conflicts)
             # A table's stranded row is written by SQL, which the rows in memory cannot run.
             keeps_current = dice.random() < 0.4 or is_row(conflict.key)
-            order = cases.Resolve(conflict.key, "current" if keeps_current else "stranded", conflict.version)
+            order = operations.Resolve(conflict.key, "current" if keeps_current else "stranded", conflict.version)
             if dice.random() < 0.3:
                 await self.order(order, 4)
         await self.order(order, self._draw_patience())

@@ -8,7 +8,7 @@ part that writes do not need.
 import asyncio
 from dataclasses import dataclass
 
-from siteswitch.protocol import cases
+from siteswitch.protocol import operations
 from siteswitch_lab.simulation.layout import SITES
 from siteswitch_lab.simulation.operator import Command
 from siteswitch_lab.simulation.world import World
@@ -67,7 +67,7 @@ class PauseWatch:
     def _begin(self, site: str, epoch: int) -> _Pause | None:
         now, shards = self._world.loop.now, self._world.storage.sites[site].rows
         orders = [c.order for c in self._commands if c.end > now and not getattr(c.order, "dry_run", False)]
-        limits = [order.max_pause_s for order in orders if isinstance(order, cases.Switch) and order.to != site]
+        limits = [order.max_pause_s for order in orders if isinstance(order, operations.Switch) and order.to != site]
         fenced = any(rows.tables.epoch == epoch and not rows.tables.writable for rows in shards)
         return _Pause(site, epoch, now, max(limits)) if limits and fenced else None
 

@@ -9,7 +9,7 @@ import copy
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 
-from siteswitch.protocol import cases
+from siteswitch.protocol import operations
 from siteswitch.protocol.keys import Key
 from siteswitch_lab.simulation.clients import FILES, PAGES, Attempt, Clients
 from siteswitch_lab.simulation.faults import Faults
@@ -34,13 +34,15 @@ class Stage:
     async def put(self, key: Key, site: str) -> Attempt:
         return await self.clients.write(self.clients.new_put(key), site)
 
-    async def order(self, order: cases.AnyOrder, seconds: float = _PATIENCE_SECONDS) -> cases.Operation | None:
+    async def order(
+        self, order: operations.AnyOrder, seconds: float = _PATIENCE_SECONDS
+    ) -> operations.Operation | None:
         return await self.operator.order(order, seconds)
 
-    async def fail_over(self, to: str) -> cases.Operation | None:
+    async def fail_over(self, to: str) -> operations.Operation | None:
         """The other site is stopped."""
         down = () if self.world.layout.witness else (self.world.config.peer_of(to),)
-        return await self.order(cases.Failover(to, confirm_down=down))
+        return await self.order(operations.Failover(to, confirm_down=down))
 
     async def strand(self, key: Key) -> Attempt:
         """A failover loses a write of the key, and the old site starts again."""
@@ -54,7 +56,7 @@ class Stage:
     async def conflict(self, key: Key) -> Attempt:
         write = await self.strand(key)
         await self.put(key, self.new)
-        await self.order(cases.Rejoin(self.old))
+        await self.order(operations.Rejoin(self.old))
         return write
 
     async def lose_power_under(self, key: Key, site: str) -> None:
@@ -96,10 +98,10 @@ async def close_a_later_put_and_fail_over(stage: Stage) -> Attempt:
         await asyncio.sleep(0.5)
         await stage.lose_power_under(FILE, stage.old)
         await asyncio.sleep(8)
-        await stage.order(cases.Reconcile(), 5)
+        await stage.order(operations.Reconcile(), 5)
         with stage.faults.stopped(stage.old):
             await stage.fail_over(stage.new)
-    await stage.order(cases.Rejoin(stage.old))
+    await stage.order(operations.Rejoin(stage.old))
     return write
 
 
@@ -109,7 +111,7 @@ async def restore_between_a_failover_and_its_rejoin(stage: Stage) -> Attempt:
         write = await stage.strand(PAGE)
         await restore()
         await asyncio.sleep(5)
-    await stage.order(cases.Rejoin(stage.old))
+    await stage.order(operations.Rejoin(stage.old))
     return write
 
 
@@ -126,8 +128,8 @@ async def fail_back_to_a_site_that_wrote_alone(stage: Stage) -> Attempt:
             await asyncio.sleep(2)
             await stage.fail_over(stage.new)
         await asyncio.sleep(5)
-        await stage.order(cases.Failover(stage.old))
-    await stage.order(cases.Rejoin(stage.new))
+        await stage.order(operations.Failover(stage.old))
+    await stage.order(operations.Rejoin(stage.new))
     return write
 
 
@@ -143,7 +145,7 @@ async def give_up_while_writes_are_refused(stage: Stage) -> Attempt:
 
         stage.world.events.tripwires["rows.stranded"] = lambda: stage.faults.begin(hiccup())
         for _ in range(2):
-            await stage.order(cases.Reconcile(give_up_on=stage.new))
+            await stage.order(operations.Reconcile(give_up_on=stage.new))
             await asyncio.sleep(5)
     return write
 
@@ -155,11 +157,11 @@ async def lose_a_replay(stage: Stage, lagging: str = "blobs") -> Attempt:
         stage.world.events.tripwires["rows.commit"] = lambda: (
             lag.enter_context(stage.faults.lagging(lagging, 60)) or None
         )
-        await stage.order(cases.Rejoin(stage.old), 8)
+        await stage.order(operations.Rejoin(stage.old), 8)
         stage.world.events.tripwires.pop("rows.commit", None)
         with stage.faults.stopped(stage.new):
             await stage.fail_over(stage.old)
-            await stage.order(cases.Reconcile(give_up_on=stage.new))
+            await stage.order(operations.Reconcile(give_up_on=stage.new))
     return write
 
 
@@ -171,15 +173,15 @@ async def restore_beneath_a_conflict(stage: Stage) -> Attempt:
         await restore()
         await asyncio.sleep(3)
     await asyncio.sleep(15)
-    await stage.order(cases.Resolve(PAGE, "stranded"))
+    await stage.order(operations.Resolve(PAGE, "stranded"))
     return write
 
 
 async def choose_both_writes_at_once(stage: Stage) -> Attempt:
     write = await stage.conflict(PAGE)
-    first = asyncio.create_task(stage.order(cases.Resolve(PAGE, "stranded")))
+    first = asyncio.create_task(stage.order(operations.Resolve(PAGE, "stranded")))
     await asyncio.sleep(stage.world.layout.round_trip_seconds / 2)
-    await stage.order(cases.Resolve(PAGE, "current"))
+    await stage.order(operations.Resolve(PAGE, "current"))
     await first
     return write
 
@@ -188,7 +190,7 @@ async def give_up_on_a_standby_without_its_controller(stage: Stage) -> Attempt:
     write = await stage.put(FILE, stage.old)
     with stage.without(stage.new, "controller"):
         await asyncio.sleep(3)
-        await stage.order(cases.Reconcile(give_up_on=stage.new))
+        await stage.order(operations.Reconcile(give_up_on=stage.new))
     return write
 
 
@@ -202,14 +204,14 @@ async def lose_power_above_a_lost_write(stage: Stage) -> Attempt:
     await asyncio.sleep(8)
     await stage.lose_power_under(FILE, stage.old)
     await asyncio.sleep(8)
-    await stage.order(cases.Reconcile())
+    await stage.order(operations.Reconcile())
     return write
 
 
 async def restore_a_backup_from_amid_giving_up(stage: Stage) -> Attempt:
     """The order has long ended, and the restore loses a write that it would give up."""
     restores = []
-    order = asyncio.create_task(stage.order(cases.Reconcile(give_up_on=stage.new)))
+    order = asyncio.create_task(stage.order(operations.Reconcile(give_up_on=stage.new)))
     while not order.done():
         restores.append(stage.back_up(stage.old))
         await asyncio.sleep(0.1)
@@ -231,7 +233,7 @@ async def replace_both_buckets_in_turn(stage: Stage) -> Attempt:
         await asyncio.sleep(3)
         stage.world.storage.sites[site].bodies["blobs"].wipe()
         await asyncio.sleep(10)
-    await stage.order(cases.Resolve(FILE, "stranded"))
+    await stage.order(operations.Resolve(FILE, "stranded"))
     return write
 
 
@@ -247,7 +249,7 @@ async def return_on_a_backup_from_before_the_commit(stage: Stage) -> Attempt:
         disaster.enter_context(stage.faults.stopped(stage.old))
         await restore()
         await stage.fail_over(stage.new)
-    await stage.order(cases.Rejoin(stage.old))
+    await stage.order(operations.Rejoin(stage.old))
     return write
 
 
@@ -256,13 +258,13 @@ async def restore_the_only_rows(stage: Stage) -> Attempt:
     with stage.faults.stopped(stage.new):
         if not stage.world.layout.witness:
             await stage.fail_over(stage.old)
-        await stage.order(cases.Reconcile(give_up_on=stage.new))
+        await stage.order(operations.Reconcile(give_up_on=stage.new))
         restore = stage.back_up(stage.old)
         write = await stage.put(PAGE, stage.old)
         await asyncio.sleep(1)
         await restore()
         await asyncio.sleep(3)
-    await stage.order(cases.Rejoin(stage.new))
+    await stage.order(operations.Rejoin(stage.new))
     return write
 
 

@@ -1,7 +1,8 @@
 """Calls to controllers."""
 
-from siteswitch.protocol.cases import AnyOrder, Finding, Operation
+from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.messages import Call
+from siteswitch.protocol.operations import AnyOrder, Operation
 
 
 class Start(Call[Operation]):

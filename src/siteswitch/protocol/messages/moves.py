@@ -5,10 +5,10 @@ from typing import Literal, Self
 
 from msgspec import Struct
 
-from siteswitch.protocol.cases import Switch
 from siteswitch.protocol.journal import Entry, Hold, Intent
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.recovery import Share
+from siteswitch.protocol.operations import Switch
 from siteswitch.protocol.versions import Version
 
 

@@ -24,7 +24,7 @@ from siteswitch.recovery.repair.rows import repair_rows
 from siteswitch.replication.pace import Pace
 from siteswitch.replication.rendering import Rendering
 from siteswitch.replication.source import Nowhere, peer_source
-from siteswitch.replication.watermarks import has_set_aside
+from siteswitch.replication.trust.watermarks import has_set_aside
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS, Fault, in_plain_words
 from siteswitch.runtime.retry import persist

@@ -6,11 +6,12 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from siteswitch.protocol.cases import Failover, Finding
+from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.findings import OPEN, Ending, end
 from siteswitch.protocol.lost_writes import REPLACED, left_at
 from siteswitch.protocol.messages.scribes import Distrust
-from siteswitch.recovery.accounts import expect_whole
+from siteswitch.protocol.operations import Failover
+from siteswitch.recovery.losses.accounts import expect_whole
 from siteswitch.recovery.repair.dangling import Mended, make_whole, put_back_beneath
 from siteswitch.recovery.repair.listing import Listing, with_whole_links
 from siteswitch.recovery.repair.means import Means

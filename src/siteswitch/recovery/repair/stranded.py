@@ -15,16 +15,17 @@ from siteswitch.guard.errors import ConditionFailed
 from siteswitch.guard.writes import Receipt
 from siteswitch.payload import Payload
 from siteswitch.protocol import lost_writes
-from siteswitch.protocol.cases import Failover, Finding
+from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.findings import OPEN, End, Ending, by_key, conflict_over, end
 from siteswitch.protocol.journal import Intent, Loss, State
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.lost_writes import DELETED, GIVEN_UP, OVERRULED, Case, Dossier, dossiers
+from siteswitch.protocol.operations import Failover
 from siteswitch.protocol.originals import is_original
 from siteswitch.protocol.requests import giving_up, request_for
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
-from siteswitch.recovery.accounts import expect_whole
+from siteswitch.recovery.losses.accounts import expect_whole
 from siteswitch.recovery.repair.means import Means, runs_of_rows
 from siteswitch.recovery.repair.resends import list_overwritten
 from siteswitch.replication.bodies import body_size

@@ -19,7 +19,7 @@ from siteswitch.protocol.trust import Copying, Empty, Trust
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.report.examine import examine
 from siteswitch.recovery.report.window import PAGE, Window, passes, read_window
-from siteswitch.replication import watch
+from siteswitch.replication.trust import watch
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.runtime.tasks import each

@@ -6,9 +6,10 @@ from collections.abc import Sequence
 import msgspec
 
 from siteswitch.config import RowsConfig
-from siteswitch.protocol.cases import Finding, FindingState, Operation
+from siteswitch.protocol.cases import Finding, FindingState
 from siteswitch.protocol.findings import UNSETTLED
 from siteswitch.protocol.keys import Key
+from siteswitch.protocol.operations import Operation
 from siteswitch.stores.postgres.columns import from_key
 from siteswitch.stores.postgres.database import TIMEOUT_S, Database, allowance, script
 

@@ -4,9 +4,10 @@ from itertools import groupby
 
 import msgspec
 
-from siteswitch.protocol.cases import Finding, FindingState, Operation
+from siteswitch.protocol.cases import Finding, FindingState
 from siteswitch.protocol.findings import foremost
 from siteswitch.protocol.keys import Key
+from siteswitch.protocol.operations import Operation
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.casebooks import first_lines
 

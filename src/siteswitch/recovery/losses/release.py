@@ -3,12 +3,12 @@
 import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 
-from siteswitch.controller.safekeeping import Safekeeper
 from siteswitch.protocol.findings import End
 from siteswitch.protocol.journal import Loss, State
 from siteswitch.protocol.lost_writes import dossiers
 from siteswitch.protocol.transactions import is_row
-from siteswitch.recovery.accounts import expect_whole, list_losses, recall_failover
+from siteswitch.recovery.losses.accounts import expect_whole, list_losses, recall_failover
+from siteswitch.recovery.losses.safekeeping import Safekeeper
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import regardless

@@ -9,16 +9,17 @@ import time
 from bisect import bisect_right
 from collections.abc import Sequence
 
-from siteswitch.protocol.cases import DAMAGE, Failover, Finding, Operation
+from siteswitch.protocol.cases import DAMAGE, Finding
 from siteswitch.protocol.findings import UNSETTLED, End, by_key, end
 from siteswitch.protocol.journal import Loss
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.lost_writes import REPLACED, dossiers, is_moot, newest_by_epoch, replacement
+from siteswitch.protocol.operations import Failover, Operation
 from siteswitch.protocol.trust import Record, Verified, recorded_through
 from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.recovery.report.examine import finding_of
-from siteswitch.replication import watch
-from siteswitch.replication.watermarks import NO_HEADWAY_S, has_set_aside
+from siteswitch.replication.trust import watch
+from siteswitch.replication.trust.watermarks import NO_HEADWAY_S, has_set_aside
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import Fault
 from siteswitch.site import Site

@@ -13,7 +13,7 @@ from siteswitch.network.calls import StoreFailed, Unreachable
 from siteswitch.protocol.journal import Lane
 from siteswitch.protocol.messages.transfers import AwaitMarks
 from siteswitch.protocol.versions import Version
-from siteswitch.replication import watch
+from siteswitch.replication.trust import body_stores, watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
@@ -21,6 +21,8 @@ from siteswitch.site import Site
 from siteswitch.site.auditors import ask_auditor
 from siteswitch.stores.cell import Cell
 
+UNREACHABLE_S = 15.0
+"""How long an operation waits for the other site to answer."""
 NO_HEADWAY_S = 10.0
 _WAIT_S = 0.5
 _POLL_S = 0.03
@@ -28,7 +30,7 @@ _ANSWER_S = 6.0
 
 
 async def marks_at(
-    site: Site, cell: Cell, call: AwaitMarks, watches: Mapping[BodyStore, watch.BodyWatch] | None = None
+    site: Site, cell: Cell, call: AwaitMarks, watches: Mapping[BodyStore, body_stores.BodyWatch] | None = None
 ) -> dict[Lane, Version]:
     """It answers once the marks have reached the version, or after a moment. The cell may be of either site."""
     deadline = clock.now() + _WAIT_S

@@ -11,10 +11,11 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from siteswitch.protocol.cases import Finding, FindingState, Operation
+from siteswitch.protocol.cases import Finding, FindingState
 from siteswitch.protocol.journal import DURABLE, Intent
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.ledger import Ledger
+from siteswitch.protocol.operations import Operation
 from siteswitch.protocol.transactions import rows_of
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site

@@ -5,7 +5,7 @@ from itertools import permutations
 
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.keys import Revision
-from siteswitch.recovery.accounts import expect_whole
+from siteswitch.recovery.losses.accounts import expect_whole
 from siteswitch.replication.source import CellSource
 from siteswitch.replication.transfer import Wanted, copy
 from siteswitch.runtime import clock

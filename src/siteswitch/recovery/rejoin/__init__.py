@@ -1,0 +1,1 @@
+"""The data steps of a rejoin: what the old site wrote unseen is found, set aside and undone."""

@@ -1,0 +1,1 @@
+"""How far each store may be trusted: its state, its watermark, and the signs that it has gone backwards."""
