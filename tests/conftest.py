@@ -35,9 +35,15 @@ def stores_lab(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def module_lab(tmp_path_factory):
+def lab_options():
+    """A module or a folder overrides this to give its `module_lab` other options."""
+    return {}
+
+
+@pytest.fixture(scope="module")
+def module_lab(tmp_path_factory, lab_options):
     """A whole small lab with 100 pages and 100 files, shared by the tests of one module."""
-    with _temporary_lab(tmp_path_factory, pages=100, media=100, web=2) as lab:
+    with _temporary_lab(tmp_path_factory, **{"pages": 100, "media": 100, "web": 2, **lab_options}) as lab:
         yield lab
 
 
@@ -54,7 +60,7 @@ def lab(make_lab):
     return make_lab()
 
 
-RELEASES = {"0.3.0": "ed9a5ba", "0.4.0": "994e3bc"}
+RELEASES = {"0.3.0": "ed9a5ba", "0.4.0": "994e3bc", "0.5.0": "35bcc30"}
 
 
 @pytest.fixture(scope="session")

@@ -6,15 +6,12 @@ import pytest
 
 from siteswitch_lab.simulation.run import run_seeds
 
-SEEDS_PER_TEST = 20
-JOBS = min(8, len(os.sched_getaffinity(0)))
 
-
-@pytest.mark.parametrize("first", range(0, 200, SEEDS_PER_TEST))
-def test_the_promises_hold_and_the_sites_recover(first):
+@pytest.mark.parametrize("seed", range(200))
+def test_the_promises_hold_and_the_sites_recover(seed):
     """To see why a seed fails: python -m siteswitch_lab.simulation --seeds SEED --trace"""
-    outcomes = run_seeds(range(first, first + SEEDS_PER_TEST), JOBS)
-    assert {outcome.seed: outcome.offences[0] for outcome in outcomes if outcome.offences} == {}
+    [outcome] = run_seeds([seed])
+    assert not outcome.offences, outcome.offences[0]
 
 
 def test_a_seed_replays_exactly_whatever_the_hash_seed():
