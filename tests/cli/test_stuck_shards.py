@@ -42,7 +42,7 @@ def test_a_failover_goes_on_without_the_first_shard_and_finishes_when_it_is_back
     lab.kill(*database)
     code, failover = lab.run("failover", "--to", "west")
     assert (code, failover["writer"], failover["complete"]) == (5, "west", False), failover["reason"]
-    assert "shard 1: PostgreSQL" in failover["reason"]
+    assert "shard 0: PostgreSQL" in failover["reason"]
     assert (wiki.put("west", new, "text"), wiki.get("west", new)) == (201, "text")
     assert (wiki.put("west", later, "text"), wiki.get("west", later)) == (503, 503)
     assert report(lab) == {down: "maybe_lost", up: "lost"}

@@ -54,7 +54,7 @@ async def fail_over_without_a_shard(shard, mishap, takeover, world, clients, fau
             began = world.loop.now
             failover = await operator.order(Failover("west"), 60)
             assert (failover.outcome, failover.complete) == ("needs_attention", False)
-            assert f"shard {shard + 1}" in failover.reason
+            assert f"shard {shard}" in failover.reason
             assert failover.writes_open_seconds < 6
             assert world.loop.now - began < 40
             if takeover:

@@ -74,7 +74,7 @@ async def rejoin_while_a_shard_waits_to_be_promoted(world, clients, faults, oper
             await asyncio.sleep(3)
             rejoin = await operator.order(Rejoin("east"), 100)
             assert (rejoin.outcome, rejoin.counts) == ("needs_attention", {"restored": len(KEYS) - len(stuck)})
-            assert "Shard 2 cannot be repaired now" in rejoin.reason
+            assert "shard 1 cannot be repaired" in rejoin.reason
             assert world.state().sites["east"].standing == "rejoining"
     await asyncio.sleep(15)
     assert (await operator.order(Rejoin("east"), 100)).outcome == "done"

@@ -61,7 +61,7 @@ async def test_shards_listed_in_another_order_or_number_are_refused(shard, kind)
         for name in names:
             await admin.execute(f"CREATE DATABASE {name}")
         await sites[0].install(2)
-        for changed, words in zip(sites[2:], ["2 of 2, but is listed as 1 of 2", "listed as 1 of 1"], strict=True):
+        for changed, words in zip(sites[2:], ["1 of 2, but is listed as 0 of 2", "listed as 0 of 1"], strict=True):
             for call in (changed.rows[0].heads([("page", "any")]), changed.rows[0].install(2)):
                 with pytest.raises(StoreError, match=words):
                     await call

@@ -64,7 +64,7 @@ async def test_a_database_that_comes_back_as_another_shard_is_refused_by_a_runni
     for _ in range(10):
         with pytest.raises(StoreError):
             await adapters[1].heads([])
-    with pytest.raises(StoreError, match="holds shard 1 of 2, but is listed as 2 of 2"):
+    with pytest.raises(StoreError, match="holds shard 0 of 2, but is listed as 1 of 2"):
         await adapters[1].record()
     await asyncio.gather(*(rows.close() for rows in adapters))
 

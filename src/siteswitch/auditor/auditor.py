@@ -19,6 +19,7 @@ from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping, StandAside, Trouble, Troubles
 from siteswitch.protocol.messages.scrubbing import Listing, Scrub, Suspect
 from siteswitch.protocol.messages.transfers import AwaitMarks, Fetch, FetchStranded, Left, WhatIsLeft
+from siteswitch.protocol.naming import cache_node_name, shard_name
 from siteswitch.replication.follower import Follower, run_cache_node
 from siteswitch.replication.source import Sender
 from siteswitch.replication.transactions import share_keys
@@ -82,7 +83,7 @@ class _Other:
 
 
 def _of_cell(site: Site, cell: Cell, publisher: upkeep.Publisher, scrubber: Scrubber) -> list[_Duty]:
-    shard = f"shard {cell.index + 1}"
+    shard = shard_name(cell.index)
     return [
         _Duty(f"removing old revisions in {shard}", partial(upkeep.retire, site, cell.index), 0.5),
         _Duty(f"watching the database of {shard}", partial(publisher.watch, cell), 0.1),
@@ -135,7 +136,7 @@ class Auditor:
         site, publisher, cells = self._site, upkeep.Publisher(self._site), len(self._site.stores.cells)
         for cell in site.stores.cells:
             for store, body_watch in self._watches[cell.index].items():
-                yield cell.index, _Duty(f"watching the {store} of shard {cell.index + 1}", body_watch.run, 0.2)
+                yield cell.index, _Duty(f"watching the {store} of {shard_name(cell.index)}", body_watch.run, 0.2)
             lanes = [
                 Follower(site, site.feed, full_copy, lane, cell.index, n)
                 for lane, n in product(LANES, range(site.config.slices))
@@ -146,7 +147,7 @@ class Auditor:
             yield from ((number * cells + cell.index, duty) for number, duty in enumerate(duties))
         for index in range(caches := len(site.stores.caches)):
             turn = index * cells // caches if site.stores.caches_by_shard else index
-            yield turn, _Duty(f"evicting from cache node {index + 1}", partial(run_cache_node, site, index), 0.1)
+            yield turn, _Duty(f"evicting from {cache_node_name(index)}", partial(run_cache_node, site, index), 0.1)
         yield from enumerate(_of_site(site, publisher), 1)
 
     async def run(self) -> None:

@@ -9,6 +9,7 @@ from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.verify import verify_now
 from siteswitch.protocol import operations
 from siteswitch.protocol.journal import State
+from siteswitch.protocol.naming import shard_name
 from siteswitch.recovery.losses.accounts import recall_failover
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
@@ -144,7 +145,7 @@ def _passed_over(repairs: Repairs) -> str:
         return ""
     (cell, why), *others = sorted(repairs.passed_over.items())
     more = f" Nor can {counted(len(others), 'other shard')}." if others else ""
-    return f"Shard {cell + 1} cannot be repaired now: {why}.{more}"
+    return f"For now, {shard_name(cell)} cannot be repaired: {why}.{more}"
 
 
 def what_remains(conflicts: int) -> str:

@@ -11,6 +11,8 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from siteswitch.protocol.naming import shard_name
+
 
 class History(NamedTuple):
     epoch: int
@@ -67,8 +69,5 @@ def _site(owner: Owner) -> str:
 
 
 def _shards(owner: Owner) -> str:
-    return (
-        f"shard {', '.join(str(shard + 1) for shard in owner.serves)} of {owner.shards}"
-        if owner.serves
-        else f"all {owner.shards} shards"
-    )
+    names = " and ".join(map(shard_name, owner.serves))
+    return f"{names} of {owner.shards}" if names else f"all {owner.shards} shards"

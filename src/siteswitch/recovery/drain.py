@@ -17,6 +17,7 @@ from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.moves import Amount, Reach, Reached
 from siteswitch.protocol.messages.recovery import Share
 from siteswitch.protocol.messages.transfers import Copied
+from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.trust import Trust
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.backlog import Backlogs
@@ -155,7 +156,7 @@ class Drain:
         marks = {lane: min(slices) for lane, slices in (await self._cell.rows.marks()).items()}
         marks |= {store: look[store].through or 0 for store in self._cell.bodies}
         if look["rows"].through is None or whole_through(marks) < site.journal.tip.start:
-            raise StoreError(f"the stores of cell {self._cell.index} are silent, or are being copied in full")
+            raise StoreError(f"the stores of {shard_name(self._cell.index)} are silent, or are being copied in full")
         if marks["cache"] < site.journal.tip.start:
             self._failed_caches = {cache_name(index) for index in range(len(site.stores.caches))}
         self._first_look, self._marks = look, marks

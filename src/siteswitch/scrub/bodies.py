@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 from siteswitch.config import BodyStore
 from siteswitch.protocol.keys import Head
+from siteswitch.protocol.naming import shard_name
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import together
@@ -125,7 +126,7 @@ async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDa
             believed &= await headway.step(check, sampler.pick(listed), absent, changed)
             await pace.rest(len(page))
         if not believed:
-            log.warning("the %s of shard %d list bodies that they lack, so all are read", store, job.cell.index + 1)
+            log.warning("the %s of %s list bodies that they lack, so all are read", store, shard_name(job.cell.index))
         cursor = str(inventory.high) if believed else _READING
         del inventory
         if cursor == str(RANGES):

@@ -16,6 +16,7 @@ from msgspec import Struct, json
 from siteswitch.config import BodyStore
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.messages.scrubbing import Coverage, Listing, Scrub, Suspect, WalkName
+from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.trust import recorded_through
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
@@ -99,7 +100,7 @@ class Scrubber:
         coverage = await job.step(_walk(job, call))
         await job.confirm(cell)
         if (await cell.rows.record()).owed != owed:
-            raise Unsettled(f"a store of shard {cell.index + 1} went backwards while it was being compared")
+            raise Unsettled(f"a store of {shard_name(cell.index)} went backwards while it was being compared")
         return coverage
 
     # An auditor's duties.

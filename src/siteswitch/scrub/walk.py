@@ -17,6 +17,7 @@ from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import DAMAGE, Finding, newest_by_key
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.messages.scrubbing import Coverage, WalkName
+from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.trust import Verified
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.trust import watch
@@ -91,7 +92,7 @@ class Job:
         for cell, record in zip(cells, await together(watch.admitted(self.site, cell) for cell in cells), strict=True):
             rows = record.state("rows", self.site.journal.tip.start)
             if not (state.is_promoted(cell.index) and isinstance(rows, Verified) and rows.through >= through):
-                raise Unsettled(f"a database of shard {cell.index + 1} is behind, or has gone backwards")
+                raise Unsettled(f"a database of {shard_name(cell.index)} is behind, or has gone backwards")
 
     async def trusted(self, store: BodyStore) -> Version:
         """How far the store is trusted, by its own word just now."""

@@ -9,6 +9,7 @@ import logging
 from collections.abc import Collection
 
 from siteswitch.protocol.journal import Lane
+from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.stores.base import Rows
@@ -31,6 +32,8 @@ async def abandoned_ranges(site: Site, rows: Rows, voids: Collection[Range]) -> 
 
 
 async def start_afresh(rows: Rows, shard: int) -> None:
-    log.warning("the database of shard %d is a backup of a history that was given up, and is copied afresh", shard + 1)
+    log.warning(
+        "the database of %s is a backup of a history that was given up, and is copied afresh", shard_name(shard)
+    )
     for lane in _ORDER:
         await rows.rewind(lane, 0)

@@ -6,6 +6,7 @@ import logging
 import random
 
 from siteswitch.config import BodyStore
+from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.owners import histories
 from siteswitch.protocol.trust import (
     Record,
@@ -158,7 +159,7 @@ class BodyWatch:
         if found >= self._expected and (record.life == self._watched_in or not recorded_through(state)):
             return False
         if after != state:
-            log.warning("the %s of shard %d went back to %s", store, cell.index + 1, show(found))
+            log.warning("the %s of %s went back to %s", store, shard_name(cell.index), show(found))
         # A history that was given up may have removed any older body.
         voided = after != state and any(above < found < below for above, below in await cell.rows.voids())
         await cell.rows.rewind(store, 0 if voided else found, owed=after.owed if isinstance(after, RolledBack) else 0)

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from siteswitch.config import BodyStore
 from siteswitch.protocol.journal import Lane, State, Store
 from siteswitch.protocol.messages.scribes import Announce
+from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.trust import (
     Record,
     Seen,
@@ -79,7 +80,7 @@ async def admitted(site: Site, cell: Cell) -> Record:
     """For work that relies on the database. It raises until `admit` has seen what evidence there is."""
     state = site.journal.state
     if not is_admitted(record := await cell.rows.record(), state, _site_of(site, cell), cell.index):
-        raise StoreError(f"the database of shard {cell.index + 1} has restarted, and has not been checked yet")
+        raise StoreError(f"the database of {shard_name(cell.index)} has restarted, and has not been checked yet")
     await take_into_history(site, cell, record)
     return record
 
@@ -105,7 +106,7 @@ async def admit(site: Site, cell: Cell) -> Record:
         if not gone_back and (gone_back := await search.lacks_any(version, open_too=True)):
             version = await journal.amend(Announce(site.name, cell.index, record.life, gone_back))
         if gone_back:
-            log.warning("the database of shard %d has gone backwards", cell.index + 1)
+            log.warning("the database of %s has gone backwards", shard_name(cell.index))
         await together([journal.await_cleared(version, journal.state.voters, _CLEARED_S), journal.survey()])
         news = journal.state.sites[site.name].incarnations.get(cell.index)
         if news and news.life == record.life and journal.tip.last >= version:
@@ -153,7 +154,7 @@ async def verify_commits(site: Site, cell: Cell) -> Record:
 
 async def report_loss(site: Site, cell: Cell, store: BodyStore) -> None:
     """The store lacks bodies that it had, and nothing says which. It is rolled back until a full copy has finished."""
-    log.warning("the %s of shard %d have lost a part, and are to be checked in full", store, cell.index + 1)
+    log.warning("the %s of %s have lost a part, and are to be checked in full", store, shard_name(cell.index))
     await cell.rows.rewind(store, 0, owed=site.journal.tip.start)
     await doubt_cell(site, cell.index)
 

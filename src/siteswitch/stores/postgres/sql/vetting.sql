@@ -63,7 +63,7 @@ BEGIN
         SELECT * INTO placed FROM siteswitch.placement WHERE (shard, shards) <> ({shard}, {shards});
         IF FOUND THEN
             RAISE 'it holds shard % of %, but is listed as % of %. Restore its own backup, or put the `rows` tables back as they were.',
-                placed.shard, placed.shards, {shard}, {shards};
+                placed.shard - 1, placed.shards, {shard} - 1, {shards};  -- The table counts from 1, and messages from 0.
         END IF;
     END IF;
 END $$
