@@ -10,7 +10,7 @@ from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.messages.recovery import Share
 from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch.recovery.report.window import read_window
-from siteswitch.replication.tombstones import lose
+from siteswitch.replication.losses import lose_then_list
 from siteswitch_lab.simulation.clients import FILES, PAGES, Change
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -163,7 +163,9 @@ async def lose_a_new_write_before_the_report_ends(world, clients, faults, operat
         await operator.order(Failover("west"), 60)
         replaced, _ = [await clients.write(clients.new_put(key), "west") for _ in range(2)]
         site, failover = world.services[auditor]._site, world.state().failover
-        await world.ask(auditor, lose(site, [Loss(Intent(key, replaced.version), certain=False, moot=True)]), 10)
+        await world.ask(
+            auditor, lose_then_list(site, [Loss(Intent(key, replaced.version), certain=False, moot=True)]), 10
+        )
         await asyncio.sleep(1)
         reading = read_window(site, Share(0, SHARDS), failover, failover.since)
         assert key not in (await world.ask(auditor, reading, 10)).lost

@@ -20,6 +20,7 @@ from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.trust import Record
 from siteswitch.protocol.versions import ORIGIN, Version
 from siteswitch.replication.bodies import body_size
+from siteswitch.replication.losses import set_aside
 from siteswitch.replication.progress import Tally
 from siteswitch.replication.transfer import Wanted
 from siteswitch.replication.trust import watch
@@ -180,7 +181,7 @@ async def _take_records(site: Site, cell: Cell, life: str, voids: list[Range], a
     """The losses, the void ranges and the requests."""
     rows, source = cell.rows, site.peer.rows[cell.index]
     async for losses in pages_of_losses(source, _PAGE):
-        await rows.strand(losses)
+        await set_aside(site.stores, losses)
         await rows.release(await moot_among(site, source, losses))
     for above, below in voids:  # After the losses, which keep their stranded writes.
         if (above, below) in abandoned:

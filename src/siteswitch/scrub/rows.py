@@ -1,10 +1,9 @@
 """Compares one cell's rows between the sites, and with their checksums. Only an audit asks for it."""
 
 from siteswitch.protocol.cases import Finding
-from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Key, Revision
-from siteswitch.protocol.messages.scribes import Lose
 from siteswitch.protocol.versions import NEWER_THAN_ANY
+from siteswitch.replication.losses import list_then_lose, loss_of
 from siteswitch.runtime.tasks import each, together
 from siteswitch.scrub.compare import agreed, differ, owed
 from siteswitch.scrub.walk import Job, Walk, cursor_of, key_of
@@ -59,10 +58,11 @@ async def _mend(job: Job, shards: dict[str, Rows], key: Key, spoiled: set[str]) 
         good.setdefault(last_delete, Revision(key, last_delete, deleted=True))
     current = agreed((head.version if head else 0 for head in heads.values()), horizon)
     if lost := current > max(good, default=0):
-        await job.report([Finding(job.operation, key, current, "lost", ("rows",), note="no site has a good copy")])
+        finding = Finding(job.operation, key, current, "lost", ("rows",), note="no site has a good copy")
+        await job.report([finding])
         if job.acting:
             body = next(head.body for head in heads.values() if head)  # So that it goes with the loss.
-            await site.journal.amend(Lose(site.name, [Loss(Intent(key, current, body=body), True)]))
+            await list_then_lose(site, [loss_of(Revision(key, current, body=body))], [finding])
 
     findings = []
     for name, head in heads.items():

@@ -17,7 +17,7 @@ from siteswitch.protocol.lost_writes import REPLACED, dossiers, is_moot, newest_
 from siteswitch.protocol.operations import Failover, Operation
 from siteswitch.protocol.trust import Record, Verified, recorded_through
 from siteswitch.protocol.versions import Version, epoch_of
-from siteswitch.recovery.report.examine import finding_of
+from siteswitch.replication.losses import finding_of, record_findings
 from siteswitch.replication.trust import watch
 from siteswitch.replication.trust.watermarks import NO_HEADWAY_S, has_set_aside
 from siteswitch.runtime import clock
@@ -25,7 +25,6 @@ from siteswitch.runtime.faults import Fault
 from siteswitch.site import Site
 from siteswitch.stores.base import Rows, StoreError
 from siteswitch.stores.cell import Cell
-from siteswitch.stores.damage import record_losses
 from siteswitch.stores.losses import pages_of_losses
 
 _PAGE = 5_000
@@ -123,7 +122,7 @@ async def _list(site: Site, cell: Cell, rows: Rows, losses: list[Loss]) -> None:
         else:
             failed_over = version <= lost_through or _is_within(version, state.voids)
             findings.append(finding_of(loss, state.operation if failed_over else DAMAGE))
-    await record_losses(site.stores, findings)
+    await record_findings(site.stores, findings)
     await rows.release(moot)
 
 

@@ -5,15 +5,13 @@ That shows only when the first try comes back with the other site. The edit or t
 
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.findings import Ending, conflict_over, end
-from siteswitch.protocol.journal import Intent, Loss
+from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Result, Revision, Write
 from siteswitch.protocol.lost_writes import REPLACED
 from siteswitch.protocol.versions import show
-from siteswitch.recovery.report.examine import finding_of
-from siteswitch.replication.tombstones import lose
+from siteswitch.replication.losses import finding_of, list_then_lose, loss_of, record_findings
 from siteswitch.site import Site
 from siteswitch.stores.base import Floors
-from siteswitch.stores.damage import record_losses
 
 
 async def list_overwritten(site: Site, first_try: Finding, first: Intent) -> None:
@@ -29,10 +27,9 @@ async def list_overwritten(site: Site, first_try: Finding, first: Intent) -> Non
         return
     why = f"{show(answer.version)} overwrote it, and was only a resend of {show(first_try.version)}"
     if not edit.deleted:
-        loss = Loss(Intent(key, edit.version, body=edit.body), certain=True)
+        loss = loss_of(edit)
         conflict = end(finding_of(loss, first_try.operation), conflict_over(edit.version, why))
-        await record_losses(site.stores, [conflict])
-        await lose(site, [loss])
+        await list_then_lose(site, [loss], [conflict])
     elif not (head := (await site.stores.heads([key]))[key]).deleted:
         # The tombstone is not set aside, since it still covers what lies beneath it.
         revived = Finding(first_try.operation, key, answer.version, "resurrected", ("rows",))
@@ -41,4 +38,4 @@ async def list_overwritten(site: Site, first_try: Finding, first: Intent) -> Non
             ending = conflict_over(edit.version, f"it is a delete, but {why}")
         else:
             ending = Ending("removed", f"{show(edit.version)} was a delete, but {why}; {REPLACED}", edit.version)
-        await record_losses(site.stores, [end(revived, ending)])
+        await record_findings(site.stores, [end(revived, ending)])

@@ -25,6 +25,7 @@ from siteswitch.recovery.repair.dangling import Mended
 from siteswitch.recovery.repair.means import Means
 from siteswitch.recovery.repair.page import Repaired, repair_page
 from siteswitch.recovery.repair.stranded import replay_write
+from siteswitch.replication.losses import set_aside
 from siteswitch.site import Site
 from siteswitch.stores.base import NotSent
 
@@ -79,7 +80,7 @@ async def _settle(
     if revision.key[0] in unfilled or not (intent.part or voided):
         return await replay_write(means, revision, intent)
     if revision.deleted:  # A void range lets a tombstone in.
-        await means.site.stores.shard(revision.key).strand([Loss(replace(intent, deleted=True), certain=True)])
+        await set_aside(means.site.stores, [Loss(replace(intent, deleted=True), certain=True)])
     await means.site.stores.copy_in([revision])
     return conflict_over(revision.version, "its transaction did not reach this site")
 

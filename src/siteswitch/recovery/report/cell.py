@@ -13,12 +13,12 @@ from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import PendingFailover, Store
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages.recovery import Report, Share, Tally
-from siteswitch.protocol.messages.scribes import Lose
 from siteswitch.protocol.transactions import table_of
 from siteswitch.protocol.trust import Copying, Empty, Trust
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.report.examine import examine
 from siteswitch.recovery.report.window import PAGE, Window, passes, read_window
+from siteswitch.replication.losses import declare_moot
 from siteswitch.replication.trust import watch
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import FAULTS, in_plain_words
@@ -66,7 +66,7 @@ async def report_share(site: Site, share: Share, task: Report, tally: Tally) -> 
         await each(window.pages(), partial(check, window), _PAGES_AT_ONCE)
         # A later failover could not tell, once a delete has removed the write that replaced them.
         for moot in batches(list(window.moot.values()), PAGE):
-            await insist(partial(site.journal.amend, Lose(site.name, list(moot))))
+            await insist(partial(declare_moot, site, moot))
     unfilled = "" if share.cell or share.part else await insist(partial(_check_tables, site, failover.operation))
     after = await insist(partial(_look, site, cell))
     if changed := [store for store in cell.bodies if not after[store].continues(before[store])]:

@@ -10,20 +10,15 @@ from siteswitch.protocol.findings import by_key
 from siteswitch.protocol.journal import STORES, Intent, Loss, Store
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.lost_writes import Dossier, is_moot, is_outdated, newest_by_epoch
-from siteswitch.protocol.transactions import transaction_of
-from siteswitch.protocol.versions import Version, show
+from siteswitch.protocol.versions import Version
 from siteswitch.recovery.report.actions import with_actions
 from siteswitch.recovery.report.window import Window
 from siteswitch.replication.bodies import intents_of, missing_bodies
+from siteswitch.replication.losses import finding_of, transaction_note
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.wholeness import flaws, verified, with_broken_links
-
-
-def finding_of(loss: Loss, operation: str) -> Finding:
-    intent = loss.intent
-    return Finding(operation, intent.key, intent.version, loss.finding, ("rows",), note=_with(intent))
 
 
 def _findings_for(
@@ -39,12 +34,8 @@ def _findings_for(
     if at_fault:
         return [Finding(operation, newest.key, newest.version, "dangling", at_fault), *found]
     if note and (note.version == newest.version or note.finding == "stale"):
-        return [replace(note, operation=operation, version=newest.version, note=_with(newest))]
+        return [replace(note, operation=operation, version=newest.version, note=transaction_note(newest))]
     return []
-
-
-def _with(intent: Intent) -> str:
-    return f"in transaction {show(transaction_of(intent))}" if intent.part else ""
 
 
 def _replaces_below(intent: Intent) -> Version:
@@ -98,7 +89,7 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
                 if key in newest and newest[key].version == version:
                     del newest[key]
             elif is_outdated(version, standing, state, voids):
-                window.moot[version] = replace(loss, moot=True)
+                window.moot[version] = loss
             else:
                 lost.setdefault(key, []).append(loss)
         if key in lost and (key not in newest or _replaces_below(newest[key]) <= lost[key][0].intent.version):

@@ -1,0 +1,88 @@
+"""The one way to record a loss.
+
+A loss has three records. The journal's makes it count at both sites, the shard's sets its row aside, and its finding
+tells the operator. A process may die between any two, so the order matters, and each of the two orders has a name here.
+"""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from siteswitch.protocol.cases import DAMAGE, Finding
+from siteswitch.protocol.findings import End, Ending, end
+from siteswitch.protocol.journal import Intent, Loss
+from siteswitch.protocol.keys import Revision
+from siteswitch.protocol.lost_writes import REPLACED
+from siteswitch.protocol.messages.scribes import Lose
+from siteswitch.protocol.transactions import LEFT_OUT, is_left_out, transaction_of
+from siteswitch.protocol.versions import NEWER_THAN_ANY, show
+from siteswitch.site import Site
+from siteswitch.stores.base import Rows
+from siteswitch.stores.sharded import Stores
+
+
+def loss_of(committed: Revision) -> Loss:
+    """The loss of a write whose intent is not at hand."""
+    return Loss(Intent(committed.key, committed.version, committed.deleted, committed.body), certain=True)
+
+
+def finding_of(loss: Loss, operation: str) -> Finding:
+    intent = loss.intent
+    return Finding(operation, intent.key, intent.version, loss.finding, ("rows",), note=transaction_note(intent))
+
+
+def transaction_note(intent: Intent) -> str:
+    return f"in transaction {show(transaction_of(intent))}" if intent.part else ""
+
+
+async def list_then_lose(site: Site, losses: list[Loss], findings: Sequence[Finding]) -> None:
+    """For a write that a site still serves. Its finding comes first, so that it never vanishes unlisted."""
+    await record_findings(site.stores, findings)
+    await lose_then_list(site, losses)
+
+
+async def lose_then_list(site: Site, losses: list[Loss], findings: Sequence[Finding] = ()) -> None:
+    """For a row that is missing. It may yet arrive until the journal calls it lost, so its finding comes second.
+
+    A loss that is left with no finding is listed by `recovery/losses/accounts.py`.
+    """
+    await site.journal.amend(Lose(site.name, losses))
+    await set_aside(site.stores, losses)
+    await site.stores.evict([(loss.intent.key, NEWER_THAN_ANY) for loss in losses], failed=set())
+    await record_findings(site.stores, findings)
+
+
+async def declare_moot(site: Site, losses: Sequence[Loss]) -> None:
+    """Tells both sites that later writes have replaced these recorded losses, so that neither need keep them."""
+    await site.journal.amend(Lose(site.name, [replace(loss, moot=True) for loss in losses]))
+
+
+async def set_aside(stores: Stores, losses: Sequence[Loss]) -> None:
+    """Makes one site's records of losses that the journal has, by name or by a void range."""
+    await list_damage(stores, losses)
+    await stores.by_shard(losses, lambda loss: loss.intent.key, lambda rows, part: rows.strand(part))
+    moot = [loss.intent for loss in losses if loss.moot]
+    await stores.by_shard(moot, lambda intent: intent.key, _release_moot)
+
+
+async def _release_moot(rows: Rows, intents: list[Intent]) -> None:
+    await rows.release([End(intent.version, "removed", REPLACED) for intent in intents])
+
+
+async def list_damage(stores: Stores, losses: Sequence[Loss]) -> None:
+    """Lists the losses that a restart or a restore caused. Only the journal's record has that cause."""
+
+    def line(loss: Loss) -> Finding:
+        note = "it was in flight when its database restarted" if loss.at_restart else ""
+        finding = replace(finding_of(loss, DAMAGE), note=note, written_at=loss.intent.at, restored_at=loss.restored_at)
+        return end(finding, Ending("removed", LEFT_OUT)) if is_left_out(loss) else finding
+
+    await record_findings(stores, [line(loss) for loss in losses if (loss.at_restart or loss.damage) and not loss.moot])
+
+
+async def record_findings(stores: Stores, findings: Sequence[Finding]) -> None:
+    """The same report may have listed such a write before, for its body. That finding must not outrank its loss."""
+    if findings:
+        known = await stores.findings_of(list({finding.key: None for finding in findings}))
+        beneath = {line.identity: line.reopened + 1 for line in known if not line.is_loss}
+        await stores.casebook.record([replace(f, reopened=beneath.get(f.identity, f.reopened)) for f in findings])

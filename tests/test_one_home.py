@@ -1,0 +1,38 @@
+"""Each recovery rule is written once. These calls would bypass its home."""
+
+import ast
+from pathlib import Path
+
+import pytest
+
+import siteswitch
+
+ROOT = Path(siteswitch.__file__).parent
+
+
+def calls():
+    for path in ROOT.rglob("*.py"):
+        for node in ast.walk(ast.parse(path.read_text(encoding="utf-8"))):
+            if isinstance(node, ast.Call):
+                yield str(path.relative_to(ROOT)), node
+
+
+def is_call_of(node, name):
+    return isinstance(node, ast.Call) and ast.unparse(node.func).rpartition(".")[2] == name
+
+
+HOMES = {
+    "telling the journal of a loss": (lambda call: is_call_of(call, "Lose"), "replication/losses.py"),
+    "setting a row aside": (lambda call: is_call_of(call, "strand"), "replication/losses.py"),
+    "making up a lost write's intent": (
+        lambda call: is_call_of(call, "Loss") and any(is_call_of(argument, "Intent") for argument in call.args),
+        "replication/losses.py",
+        "stores/postgres/columns.py",  # It only reads a stored one back.
+    ),
+}
+
+
+@pytest.mark.parametrize("job", HOMES)
+def test_a_job_is_done_only_in_its_home(job):
+    does_it, *homes = HOMES[job]
+    assert {path for path, call in calls() if does_it(call)} == set(homes)
