@@ -3,12 +3,10 @@ PYTHON ?= python3
 BIN := .venv/bin
 INSTALLED := .venv/installed
 
-# Test files run side by side, and most start a lab, which takes about 4 cores and 5 GiB.
-WORKERS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { \
-	n = int(cores / 4); fit = int($$2 / 5 / 2^20); if (fit < n) n = fit; print (n < 1 ? 1 : n) }' /proc/meminfo)
 TESTS ?= tests
+POOLS := PYTHONPATH=tests $(BIN)/python -m pools
 
-.PHONY: help install demo test drills lint format lock
+.PHONY: help install demo test times drills lint format lock
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-8s %s\n", $$1, $$2 }' Makefile
@@ -18,12 +16,18 @@ install: $(INSTALLED) ## Install siteswitch and the locked dependencies into .ve
 demo: $(INSTALLED) ## Move a live site, lose it, and repair it, on a lab of its own
 	$(BIN)/siteswitch demo
 
-test: $(INSTALLED) ## Run the tests; TESTS=PATH picks some, WORKERS=N sets how many files run at once
-	$(BIN)/pytest -n $(WORKERS) --dist loadfile --no-loadscope-reorder -m "not long" $(TESTS)
+test: $(INSTALLED) ## Run the tests; TESTS=PATH picks some, WORKERS=N sets how many labs run at once
+	$(POOLS) $(TESTS)
 
-# Many drills start an `ha` lab, which takes three times as much as the others.
+times: $(INSTALLED) ## Record how long each test of the last `make test` took, so that the longest start first
+	$(POOLS).times build/tests/*.xml
+
+# Many drills start an `ha` lab, which takes about 12 cores and 15 GiB.
+DRILLS_AT_ONCE ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { \
+	n = int((cores + 8) / 12); fit = int($$2 / 15 / 2^20); if (fit < n) n = fit; print (n < 1 ? 1 : n) }' /proc/meminfo)
+
 drills: $(INSTALLED) ## Run the long fault drills, which `make test` leaves out
-	$(BIN)/pytest -n $$(( ($(WORKERS) + 2) / 3 )) -m long
+	$(BIN)/pytest -n $(DRILLS_AT_ONCE) -m long
 
 lint: $(INSTALLED) ## Check style, types and the rules on imports
 	$(BIN)/ruff check

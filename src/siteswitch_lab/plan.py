@@ -12,6 +12,7 @@ from siteswitch_lab.errors import UsageError
 
 SITES = ("east", "west")
 PLACES = (*SITES, "witness")
+CORES_VARIABLE = "SITESWITCH_LAB_CORES"
 
 Size = Literal["small", "ha"]
 Role = Literal[
@@ -180,7 +181,8 @@ def peer_of(site: str) -> str:
 
 
 def cores() -> int:
-    return len(os.sched_getaffinity(0))
+    """What a lab and its loads are sized for. Whoever pins a lab to fewer cores states this, to keep the same load."""
+    return int(os.environ.get(CORES_VARIABLE) or len(os.sched_getaffinity(0)))
 
 
 def name_nodes(wanted: list[tuple[str, Role, str]]) -> list[Node]:

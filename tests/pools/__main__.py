@@ -1,0 +1,91 @@
+"""Runs one pytest for each pool, with the arguments given, and adds up their reports."""
+
+import os
+import shutil
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+from typing import NamedTuple
+from xml.etree import ElementTree
+
+import psutil
+from pytest import ExitCode
+
+from siteswitch_lab.plan import CORES_VARIABLE
+
+REPORTS = Path("build/tests")
+LABS_SHARE_OF_CORES = 3 / 4
+CORES_PER_LAB, BYTES_PER_LAB = 2, 5 << 30
+LEAST_CORES_TO_DIVIDE = 8
+
+
+class Pool(NamedTuple):
+    name: str
+    markers: str
+    cores: list[int]
+    workers: int
+
+    def command(self, arguments):
+        return [
+            *("taskset", "--cpu-list", ",".join(map(str, self.cores)), sys.executable, "-m", "pytest"),
+            *("-m", self.markers, f"-n{self.workers}", "--dist=loadgroup", "--no-loadscope-reorder"),
+            f"--junit-xml={REPORTS / self.name}.xml",
+            *arguments,
+        ]
+
+
+def divide(cores, free_bytes, labs_at_once=None):
+    """A small machine gives each pool every core, in its turn."""
+    ours = theirs = cores
+    if len(cores) >= LEAST_CORES_TO_DIVIDE:
+        border = int(len(cores) * LABS_SHARE_OF_CORES)
+        ours, theirs = cores[:border], cores[border:]
+    fitting = min(int(len(cores) * LABS_SHARE_OF_CORES) // CORES_PER_LAB, free_bytes // BYTES_PER_LAB)
+    labs = Pool("labs", "lab and not long", ours, labs_at_once or max(1, fitting))
+    return labs, Pool("others", "not lab and not long", theirs, len(theirs))
+
+
+def run(labs, others, arguments):
+    """Both exit codes. When the pools run at once, the second one's output waits for the first to end."""
+    if labs.cores == others.cores:
+        return [subprocess.call(pool.command(arguments)) for pool in (labs, others)]
+    log = REPORTS / f"{others.name}.log"
+    with log.open("w") as output, subprocess.Popen(others.command(arguments), stdout=output, stderr=output) as beside:
+        code = subprocess.call(labs.command(arguments))
+    print(log.read_text(), end="")
+    return [code, beside.returncode]
+
+
+def closing_line():
+    counts = Counter()
+    for report in REPORTS.glob("*.xml"):
+        for case in ElementTree.parse(report).iter("testcase"):
+            tags = {child.tag for child in case}
+            counts["failed" if tags & {"failure", "error"} else "skipped" if "skipped" in tags else "passed"] += 1
+    return f"{counts['passed']} passed, {counts['failed']} failed"
+
+
+def exit_code(codes):
+    """One pool may be empty, but not both."""
+    return max(
+        (abs(code) for code in codes if code != ExitCode.NO_TESTS_COLLECTED), default=ExitCode.NO_TESTS_COLLECTED
+    )
+
+
+def main():
+    os.environ.pop("PYTHONPATH", None)  # It led Python here. The labs' processes must not import from tests/.
+    cores = sorted(os.sched_getaffinity(0))
+    os.environ.setdefault(CORES_VARIABLE, str(len(cores)))
+    pools = divide(cores, psutil.virtual_memory().available, int(os.environ.get("WORKERS") or 0))
+    for pool in pools:
+        print(f"{pool.name}: {pool.workers} at once, on {len(pool.cores)} of {len(cores)} cores", flush=True)
+    shutil.rmtree(REPORTS, ignore_errors=True)
+    REPORTS.mkdir(parents=True)
+    codes = run(*pools, sys.argv[1:])
+    print(closing_line())
+    return exit_code(codes)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
