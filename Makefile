@@ -6,7 +6,7 @@ INSTALLED := .venv/installed
 TESTS ?= tests
 POOLS := PYTHONPATH=tests $(BIN)/python -m pools
 
-.PHONY: help install demo test times drills lint format lock
+.PHONY: help install demo fetch test times drills lint format lock
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-8s %s\n", $$1, $$2 }' Makefile
@@ -15,6 +15,9 @@ install: $(INSTALLED) ## Install siteswitch and the locked dependencies into .ve
 
 demo: $(INSTALLED) ## Move a live site, lose it, and repair it, on a lab of its own
 	$(BIN)/siteswitch demo
+
+fetch: $(INSTALLED) ## Fetch the servers and packages that the tests install
+	$(POOLS).fetch build/wheels
 
 test: $(INSTALLED) ## Run the tests; TESTS=PATH picks some, WORKERS=N sets how many labs run at once
 	$(POOLS) $(TESTS)

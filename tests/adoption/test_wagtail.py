@@ -16,8 +16,8 @@ from importlib import metadata
 import aiohttp
 import asyncpg
 import pytest
+from pools.fetch import WAGTAIL
 
-WAGTAIL = "wagtail==8.1.1"
 EDITORS = 6
 TOKEN = "t" * 32
 TABLES = ["wagtail*", "taggit_*", "home_*", "auth_*", "django_admin_log", "django_content_type", "django_session"]

@@ -1,0 +1,62 @@
+"""The runner behind `make test`, on small suites of its own."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from pools import times
+from pools.__main__ import divide
+
+SETTINGS = "[pytest]\nmarkers = lab\naddopts = -p pools.membership -p pools.times -p pools.failures\npythonpath = {}"
+SUITE = """
+import pytest
+from siteswitch_lab import binaries
+
+@pytest.fixture(scope="module")
+def module_lab(): pass
+
+def test_alone(): pass
+def test_first(module_lab): pass
+def test_second(module_lab): pass
+def test_in_the_wrong_pool(): binaries.fetch()
+"""
+
+
+@pytest.fixture
+def run(tmp_path):
+    """On two cores, where the pools take turns."""
+    tests, cores = Path(__file__).parent, ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
+    (tmp_path / "pytest.ini").write_text(SETTINGS.format(tests))
+    (tmp_path / "test_suite.py").write_text(SUITE)
+
+    def run(chosen):
+        command = ["taskset", "--cpu-list", cores, sys.executable, "-m", "pools", "-k", chosen]
+        environment = os.environ | {"PYTHONPATH": str(tests), "PYTEST_DEBUG_TEMPROOT": str(tmp_path), "WORKERS": ""}
+        done = subprocess.run(command, cwd=tmp_path, env=environment, stdout=subprocess.PIPE, text=True)
+        return done.returncode, done.stdout
+
+    return run
+
+
+@pytest.mark.parametrize(("chosen", "code", "passed"), [("alone", 0, 1), ("first or second", 0, 2), ("nothing", 5, 0)])
+def test_either_pool_may_be_empty_but_not_both(run, chosen, code, passed):
+    ended, output = run(chosen)
+    assert (ended, output.splitlines()[-1]) == (code, f"{passed} passed, 0 failed")
+
+
+def test_a_test_that_wants_servers_in_the_wrong_pool_fails_and_is_told_why(run, tmp_path):
+    code, output = run("test")
+    assert (code, output.splitlines()[-1]) == (1, "3 passed, 1 failed")
+    assert "needs a lab fixture or pytest.mark.lab" in output
+    assert "loadavg: " in output
+    recorded = times.refreshed({"gone.py": 1}, [tmp_path / "build/tests/labs.xml"])
+    assert "test_suite.py" in recorded and "gone.py" not in recorded
+
+
+def test_a_large_machine_gives_each_pool_its_own_cores_and_starts_only_the_labs_that_fit():
+    labs, others = divide(list(range(32)), 120 << 30)
+    assert (labs.cores, labs.workers, others.cores, others.workers) == ([*range(24)], 12, [*range(24, 32)], 8)
+    assert divide(list(range(32)), 16 << 30)[0].workers == 3
+    assert [(pool.cores, pool.workers) for pool in divide([0, 1], 20 << 30)] == [([0, 1], 1), ([0, 1], 2)]
