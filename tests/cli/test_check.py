@@ -6,8 +6,6 @@ import shutil
 import psycopg
 
 from siteswitch.guard import Payload, connect_sync
-from siteswitch.protocol import readiness
-from siteswitch.protocol.messages.readiness import Process
 from siteswitch_lab import configs
 from siteswitch_lab.nodes import Nodes
 from siteswitch_lab.plan import HARNESS_ROLES
@@ -73,12 +71,6 @@ def test_a_hook_that_only_the_standby_cannot_run_is_named(make_lab, wait_for):
 
     wait_for(found)
     assert "env:NEVER_SET" in found()[0] and "west-controller-0" in found()[0]
-
-
-def test_a_rolling_check_allows_unlike_schemas_only_while_the_auditors_releases_differ():
-    problems = list(readiness.of_shapes("rows 0", {"east": {"table": "new"}, "west": {"table": "old"}}))
-    for releases, left in ((["0.4.0", "0.5.0"], []), ([], []), (["0.5.0", "0.5.0"], problems)):
-        assert readiness.while_rolling(problems, [Process("", "", "auditor", one) for one in releases]) == left
 
 
 def test_a_schema_that_was_changed_at_one_site_is_named(make_lab):

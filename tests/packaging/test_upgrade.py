@@ -17,7 +17,6 @@ from urllib.parse import urlsplit
 import asyncpg
 import pytest
 
-from siteswitch.site.wiring import open_site
 from siteswitch_lab import configs
 from siteswitch_lab.drills.base import NO_FAILOVER, switch_under_load
 from siteswitch_lab.judge import runs
@@ -26,8 +25,8 @@ from siteswitch_lab.lab import Lab
 
 OPTIONS = {"pages": 200, "media": 20, "web": 2}
 SITES = ("east", "west")
-ORDER = ("keeper", "auditor", "scribe", "controller", "web")
-"""As in docs/deployment.md."""
+HARNESS = ("keeper", "auditor", "scribe", "controller", "relay")
+RELEASES = ["0.3.0", "0.4.0", "0.5.0"]
 PATHS = ["/media/Film", *(f"/pages/{title}" for title in ("Kept", "Deleted", "Restored", "Contested"))]
 ADOPTED = '\n[adopt]\ntables = ["accounts"]\n'
 
@@ -199,7 +198,7 @@ def assert_it_goes_on(old, new):
     assert (audit["outcome"], audit["counts"]) == ("done", {})
 
 
-@pytest.mark.parametrize("release", ["0.3.0", pytest.param("0.4.0", marks=pytest.mark.long)])
+@pytest.mark.parametrize("release", RELEASES)
 def test_it_is_stopped_amid_an_emergency_and_repaired_by_todays_code(old):
     lab, new = old.lab, Release(old.lab, os.environ)
     with old.losing("west", "rows", "blobs"):
@@ -241,26 +240,25 @@ def test_it_is_stopped_amid_an_emergency_and_repaired_by_todays_code(old):
     assert new.run("switch", "--to", "west")["outcome"] == "done"
 
 
-@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
-def test_it_is_upgraded_one_process_at_a_time_under_load(old, tmp_path):
+def names(lab, *roles):
+    return [node.name for role in roles for node in lab.nodes(role=role)]
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_it_is_upgraded_under_load_and_a_process_that_was_left_out_only_refuses(old, tmp_path):
     lab, new, held = old.lab, Release(old.lab, os.environ), old.holdings(*SITES)
 
     def script(trial):
-        def upgrade(*roles):
-            """Returns how the writes that failed were answered."""
-            with trial.load():
-                for node in (node for role in roles for node in lab.nodes(role=role)):
-                    trial.fault("restart", node.name)
-                    # As the manual says, the sites' schemas differ until the auditors of both are upgraded.
-                    old.wait_until_sound("Upgrade the auditors")
-            statuses = {call.status for call in trial.calls() if call.method != "GET" and not call.acknowledged}
-            return statuses - {404, 409, 412}
-
-        trial.expect(
-            not (failed := upgrade(*ORDER[:-1])), "no write fails while the nodes are upgraded", sorted(failed)
-        )
-        # The lab has no load balancer to take a web process out of, so its own clients find it closed.
-        trial.expect(max(failed := upgrade("web"), default=0) <= 0, "no guard fails a write", sorted(failed))
+        with trial.load():
+            trial.settle()
+            trial.fault("restart", *names(lab, *HARNESS))
+            eventually(lambda: new.run("status").get("writer") == "west")
+            eventually(lambda: all(ask(lab, site, "GET", "/readable")[0] == 503 for site in SITES))
+            requests = [("GET", "/pages/Kept"), ("PUT", "/media/Late", b"late"), ("DELETE", "/pages/Kept")]
+            answers = {ask(lab, site, *request)[0] for site in SITES for request in requests}
+            trial.expect(answers == {503}, "an old process answers only 503", sorted(answers))
+            trial.fault("restart", *names(lab, "web"))
+            wait_until_readable(lab, *SITES)
         switch_under_load(trial)
 
     judged = runs.run(lab, "upgrade", script, Workload(range(200), range(20), 50), tmp_path, untested=NO_FAILOVER)
@@ -271,14 +269,14 @@ def test_it_is_upgraded_one_process_at_a_time_under_load(old, tmp_path):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
-def test_conflicts_of_several_shards_stay_whole_however_long_each_step_of_an_upgrade_takes(releases, release, tmp_path):
+@pytest.mark.parametrize("release", RELEASES)
+def test_the_reports_and_conflicts_of_several_shards_stay_whole(releases, release, tmp_path):
     lab, titles = Lab(tmp_path / "lab"), [f"Contested-{number}" for number in range(8)]
     old, new = Release(lab, releases(release)), Release(lab, os.environ)
 
-    def conflicts():
-        shown = (old.run("conflicts", "show", "page", title) for title in titles)
-        return old.reports(), [(one["version"], one["stranded"]["sha256"]) for one in shown]
+    def conflicts(running):
+        shown = (running.run("conflicts", "show", "page", title) for title in titles)
+        return running.reports(), [(one["version"], one["stranded"]["sha256"]) for one in shown]
 
     try:
         assert "nodes" in old.run("lab", "up", "--shards=2", "--no-content")
@@ -291,16 +289,14 @@ def test_conflicts_of_several_shards_stay_whole_however_long_each_step_of_an_upg
             put(lab, "west", title, "newer")
         old.run("lab", "start", "east")
         old.rejoin("east")
-        held = conflicts()
-        for role in ORDER:
-            for node in lab.nodes(role=role):
-                lab.restart(node.name)
-                old.wait_until_sound("Upgrade the auditors")
-            assert ask(lab, "west", "PUT", f"/media/After-{role}", b"bytes")[0] == 201
-            old.wait_until_copied()
-            # The gap: whichever controller leads has a whole repair's time to drop what it thinks is settled.
-            eventually(lambda: old.run("reconcile")["outcome"] == "done")
-            assert conflicts() == held, role
+        held = conflicts(old)
+        # The old controllers, which drop what they think is settled, outlive the rest.
+        lab.restart(*names(lab, "keeper", "auditor", "scribe", "web"))
+        eventually(lambda: ask(lab, "west", "PUT", "/media/After", b"bytes")[0] in (200, 201))
+        lab.restart(*names(lab, "controller"))
+        new.wait_until_sound()
+        eventually(lambda: new.run("reconcile")["outcome"] == "done")
+        assert conflicts(new) == held
         for title in titles:
             assert new.run("conflicts", "resolve", "page", title, "--keep", "stranded")["outcome"] == "done"
         assert [ask(lab, "west", "GET", f"/pages/{title}")[2] for title in titles] == stranded
@@ -311,60 +307,29 @@ def test_conflicts_of_several_shards_stay_whole_however_long_each_step_of_an_upg
 
 
 @pytest.mark.long
-def test_a_failover_in_the_middle_of_an_upgrade_lists_every_shard_s_keys(releases, tmp_path):
-    lab, names = Lab(tmp_path / "lab"), [f"File-{number}" for number in range(8)]
-    old = Release(lab, releases("0.3.0"))
+@pytest.mark.parametrize("release", RELEASES)
+def test_a_writer_that_does_not_come_back_from_the_upgrade_loses_nothing_unlisted(old):
+    lab, new, paths = old.lab, Release(old.lab, os.environ), [f"/pages/Lost-{number}" for number in range(8)]
+    old.run("lab", "stall", "rows")
+    lab.kill(*(node.name for node in lab.nodes("east", "auditor")))
+    old.commit("west", transfer(6, 7))
+    assert ask(lab, "west", "DELETE", "/pages/Page-1")[0] == 204
+    for path in paths:
+        put(lab, "west", path.removeprefix("/pages/"), path)
+    lost = [ask(lab, "west", "GET", path)[2] for path in paths]
+    old.run("lab", "kill", "west")
+    old.run("lab", "unstall", "rows")
 
-    async def state():
-        async with open_site(lab.config(), "west") as site:
-            await site.journal.survey()
-            return site.journal.state
-
-    def upgrade(*roles):
-        for node in (node for role in roles for node in lab.nodes(role=role)):
-            lab.restart(node.name)
-            old.wait_until_sound("Upgrade the auditors")
-
-    try:
-        assert "nodes" in old.run("lab", "up", "--shards=2", "--no-content")
-        upgrade("keeper", "auditor")
-        for name in names:
-            assert ask(lab, "east", "PUT", f"/media/{name}", b"bytes")[0] == 201
-        old.wait_until_copied()
-        upgrade("scribe")
-        with old.losing("east", "rows"):
-            lab.kill(*(node.name for node in lab.nodes("west", "auditor")))
-            for name in names:
-                assert ask(lab, "east", "DELETE", f"/media/{name}")[0] == 204
-        [shown] = old.reports().values()
-        assert {key: line[2] for key, line in shown.items()} == dict.fromkeys(names, "resurrected")
-        assert asyncio.run(state()).old_controllers
-        lab.start("east")
-        lab.restart(*(node.name for node in lab.nodes(role="controller")))
-        eventually(lambda: not asyncio.run(state()).old_controllers)
-        assert list(Release(lab, os.environ).reports().values()) == [shown]
-    finally:
-        lab.down()
-        for part in ("data", "copies"):
-            shutil.rmtree(lab.folder.path / part, ignore_errors=True)
-
-
-class ListedAsLost(Exception):
-    pass
-
-
-@pytest.mark.long
-@pytest.mark.xfail(raises=ListedAsLost, strict=True, reason="Its guard gives the journal no row's values.")
-@pytest.mark.parametrize("release", ["0.3.0"])
-def test_a_failover_keeps_what_an_application_of_0_3_0_committed_under_upgraded_nodes(old):
-    lab, new = old.lab, Release(old.lab, os.environ)
-    for role in ORDER[:-1]:
-        lab.restart(*(node.name for node in lab.nodes(role=role)))
-        old.wait_until_sound("Upgrade the auditors")
-    with old.losing("west", "rows", outcome="needs_attention"):
-        lab.kill(*(node.name for node in lab.nodes("east", "auditor")))  # That release's lab cannot stall these.
-        old.commit("west", transfer(6, 7))
-    if balances(lab, "east")[6] != 99:
-        assert any(lines.keys() >= {"6", "7"} for lines in new.reports().values())
-        assert "may lack acknowledged transactions" in new.run("failover", "--to", "east")["reason"]
-        raise ListedAsLost
+    lab.restart(*(name for name in names(lab, *HARNESS, "web") if not name.startswith("west")))
+    eventually(lambda: new.run("status").get("writer") == "west")
+    # The journal of 0.3.0 has no row's values, so its transactions can only be listed.
+    assert new.run("failover", "--to", "east")["writer"] == "east"
+    [lines] = [lines for lines in new.reports().values() if "Lost-0" in lines]
+    listed = {key for key, line in lines.items() if line[-1] == "open"}
+    assert listed == {*(path.removeprefix("/pages/") for path in paths), *"67" * old.loses_transactions}
+    assert balances(lab, "east")[6] == 99 + old.loses_transactions
+    lab.start("west")
+    new.rejoin("west")
+    wait_until_readable(lab, *SITES)
+    assert [ask(lab, "east", "GET", path)[2] for path in paths] == lost
+    assert [ask(lab, site, "GET", "/pages/Page-1")[0] for site in SITES] == [404, 404]

@@ -1,4 +1,4 @@
-"""Findings, conflicts and stranded writes that earlier releases stored open whole, while those releases still run."""
+"""Findings, conflicts and stranded writes that earlier releases stored open whole, even beside an old controller."""
 
 import asyncio
 import json
@@ -9,11 +9,10 @@ import asyncpg
 import pytest
 from msgspec.structs import replace
 
-from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.findings import End
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.versions import pack
-from siteswitch.stores.casebooks import as_one, copy_to_first
+from siteswitch.stores.casebooks import as_one
 from siteswitch.stores.postgres import PostgresCasebook, PostgresRows
 
 KEYS = [("page", f"Contested-{number}") for number in range(8)]
@@ -115,16 +114,3 @@ async def test_conflicts_stay_whole_and_in_sight_of_both_releases(shards, releas
             ("f", "restored"),
         ]
     await asyncio.gather(casebook.close(), *(store.close() for store in rows))
-
-
-async def test_a_controller_of_0_3_0_sees_what_upgraded_auditors_record(shards, releases):
-    await run_old("0.3.0", "store", shards, releases)
-    casebook = as_one([PostgresCasebook(shard) for shard in shards])
-    await casebook.install()
-    copy_to_first(casebook, lambda: True)
-    key = next(key for key in (("page", f"Late-{number}") for number in range(9)) if key_hash(key) % 2)
-    await casebook.record([Finding("f", key, pack(1, 99), "dangling", ("blobs",))])
-    assert (await casebook.counts("f"))["dangling", "open"] == len(await casebook.findings(keys=[key])) == 1
-    await casebook.close()
-    _, names = await run_old("0.3.0", "look", shards, releases)
-    assert key[1] in names

@@ -38,14 +38,14 @@ def check(session: Session, offline: bool, rolling: bool) -> None:
     try:
         answer = session.at_writer().get("/api/check", 90)
         problems = msgspec.convert(answer["problems"], list[Problem])
-        processes = msgspec.convert(answer.get("processes", []), list[Process])
+        processes = msgspec.convert(answer["processes"], list[Process])
     except NoContact as error:
         problems, processes = _check_from_here(session, error)
     config = session.config
     file = Process(str(session.path), "", "", "", shared_settings(config), local_settings(config, controller=True))
     problems += readiness.of_file(file, processes, config.node_names())
     if rolling:
-        problems = readiness.while_rolling(problems, processes)
+        problems = [problem for problem in problems if problem.where != readiness.CONFIGURATION]
     outcome = "needs_attention" if problems else "done"
     result = {"outcome": outcome, "problems": msgspec.to_builtins(problems), "processes": list(map(_view, processes))}
     session.finish(result, wording.check)
@@ -56,7 +56,7 @@ def _view(process: Process) -> Json:
     local = {key: digest for key, digest in process.local.items() if key.startswith("places.")}
     digest = hashlib.sha256(msgspec.json.encode([process.shared, local], order="sorted")).hexdigest()[:8]
     fields = {name: getattr(process, name) for name in ("name", "place", "role", "version")}
-    return fields | {"configuration": digest if process.shared else None}
+    return fields | {"configuration": digest}
 
 
 def _check_from_here(session: Session, silence: NoContact) -> tuple[list[Problem], list[Process]]:

@@ -4,8 +4,6 @@ import asyncio
 import contextlib
 import logging
 
-from msgspec import UNSET
-
 from siteswitch.operations import conflicts, lost_target, turns
 from siteswitch.operations.abort import abort
 from siteswitch.operations.audit import audit
@@ -48,7 +46,7 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
         async with contextlib.nullcontext() if order.dry_run else repairing:
             if isinstance(order, operations.Rejoin):
                 return await rejoin(run, order)
-            if order.expect_epoch is not UNSET and not run.operation.begun:
+            if order.expect_epoch is not None and not run.operation.begun:
                 expect_epoch(await run.state(), order.expect_epoch)
             return await reconcile(run, order)
     except Ended as ending:

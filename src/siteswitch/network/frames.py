@@ -14,7 +14,7 @@ from msgspec import msgpack
 
 from siteswitch.config import ConfigError, Tls
 
-WIRE = "siteswitch/1"
+WIRE = "siteswitch/2"
 MAX_FRAME_BYTES = 64 << 20
 MAX_BACKLOG_BYTES = 2 * MAX_FRAME_BYTES
 MAX_OPEN_CALLS = 50_000

@@ -80,7 +80,7 @@ async def _fail_over(
             operation.resume["after"] = site.journal.state.operation
         await run.save()
     seize = partial(Seize, operation.id, order.confirm_down, order.expect_epoch)
-    hand_to_a_scribe = partial(follow, run, partial(seize, accept_backup=bool(order.accept_backup)), OPEN_S)
+    hand_to_a_scribe = partial(follow, run, partial(seize, accept_backup=order.accept_backup), OPEN_S)
     progress = await hand_to_a_scribe()
     while progress and not (progress.outcome or run.resumed or order.accept_backup) and await _is_dropped(run):
         # A keeper may hold the first scribe's opening, so nobody can say any more that nothing has changed.

@@ -173,8 +173,7 @@ class Survey:
         return await describe(site.network, site.config, node, self.local if node in self._roles(site.name) else {})
 
     def _able(self, nodes: list[str]) -> list[str]:
-        """An earlier release has nothing to say."""
-        return [node for node in nodes if isinstance(process := self._nodes[node].value, Process) and process.shared]
+        return [node for node in nodes if isinstance(self._nodes[node].value, Process)]
 
     def _probers(self, of: str, turn: int = 0) -> list[str]:
         """The auditors take the cells in turn. The controllers stand in when none of them answers."""

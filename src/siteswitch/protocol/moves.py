@@ -60,7 +60,7 @@ class Checked:
 
 
 def way_back_of(switch: str) -> str:
-    """The id of a switch's way back. Releases up to 0.4.0 know a way back by its ending."""
+    """The id of a switch's way back."""
     return f"{switch[:40]}-{hashlib.sha256(switch.encode()).hexdigest()[:12]}-back"
 
 

@@ -32,9 +32,8 @@ class Failover(Order, frozen=True):
     confirm_down: tuple[str, ...] = ()
     expect_epoch: int | None = None
     accept_missed_deletes: bool = False
-    accept_backup: bool | UnsetType = UNSET
-    """The journal is gone. Whatever was written or deleted since the site's backup is given up. It is left out unless
-    given, so that a controller of 0.3.0 can read the order."""
+    accept_backup: bool = False
+    """The journal is gone. Whatever was written or deleted since the site's backup is given up."""
 
 
 class Rejoin(Order, frozen=True):
@@ -43,8 +42,7 @@ class Rejoin(Order, frozen=True):
 
 class Reconcile(Order, frozen=True):
     give_up_on: str | None = None
-    expect_epoch: int | UnsetType = UNSET
-    """It is left out unless given, so that a controller of 0.4.0 can read the order."""
+    expect_epoch: int | None = None
 
 
 class Resolve(Order, frozen=True):
@@ -118,7 +116,7 @@ class Operation(Struct):
     resume: dict[str, str] = field(default_factory=dict)
     """For the controller that takes it over: where an audit had got to, the operation `after` which and the `epoch` in
     which a move was checked, the `home` site that must run it, and its `report`, the `doubt` on that, or the operation
-    whose report it is the `same_as`. Earlier releases keep what they do not know of here, and drop other new fields."""
+    whose report it is the `same_as`."""
     hooks: list[HookResult] = field(default_factory=list)
 
     @property

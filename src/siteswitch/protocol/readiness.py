@@ -29,8 +29,6 @@ _NO_LEASE_S = 4.0
 _EXPIRY_DAYS = 30
 _NAMED = 3
 _RESTART = "Give every machine the same file, and restart the processes one at a time."
-_UPGRADE = "Upgrade the auditors of both sites, or undo the change."
-"""`check --rolling` knows the problem by these words, whichever release's controller has found it."""
 _WITHOUT = {
     "keeper": "it cannot open an epoch",
     "scribe": "it cannot record writes",
@@ -215,7 +213,7 @@ def of_processes(processes: Sequence[Process], reference: Process, silent: Colle
         words = ""
         if process.not_loaded:
             words = f"The file has changed ({process.not_loaded}) since it was loaded by"
-        elif process.shared and reference.shared and (keys := _differing(process.shared, reference.shared)):
+        elif keys := _differing(process.shared, reference.shared):
             words = f"What {reference.name} has loaded as {keys} differs from what is loaded by"
         if words:
             found[words, _RESTART, False].append(process.name)
@@ -243,15 +241,14 @@ def of_machines(processes: Iterable[Process]) -> Iterator[Problem]:
 
 def of_file(file: Process, processes: Sequence[Process], nodes: Collection[str]) -> Iterator[Problem]:
     """The file that `check` was given. Addresses differ from place to place, so each need only be loaded somewhere."""
-    known = [process for process in processes if process.shared]
     found: dict[str, list[str]] = defaultdict(list)
-    for process in known:
+    for process in processes:
         if keys := _differing(process.shared, file.shared):
             found[keys].append(process.name)
     for keys, names in found.items():
         yield Problem(CONFIGURATION, f"What {file.name} says of {keys} is not loaded by {_some(names)}.", _RESTART)
-    unused = [key for key, digest in file.local.items() if all(each.local.get(key) != digest for each in known)]
-    if unused and {each.name for each in known}.issuperset(nodes):  # Otherwise a silent one may have.
+    unused = [key for key, digest in file.local.items() if all(each.local.get(key) != digest for each in processes)]
+    if unused and {each.name for each in processes}.issuperset(nodes):  # Otherwise a silent one may have.
         yield Problem(CONFIGURATION, f"No process has loaded what {file.name} says of {_keys(unused)}.", _RESTART)
 
 
@@ -263,14 +260,7 @@ def of_shapes(where: str, shapes: Mapping[str, Mapping[str, str]]) -> Iterator[P
             problem = (
                 f"The {part} is {here.get(part, 'missing')} at {one}, and {there.get(part, 'missing')} at {other}."
             )
-            yield Problem(where, problem, _UPGRADE)
-
-
-def while_rolling(problems: Iterable[Problem], processes: Iterable[Process]) -> list[Problem]:
-    """Less those that end once every process has been restarted with the same file and release."""
-    releases = {process.version for process in processes if process.role == "auditor"}
-    upgrading = len(releases) != 1  # A controller of 0.3.0 names no process.
-    return [found for found in problems if found.where != CONFIGURATION and not (upgrading and found.fix == _UPGRADE)]
+            yield Problem(where, problem, "Upgrade the auditors of both sites, or undo the change.")
 
 
 def _differing(one: Mapping[str, str], other: Mapping[str, str]) -> str:

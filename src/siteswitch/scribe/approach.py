@@ -124,7 +124,7 @@ class Approaching:
                 allowed_s = self._order.max_pause_s
                 raise GaveUp(f"a pause of {allowed_s:g} s is too short to cross the link and, if need be, go back")
             if approach.may_fence(last, self._waited_s, self.budget_left_s, round_trip_s) and not self._obstacle:
-                if not prepared:  # Release 0.3.0 holds nothing back. But it must answer.
+                if not prepared:  # The old site's scribe missed this round, and must answer before it is told to fence.
                     await site.network.call(site.journal.state.scribe, Inquire(""), _PREPARE_S)
                 may_hold = prepared and self._longest_hold_s() > 2 * last.seconds
                 if not may_hold or approach.is_long or approach.is_late or self._holds.cover(began_s, self._waited_s):

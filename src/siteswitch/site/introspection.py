@@ -23,12 +23,10 @@ _AGAIN_S = 1.0
 
 async def describe(network: Network, config: Config, node: str, local: Digests) -> Process | str:
     """The node's own words, or why there are none."""
-    place, role, at = config.find(node)
+    *_, at = config.find(node)
     try:
         process = await network.call(node, Describe(local), ANSWER_S)
     except Unreachable as error:
-        if "ValidationError" in str(error):  # It runs, and does not know this call.
-            return Process(node, place, role, "an earlier one")
         reason = str(error).removeprefix(f"{node}: ")
         return f"nothing answers at {at.address}" if reason.startswith("no connection") else reason
     return process if process.name == node else f"its address, {at.address}, leads to {process.name}"

@@ -9,7 +9,6 @@ from typing import cast
 import msgspec
 from msgspec.structs import replace
 
-from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.keepers import Peek, Tip
 from siteswitch.protocol.owners import History, Owner, histories, led_to, mismatch, root, with_history
 from siteswitch.protocol.trust import Record
@@ -61,11 +60,6 @@ async def deployment_id(site: Site) -> str:
     No other store is asked, or a new deployment would take on the id of one whose bucket it was given by mistake.
     """
     return await _recorded_id(site.stores.rows) or (secrets.token_hex(6) if _as_owned(site.stores.rows[0]) else "")
-
-
-def lacks_id(site: Site, state: State) -> bool:
-    """Every scribe since release 0.4.0 gives the journal one as soon as it takes office."""
-    return bool(_as_owned(site.stores.rows[0])) and not state.deployment
 
 
 async def _recorded_id(adapters: Iterable[object]) -> str:

@@ -9,8 +9,6 @@ from siteswitch.config.exposure import exposures
 from siteswitch.network.caller import TlsNetwork
 from siteswitch.site import Site
 from siteswitch.site.ownership import expect_owners
-from siteswitch.site.upgrade import may_have_old_controllers
-from siteswitch.stores.casebooks import copy_to_first
 from siteswitch.stores.connect import connect
 
 
@@ -24,9 +22,6 @@ async def open_site(config: Config, name: str) -> AsyncIterator[Site]:
     site.reconnect = partial(connect, config.site(name))
     expect_owners(site, name, site.stores)
     expect_owners(site, site.peer_name, site.peer)
-    for stores in (site.stores, site.peer):
-        for casebook in (stores.casebook, *(cell.findings for cell in stores.cells)):
-            copy_to_first(casebook, lambda: may_have_old_controllers(site, site.journal.state))
     async with AsyncExitStack() as stack:
         for part in (network, own, peer):
             stack.push_async_callback(part.close)

@@ -4,7 +4,6 @@ A finding lives in its key's cell. An operation lives in each of the first few, 
 """
 
 import asyncio
-import contextlib
 import copy
 import heapq
 import itertools
@@ -75,19 +74,12 @@ def only(casebook: Casebook, cells: Collection[int]) -> Casebook:
     return casebook
 
 
-def copy_to_first(casebook: Casebook, when: Callable[[], bool]) -> None:
-    """The first shard then also gets the others' new findings, where only release 0.3.0 sees them."""
-    if isinstance(casebook, Casebooks):
-        casebook.is_first_read_alone = when
-
-
 class Casebooks:
     def __init__(self, by_shard: Sequence[Casebook]) -> None:
         self._books, self._tasks = by_shard, Tasks()
         self._breakers = [Breaker() for _ in by_shard]
         self._whole = {0}
         self._handed_out = ""
-        self.is_first_read_alone: Callable[[], bool] = lambda: False
         self.cells: Collection[int] = range(len(by_shard))
 
     async def install(self) -> None:
@@ -95,7 +87,7 @@ class Casebooks:
         while True:
             cursor, operations, findings = await self._books[0].changes(self._handed_out, _PAGE)
             if strays := [finding for finding in findings if self._cell_of(finding.key)]:
-                await self._record(strays)
+                await self.record(strays)
                 await self._books[0].forget(strays)
             self._handed_out = cursor
             if len(operations) + len(findings) < _PAGE // 2:
@@ -179,14 +171,6 @@ class Casebooks:
         return self._books[cell]
 
     async def record(self, findings: Sequence[Finding]) -> None:
-        await self._record(findings)
-        with contextlib.suppress(*FAULTS):  # While the first shard is down, whoever reads only that shows nothing.
-            if self.is_first_read_alone() and (others := [one for one in findings if self._cell_of(one.key)]):
-                async with asyncio.timeout(_SLOW_PAGE_S):
-                    await self._books[0].record(others)
-                    await self._books[0].forget(others)
-
-    async def _record(self, findings: Sequence[Finding]) -> None:
         await regardless(self._books[c].record(part) for c, part in self._split(findings, lambda f: f.key).items())
 
     async def forget(self, findings: Sequence[Finding]) -> None:

@@ -1,4 +1,4 @@
-"""Creates a schema, or brings one that an earlier release made up to date, while that release's processes still run.
+"""Creates a schema, or brings one that an earlier release made up to date.
 
 The scripts in sql/ describe today's schema. An existing one gets the migrations that it lacks, from
 sql/migrations/SCHEMA.NUMBER.sql, and then every function and view anew. The table `format` has one row:
