@@ -9,6 +9,7 @@ from unittest.mock import patch
 import pytest
 from steps import FILE, holds, write
 
+from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.operations import Audit, Failover, Reconcile, Rejoin
 from siteswitch.recovery.repair.means import Means
 from siteswitch_lab.simulation.layout import Layout
@@ -49,6 +50,24 @@ async def resend(when, edit, world, clients, faults, operator):
 @pytest.mark.parametrize("when", ["at once", "after the giving up", "after another write"])
 def test_a_resend_is_acknowledged_only_if_its_body_is_there(when, edit):
     assert run_script(partial(resend, when, edit), Layout()).offences == []
+
+
+async def resend_on_condition(world, clients, faults, operator):
+    expected = await write(clients)
+    await asyncio.sleep(2)
+    change = replace(clients.new_put(FILE), idempotent=True, condition=Condition(one_of=(expected,)))
+    with faults.lagging("blobs", 30):
+        first = await clients.write(change, "east")
+        await asyncio.sleep(1)
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+            assert (await operator.order(Reconcile(give_up_on="east"))).counts == {"given_up": 1}
+            assert (await clients.write(change, "west", resend=True)).version > first.version > expected
+            assert await served(clients, "west") == change.body
+
+
+def test_a_conditional_upload_that_was_given_up_may_be_sent_again():
+    assert run_script(resend_on_condition, Layout()).offences == []
 
 
 @contextlib.asynccontextmanager

@@ -273,6 +273,27 @@ def test_tables_that_lack_a_transaction_beneath_later_ones_serve_nothing_until_i
     run(script)
 
 
+@pytest.mark.parametrize("fail_over", [False, True])
+def test_a_database_that_cannot_unseal_a_transaction_serves_no_part_of_it(fail_over):
+    """Its backup is from before the sealing key, but its marks have not fallen, so nothing else shows the restore."""
+
+    async def script(world, clients, faults, operator):
+        faults.loses_data = True
+        west = world.storage.sites["west"]
+        with faults.lagging("rows", 30), contextlib.ExitStack() as disaster:
+            with faults.hung(west.servers["rows"]):
+                backup = copy.deepcopy(west.rows[0].tables)
+                backup.sealing_keys.clear()
+                transaction = await transact(world, WEB, ["row-0", "row-1"], deletes=1)
+                assert transaction.outcome == "acknowledged"
+                west.rows[0].restore(backup)
+                if fail_over:
+                    disaster.enter_context(faults.stopped("east"))
+            await (operator.order(Failover("west")) if fail_over else asyncio.sleep(10))
+
+    run(script)
+
+
 def test_a_row_that_the_last_release_stranded_becomes_a_conflict_and_one_that_adopt_copied_is_put_back():
     async def script(world, clients, faults, operator):
         intents = [Intent((KIND, "old"), part=1, parts=1), Intent((KIND, "copied"))]

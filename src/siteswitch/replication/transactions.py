@@ -8,6 +8,7 @@ from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.transactions import Carried, rows_of
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.adoptions import take_numbers
+from siteswitch.replication.trust import watch
 from siteswitch.runtime import sealing
 from siteswitch.site import Site
 from siteswitch.stores.carrying import can_carry, carrying
@@ -33,10 +34,20 @@ async def apply_transactions(site: Site, transactions: Sequence[Carried], above:
                 revisions += [Revision(row.key, row.version, row.deleted, values[row.part - 1]) for row in missing]
             else:
                 lacking += [row if row.deleted else as_hole(row) for row in missing]
+    if lacking:
+        await _stop_serving(site, lacking, through=max(some[-1].version for some in rows))
     await store.apply_whole(revisions)
     if lacking:
         await take_numbers(site)
     return lacking
+
+
+async def _stop_serving(site: Site, lacking: Sequence[Intent], through: Version) -> None:
+    """The database will get these rows one by one, or not at all. Its marks need not show that it has gone backwards,
+    for it may lack only the sealing key. So it is made to owe these transactions before any part of them is applied."""
+    rows = site.stores.rows[0]
+    if max(row.version for row in lacking) > (record := await rows.record()).mark("rows"):
+        await watch.owe(rows, record, through)
 
 
 async def share_keys(site: Site) -> None:

@@ -26,11 +26,12 @@ from siteswitch.protocol.trust import (
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.adoptions import expect_generation, take_numbers
 from siteswitch.replication.trust.commits import CommitSearch
+from siteswitch.runtime.faults import Fault
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.site.notices import doubt_cell
 from siteswitch.site.ownership import take_into_history
-from siteswitch.stores.base import StoreError
+from siteswitch.stores.base import Rows, StoreError
 from siteswitch.stores.cell import Cell
 
 log = logging.getLogger(__name__)
@@ -121,6 +122,13 @@ async def admit(site: Site, cell: Cell) -> Record:
                         await take_numbers(site)
             await cell.rows.admit(news.life, news.announced, news.owed)
             await cell.rows.set_bookmark(_SITE, site.name)
+
+
+async def owe(rows: Rows, record: Record, through: Version) -> None:
+    """The database serves nothing until its marks have reached this version."""
+    if not record.admitted:
+        raise Fault("the database has restarted, and has not been checked yet")
+    await rows.admit(record.life, record.incarnations["rows"], through)
 
 
 async def note_site(site: Site, cell: Cell) -> None:
