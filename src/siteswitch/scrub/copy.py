@@ -16,6 +16,7 @@ from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.journal import Intent, Lane, State
 from siteswitch.protocol.keys import Head, Key, Revision
 from siteswitch.protocol.messages.scribes import Distrust
+from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.trust import Record
 from siteswitch.protocol.versions import ORIGIN, Version
@@ -61,7 +62,7 @@ async def full_copy(site: Site, lane: Lane, shard: int, tally: Tally) -> None:
         for index in range(len(site.stores.caches)):
             await site.journal.amend(Distrust(site.name, cache_name(index)))
     elif lane in cell.bodies:
-        log.warning("checking all of shard %d's %s", shard, lane)
+        log.warning("checking all of %s's %s", shard_name(shard), lane)
         await _copy_bodies(site, cell, lane, mark, tally)
     await watch.finish_copy(cell, lane, incarnation, mark)
 
@@ -143,7 +144,7 @@ class _Reached(Struct):
 async def _take_rows(site: Site, cell: Cell, theirs: Record, tally: Tally) -> Version:
     """Returns the source's mark when the copy first began."""
     rows, source, mark = cell.rows, site.peer.rows[cell.index], theirs.mark("rows")
-    log.warning("copying shard %d from %s", cell.index, site.peer_name)
+    log.warning("copying %s from %s", shard_name(cell.index), site.peer_name)
     voids = sorted({*site.journal.state.voids, *await source.voids()})
     abandoned = await abandoned_ranges(site, rows, voids)
     stored = (await rows.bookmarks()).get(_CURSOR)

@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from siteswitch.protocol.messages.keepers import Peek, Tip
+from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.owners import History, Owner, histories, led_to, mismatch, root, with_history
 from siteswitch.protocol.trust import Record
 from siteswitch.protocol.versions import epoch_of
@@ -130,13 +131,13 @@ async def take_into_history(site: Site, cell: Cell, record: Record) -> None:
     # The marks were read first, so another process cannot have moved them after it had taken the database in.
     recorded = store.ownership.decode(await store.owner())
     if (await cell.rows.record()).life != record.life:
-        raise StoreError(f"the database of shard {cell.index + 1} has restarted again")
+        raise StoreError(f"the database of {shard_name(cell.index)} has restarted again")
     if recorded and led_to(recorded.deployment, deployment):
         parted = histories(deployment)[len(histories(recorded.deployment))].epoch
         reached = epoch_of(max(max(slices) for slices in record.marks.values()))
         if reached >= parted:
             await _record(store, replace(recorded, deployment=_branched(recorded.deployment, reached)))
-            raise StoreError(f"the database of shard {cell.index + 1} holds a history that was given up")
+            raise StoreError(f"the database of {shard_name(cell.index)} holds a history that was given up")
         await _record(store, replace(recorded, deployment=deployment))
 
 

@@ -13,6 +13,7 @@ from typing import TypeVar
 
 from siteswitch.protocol.cases import Finding, FindingState
 from siteswitch.protocol.keys import Key, key_hash
+from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.operations import Audit, Operation
 from siteswitch.runtime.breaker import Breaker
 from siteswitch.runtime.faults import FAULTS
@@ -166,7 +167,7 @@ class Casebooks:
     async def _book(self, cell: int) -> Casebook:
         if cell not in self._whole:
             if not await self._books[cell].operation(_WHOLE.id):
-                raise StoreError(f"shard {cell + 1} has yet to be given its findings, which an auditor does")
+                raise StoreError(f"{shard_name(cell)} has yet to be given its findings, which an auditor does")
             self._whole.add(cell)
         return self._books[cell]
 

@@ -14,6 +14,7 @@ from siteswitch.protocol.findings import UNSETTLED, End, by_key, end
 from siteswitch.protocol.journal import Loss
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.lost_writes import REPLACED, dossiers, is_moot, newest_by_epoch, replacement
+from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.operations import Failover, Operation
 from siteswitch.protocol.trust import Record, Verified, recorded_through
 from siteswitch.protocol.versions import Version, epoch_of
@@ -34,7 +35,7 @@ async def expect_whole(site: Site, cell: Cell) -> Record:
     """A database that has gone backwards has forgotten its losses and their findings too."""
     record = await watch.admitted(site, cell)
     if not isinstance(record.state("rows", site.journal.tip.start), Verified):
-        raise StoreError(f"the database of shard {cell.index + 1} has gone backwards, and is not yet whole")
+        raise StoreError(f"the database of {shard_name(cell.index)} has gone backwards, and is not yet whole")
     return record
 
 
