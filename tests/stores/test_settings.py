@@ -1,7 +1,9 @@
 """Stores that are set up as a team's own often are, and the lab's are not."""
 
 import asyncio
+import socket
 import ssl
+import subprocess
 
 import asyncpg
 import pytest
@@ -9,10 +11,14 @@ import trustme
 from msgspec.structs import replace
 
 from siteswitch.config import BlobsConfig, Place, Secret
+from siteswitch.site.trials import attempt
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.connect import connect
+from siteswitch.stores.postgres import PostgresRows
 from siteswitch.stores.postgres.database import Database
 from siteswitch.stores.s3 import S3Bodies
+from siteswitch_lab.binaries import fetch_other
+from siteswitch_lab.servers.postgres import unprivileged
 
 
 @pytest.fixture(scope="module")
@@ -88,3 +94,47 @@ async def test_an_endpoint_whose_authority_is_unknown_gets_a_fix_that_names_the_
         config = BlobsConfig(endpoints=[endpoint], bucket="media", region="east", access_key=key, secret_key=key)
         [problem] = await S3Bodies(config).problems()
     assert "`ca_file`" in problem.fix
+
+
+async def test_options_that_ask_for_nothing_are_dropped(shard):
+    options = "gssencmode=disable&channel_binding=prefer&sslcompression=0&client_encoding=LATIN1"
+    database = Database(f"{shard.primary}?{options}", shard.password, "public")
+    assert await database.value("SELECT length($1)", "日本") == 2
+    await database.close()
+
+
+@pytest.mark.parametrize(
+    "option", ["gssencmode=require", "channel_binding=require", "require_auth=scram-sha-256", "sslmod=require"]
+)
+def test_an_option_that_cannot_be_obeyed_is_refused_by_name(shard, option):
+    with pytest.raises(ValueError, match=option.partition("=")[0]):
+        type(shard)(primary=f"{shard.primary}?{option}", password=shard.password)
+
+
+@pytest.mark.parametrize(("options", "idle_s"), [("", 10), ("keepalives_idle=3", 3)])
+async def test_an_idle_connection_is_kept_alive(shard, options, idle_s):
+    database = Database(f"{shard.primary}?{options}", shard.password, "public")
+    async with database.session(30) as connection:
+        link = connection._transport.get_extra_info("socket")
+        assert link.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+        assert link.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) == idle_s
+    await database.close()
+
+
+async def test_an_old_server_is_told_to_upgrade(shard, tmp_path, unused_tcp_port):
+    programs = await asyncio.to_thread(fetch_other, "postgresql=15")
+    subprocess.run(unprivileged(str(programs / "initdb"), "-N", "-U", "admin", str(tmp_path / "old")), check=True)
+    words = "-D", str(tmp_path / "old"), "-h", "127.0.0.1", "-p", str(unused_tcp_port), "-k", ""
+    rows = PostgresRows(
+        replace(shard, primary=f"postgresql://admin@127.0.0.1:{unused_tcp_port}/postgres", replica=None)
+    )
+    with subprocess.Popen(unprivileged(str(programs / "postgres"), *words)) as server:
+        try:
+            async with asyncio.timeout(60):
+                while not all("version 15" in found.problem for found in await rows.problems()):
+                    await asyncio.sleep(0.1)
+            problems = [*await rows.problems(), *await attempt("east rows 0", "write", rows.try_write())]
+            assert {found.fix for found in problems} == {"Upgrade to PostgreSQL 18 or later."}
+        finally:
+            await rows.close()
+            server.terminate()

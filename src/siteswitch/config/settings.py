@@ -11,6 +11,7 @@ from urllib.parse import parse_qsl
 
 from msgspec import Meta, Struct, field
 
+from siteswitch.config import libpq
 from siteswitch.config.mistakes import ConfigError, suggest
 from siteswitch.config.secrets import Secret
 
@@ -76,6 +77,12 @@ class RowsConfig(Store, frozen=True):
     def __post_init__(self) -> None:
         if any(map(_holds_secret, filter(None, (self.primary, self.replica)))):
             raise ValueError("a URL may hold no secret. Give the password as `password` instead")
+        for url in () if self.adapter else filter(None, (self.primary, self.replica)):
+            for option in libpq.unsupported(url):
+                raise ValueError(
+                    f"the harness's PostgreSQL driver cannot do what the URL's `{option}` asks. Remove or correct it. "
+                    "To be sure of the server, use `sslmode=verify-full`, with a file as `sslrootcert`"
+                )
 
 
 class ContentConfig(Store, frozen=True):
@@ -214,6 +221,8 @@ class Adopt(Section, frozen=True):
     """Names or patterns, such as `shop_*`. Outside the schema `public`, write `SCHEMA.NAME`."""
     buckets: dict[str, Bucket] = field(default_factory=dict)
     """By the kind that their objects become."""
+    leave_out: list[str] = field(default_factory=list)
+    """Names or patterns of the tables that each site keeps for itself. Any other that is not adopted is a problem."""
 
 
 class Config(Section, frozen=True, dict=True):

@@ -10,6 +10,9 @@ class Fault(Exception):
 class StoreError(Fault):
     """The store did not answer, or answered with an error."""
 
+    fix = ""
+    """What an operator should do, if the adapter knows."""
+
 
 class Busy(StoreError):
     """The store itself answered that it could not do this in time. So it is running."""

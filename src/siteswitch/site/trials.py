@@ -52,7 +52,7 @@ async def attempt(where: str, what: str, work: Awaitable[object], limit_s: float
     except FAULTS as error:
         reason = str(error).rstrip(".") or f"it does not answer in {limit_s:.0f} s"
         fix = "Start it, make room in it, or correct its address, password or rights."
-        return [Problem(where, f"It takes no {what}: {reason}.", fix, "outage")]
+        return [Problem(where, f"It takes no {what}: {reason}.", getattr(error, "fix", "") or fix, "outage")]
     return []
 
 

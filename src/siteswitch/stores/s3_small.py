@@ -18,6 +18,7 @@ import httptools
 from siteswitch.config import Authority, BlobsConfig
 from siteswitch.runtime import clock
 from siteswitch.runtime.breaker import Breaker
+from siteswitch.runtime.keepalive import keep_alive
 from siteswitch.stores.base import NEAREST_BYTES
 from siteswitch.stores.endpoints import PATIENCE_SECONDS, REST_SECONDS, SILENCE_SECONDS
 from siteswitch.stores.s3_signing import trusting
@@ -65,6 +66,7 @@ class _Fetch(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        keep_alive(transport)
 
     def data_received(self, data: bytes) -> None:
         self._received += len(data)

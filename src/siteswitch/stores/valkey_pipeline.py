@@ -12,6 +12,7 @@ from typing import Any, Self, cast
 import hiredis
 
 from siteswitch.config import CacheConfig, authority, split_address
+from siteswitch.runtime.keepalive import keep_alive
 
 _OPEN_SECONDS = 3.0
 _CLOSED = "the connection was closed"
@@ -36,6 +37,7 @@ class Pipeline(asyncio.Protocol):
         async with asyncio.timeout(_OPEN_SECONDS):
             transport, node = await asyncio.get_running_loop().create_connection(cls, *split_address(address), ssl=tls)
             try:
+                keep_alive(transport)
                 if password := config.password.reveal():
                     await node.call(
                         "AUTH", "default", password

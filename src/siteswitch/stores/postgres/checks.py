@@ -8,6 +8,8 @@ from siteswitch.stores.base import StoreError
 from siteswitch.stores.postgres.database import Database, script
 
 _ANSWER_S = 3.0
+_PUBLISHES = """SELECT EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
+                               WHERE pubname = 'siteswitch' AND pubinsert AND prrelid = to_regclass('revisions'))"""
 
 
 async def problems(primary: Database, replica_urls: list[str]) -> list[Problem]:
@@ -15,7 +17,12 @@ async def problems(primary: Database, replica_urls: list[str]) -> list[Problem]:
     settings, nodes = await asyncio.gather(_settings(primary), together(_new_connection(primary, url) for url in urls))
     # A primary that takes no new connection fails every process that starts, and every pool that grows.
     return settings + [
-        Problem(primary.name, failure, "Start it, or make room.", "outage" if url == primary.url else "warning")
+        Problem(
+            primary.name,
+            f"A node takes no new connection: {failure}.",
+            failure.fix or "Start it, or make room.",
+            "outage" if url == primary.url else "warning",
+        )
         for url, failure in zip(urls, nodes, strict=True)
         if failure
     ]
@@ -27,23 +34,26 @@ async def _settings(primary: Database) -> list[Problem]:
         if await primary.value("SELECT to_regclass('subscription') IS NULL"):
             fix = "Start this site's auditors, which create them."
             found.append(Problem(primary.name, "The harness's tables are missing.", fix))
+        elif not await primary.value(_PUBLISHES):
+            fix = "Start this site's auditors, which make it again once no pg_restore is connected."
+            found.append(Problem(primary.name, "The publication siteswitch is gone, or sends no rows.", fix))
         elif not await primary.value("SELECT attached AND streaming FROM subscription"):
             fix = "Check that this site's auditors run and that this server reaches the other site's. See its log."
             found.append(Problem(primary.name, "Rows are not replicating from the other site.", fix))
         found += [Problem(primary.name, *row) for row in await primary.fetch(script("connections"))]
     except StoreError as error:
-        fix = "Start it, or correct its address or password."
+        fix = error.fix or "Start it, or correct its address or password."
         return [Problem(primary.name, f"Its settings could not be checked: {error}.", fix)]
     return found
 
 
-async def _new_connection(primary: Database, url: str) -> str:
+async def _new_connection(primary: Database, url: str) -> StoreError | None:
     """Why that node takes none, if it does not."""
     node = Database(url, primary.password, "public", "standby")
     try:
         await node.value("SELECT 1", timeout_s=_ANSWER_S)
     except StoreError as error:
-        return f"A node takes no new connection: {error}."
+        return error
     finally:
         await node.close()
-    return ""
+    return None
