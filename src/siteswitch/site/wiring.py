@@ -8,6 +8,7 @@ from siteswitch.config import Config, ConfigError
 from siteswitch.config.exposure import exposures
 from siteswitch.network.caller import TlsNetwork
 from siteswitch.site import Site
+from siteswitch.site.cache_servers import expect_claimed_servers
 from siteswitch.site.ownership import expect_owners
 from siteswitch.stores.connect import connect
 
@@ -22,6 +23,7 @@ async def open_site(config: Config, name: str) -> AsyncIterator[Site]:
     site.reconnect = partial(connect, config.site(name))
     expect_owners(site, name, site.stores)
     expect_owners(site, site.peer_name, site.peer)
+    expect_claimed_servers(site)
     async with AsyncExitStack() as stack:
         for part in (network, own, peer):
             stack.push_async_callback(part.close)

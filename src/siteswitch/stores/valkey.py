@@ -7,10 +7,11 @@ The mark speaks only for the keys that this node was home to. So it is stored wi
 and a process whose list puts the node elsewhere sees no mark.
 
 A node may start from an older copy, which lacks evictions. So its data is stored with the id of the server's run, and
-counts only on a connection to that run.
+counts only on a connection to that run. That id also names the server, for site/cache_servers.py.
 """
 
 import asyncio
+import math
 import os
 import random
 from collections.abc import Awaitable, Callable, Sequence
@@ -183,7 +184,7 @@ def _fields(info: bytes) -> dict[str, str]:
 
 class ValkeyCache:
     def __init__(self, config: CacheConfig, address: str, far: bool = False) -> None:
-        self._config = config
+        self._config, self._address = config, address
         self._timeout_s = _FAR_TIMEOUT_SECONDS if far else _TIMEOUT_SECONDS
         self._name = f"cache {address}"
         self.ownership = Ownership(self._name, f"empty its database {config.database}")
@@ -193,6 +194,20 @@ class ValkeyCache:
         self._failing_since: float | None = None
         self._asked: tuple[Pipeline | None, bytes] = None, b""
         """A connection, and the run of the server that it leads to."""
+        self.claimed: Callable[[], str] = str
+        self.is_informed: Callable[[Version], Awaitable[bool]] | None = None
+        self._left_at = -math.inf
+
+    async def server(self) -> str:
+        try:
+            async with asyncio.timeout(_FAR_TIMEOUT_SECONDS):
+                node = await Pipeline.open(self._config, self._address)
+                try:
+                    return _fields(await node.call("INFO", "server"))["run_id"]
+                finally:
+                    await node.close()
+        except (Refusal, OSError) as error:
+            raise failed(self._name, error) from error
 
     async def problems(self) -> list[Problem]:
         try:
@@ -213,7 +228,7 @@ class ValkeyCache:
         try:
             await self._run(_UNSHARED, [], [])
             if not found:
-                await self.evict([(("", "check"), 0)])
+                await self._run(_EVICT, [_entry(("", "check")), _ticket(("", "check"))], [_stamp(0)])
                 await self._run(_MAY_RUN_THE_RARE, [_NOTICES], [])
         except StoreError as error:
             if _SHARED in str(error):
@@ -241,7 +256,7 @@ class ValkeyCache:
 
     def _entries(self, this_run: bytes, found: list[Any]) -> tuple[Version, list[bytes | None]]:
         run, mark, place, *entries = found
-        if (run and run != this_run) or (place and place != self._place):
+        if (run and run != this_run) or (place and place != self._place) or self._is_astray(this_run):
             return 0, [None] * len(entries)
         return int(mark or 0), [entry and entry[_WIDTH:] for entry in entries]
 
@@ -249,15 +264,15 @@ class ValkeyCache:
         async def ask(node: Pipeline) -> Any:
             run = await self._run_id(node)
             names = _RUN, _MARK, _PLACE, _LAST_NOTICE, _NOTICES, *map(_entry, keys)
-            return await node.call(b"EVAL", _VERSIONS, len(names), *names, run, heard)
+            return run, await node.call(b"EVAL", _VERSIONS, len(names), *names, run, heard)
 
-        mark, place, notices, *stamps = await self._call(ask)
-        if (place and place != self._place) or len(stamps) < len(keys):
+        run, (mark, place, notices, *stamps) = await self._call(ask)
+        if (place and place != self._place) or len(stamps) < len(keys) or self._is_astray(run):
             return 0, [None] * len(keys), notices
         return int(mark or 0), [int(stamp) if stamp else None for stamp in stamps], notices
 
     async def post(self, notice: bytes) -> None:
-        await self._run(_POST, [_LAST_NOTICE, _NOTICES], [notice])
+        await self._run_at_claimed(_POST, [_LAST_NOTICE, _NOTICES], [notice])
 
     async def keys(self, cursor: str) -> tuple[str, list[Key]]:
         page = await self._call(lambda node: node.call("SCAN", cursor or "0", "MATCH", f"{_ENTRY}*", "COUNT", _BATCH))
@@ -277,19 +292,23 @@ class ValkeyCache:
             await self._run(_FILL, [*names, _RUN], [*values, b"%d" % random.randint(*_ENTRY_SECONDS)])
 
     async def evict(self, objects: Sequence[ObjectId]) -> list[Key]:
+        if objects and self.is_informed and not await self.is_informed(max(version for _, version in objects)):
+            raise StoreError(f"{self._name}: this process has no lease, and cannot tell which server its site uses")
         dropped: list[Key] = []
         for batch in batches(objects, _BATCH):
             names = [_entry(key) for key, _ in batch] + [_ticket(key) for key, _ in batch]
-            indexes = await self._run(_EVICT, names, [_stamp(version) for _, version in batch])
+            indexes = await self._run_at_claimed(_EVICT, names, [_stamp(version) for _, version in batch])
             dropped += [batch[index][0] for index in indexes]
         return dropped
 
     async def advance(self, since: Version, to: Version) -> bool:
-        return bool(await self._run(_ADVANCE, [_MARK, _RUN, _PLACE], [_stamp(since), _stamp(to), self._place]))
+        return bool(
+            await self._run_at_claimed(_ADVANCE, [_MARK, _RUN, _PLACE], [_stamp(since), _stamp(to), self._place])
+        )
 
     async def reset(self, mark: Version) -> None:
         names, nowhere = [_MARK, _PLACE, _RUN, _NOTICES, _LAST_NOTICE], os.urandom(16).hex().encode()
-        await self._run(_BEGIN_RESET, names, [nowhere])
+        await self._run_at_claimed(_BEGIN_RESET, names, [nowhere])
         for _ in range(2):  # A slow reader can fill an entry behind the first pass, until that has removed its ticket.
             cursor = b"0"
             while (cursor := await self._run(_REMOVE_PAGE, [], [cursor])) != b"0":
@@ -313,6 +332,22 @@ class ValkeyCache:
 
     async def _run(self, script: str, keys: Sequence[bytes], arguments: Sequence[bytes]) -> Any:
         return await self._call(lambda node: node.call(b"EVAL", script, len(keys), *keys, *arguments))
+
+    async def _run_at_claimed(self, script: str, keys: Sequence[bytes], arguments: Sequence[bytes]) -> Any:
+        async def ask(node: Pipeline) -> Any:
+            if self._is_astray(await self._run_id(node)):
+                raise StoreError(f"{self._name}: this process has reached another server than its site uses")
+            return await node.call(b"EVAL", script, len(keys), *keys, *arguments)
+
+        return await self._call(ask)
+
+    def _is_astray(self, run: bytes) -> bool:
+        """Whether the journal names another server. If so it closes the connection, and the next follows the name."""
+        if self.claimed() in ("", run.decode()):
+            return False
+        if (now := asyncio.get_running_loop().time()) - self._left_at > _RECONNECT_AFTER_SECONDS:
+            self._left_at, self._closing = now, asyncio.create_task(self._connection.close())
+        return True
 
     async def _call(self, request: Callable[[Pipeline], Awaitable[Any]]) -> Any:
         await self.ownership.vet(self.owner)
