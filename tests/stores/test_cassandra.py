@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import socket
 import time
 from unittest import mock
 
@@ -165,3 +166,20 @@ async def test_small_bodies_share_requests_that_a_node_takes(stores_lab, connect
 async def test_the_bodies_of_a_batch_that_is_refused_are_written_singly(stores_lab, connect, kind, monkeypatch):
     monkeypatch.setattr(cassandra, "_FULL_BATCH_BYTES", 1 << 20)
     assert await put_together(connect(stores_lab.config().places["east"].content), kind, [10_000] * 10) == 11
+
+
+async def test_each_address_of_a_hosts_name_is_tried(stores_lab, connect, monkeypatch):
+    config, resolve = stores_lab.config().places["east"].content, socket.getaddrinfo
+    host, port = config.hosts[0].split(":")
+
+    def two_addresses(name, *rest):
+        return [
+            found
+            for each in (["127.0.0.1", host] if name == "content.test" else [name])
+            for found in resolve(each, *rest)
+        ]
+
+    monkeypatch.setattr(socket, "getaddrinfo", two_addresses)
+    store = connect(config, hosts=[f"content.test:{port}"])
+    await store.install()
+    await store.try_write("two addresses")
