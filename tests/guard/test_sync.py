@@ -86,6 +86,7 @@ def test_a_forked_worker_connects_by_itself_and_leaves_its_parent_connected(modu
         from pathlib import Path
         from siteswitch.guard import Payload, connect_sync, load_config
 
+        vars(os).pop("memfd_create", None)  # As in conda-forge's Python.
         guard = connect_sync(load_config(Path(sys.argv[1])), "east")
 
         def use(kind):

@@ -2,16 +2,18 @@
 
 import asyncio
 import os
-from contextlib import asynccontextmanager, nullcontext
+from contextlib import aclosing, asynccontextmanager, nullcontext
 from urllib.parse import quote
 
 import pytest
 from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 from msgspec.structs import replace
 
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Body, Revision
 from siteswitch.stores import s3
+from siteswitch.stores.adopted_bucket import ExactBucket, Rejected
 from siteswitch.stores.base import Busy, Unreadable
 from siteswitch.stores.s3 import S3Bodies
 from siteswitch.stores.wholeness import flaws
@@ -68,9 +70,14 @@ async def test_no_foreign_name_stops_a_scan_or_hides_an_object_of_ours(make_lab,
     lab = await asyncio.to_thread(make_lab, stores_only=True, content=False)  # Such names cannot be removed again.
     config = lab.config().places["east"].blobs
     store, object_ = S3Bodies(config), ((kind, "a"), 1)
+    await store._exact.write("v1/", Payload(), {})
+    scan = store.scan()
+    assert [await anext(scan, None) for _ in range(2)] == [("v1/", ["v1/"]), None]
+    await store._exact.delete("v1/")
     await store.put(object_, Payload(b"ours"))
     signer = {"region": config.region, "key": config.access_key.reveal(), "secret": config.secret_key.reveal()}
     names = ["b", "a//b", "folder/", "zoo/", "z//z", "a/../b", "a\x01b", "z//zz", "v1/a//b", "v1/a//c"]
+    names = ["v1/zoo/", "v1/zoo-keeper", "v1/a/", *names]
     for count, name in enumerate(names, 1):
         put_to_s3(config.endpoints[0].removeprefix("http://"), f"/{config.bucket}/{quote(name)}", "", b"", **signer)
         found = [item async for _, page in store.scan() for item in page]
@@ -151,3 +158,56 @@ async def test_the_applications_own_variables_change_no_request(
         monkeypatch.setenv(variable, value.format(other=other))
         await store.set_beacon(1)
     assert seen[0] == seen[1]
+
+
+@pytest.mark.parametrize("refusal", [(503, "SlowDown"), (503, "SlowDownRead"), (429, "")])
+@pytest.mark.parametrize("call", ["GET", "HEAD", "PUT", "DELETE", "adopted GET", "adopted PUT"])
+async def test_every_request_outlasts_each_way_of_throttling(config, unused_tcp_port, refusal, call):
+    refusals, object_ = [refusal] * 4, (("media", "a"), 1)
+
+    async def handler(request):
+        if call.endswith(request.method) and refusals:
+            status, code = refusals.pop()
+            return web.Response(status=status, text=f"<Error><Code>{code}</Code></Error>")
+        return web.Response(body=b"a", headers={"ETag": '"a"', "Last-Modified": "Mon, 01 Jan 2024 00:00:00 GMT"})
+
+    async with answering(config, handler, unused_tcp_port) as store, aclosing(store):
+        await {
+            "GET": lambda: store.get(object_),
+            "HEAD": lambda: store.size(object_),
+            "PUT": lambda: store.put(object_, Payload(b"a")),
+            "DELETE": lambda: store.remove([object_]),
+            "adopted GET": lambda: store._exact.read("a"),
+            "adopted PUT": lambda: store._exact.write("a", Payload(b"a"), {}),
+        }[call]()
+    assert not refusals
+
+
+@pytest.mark.parametrize("variable", ["HTTP_PROXY", "all_proxy", "AWS_PROXY_URL"])
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+async def test_the_applications_proxy_gets_no_request(config, monkeypatch, variable, host):
+    asked = []
+
+    async def handler(request):
+        asked.append((request.transport.get_extra_info("sockname")[1], request.raw_path[0]))
+        return web.Response(headers={"ETag": '"a"'})
+
+    async with RawTestServer(handler) as proxy, RawTestServer(handler) as server:
+        for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
+            monkeypatch.delenv(name)
+        monkeypatch.setenv(variable, f"http://127.0.0.1:{proxy.port}")
+        async with aclosing(S3Bodies(replace(config, endpoints=[f"http://{host}:{server.port}"]))) as store:
+            await store.put((("media", "a"), 1), Payload(b"a"))
+        assert asked == [(server.port, "/")]
+
+
+async def test_headers_with_runs_of_spaces_are_written_and_a_refusal_names_its_file(config, kind):
+    headers = {"Content-Disposition": 'attachment; filename="a  b.pdf"', "Content-Type": "a/b;  c=d", "note": "a  b"}
+    async with aclosing(ExactBucket(config, config.bucket)) as bucket:
+        await bucket.write(kind, Payload(b"pdf"), headers)
+        original, _ = await bucket.read(kind)
+        await bucket.delete(kind)
+    assert original.headers == headers | {"Content-Type": "a/b; c=d", "note": "a b"}
+    async with aclosing(ExactBucket(config, "missing")) as bucket:
+        with pytest.raises(Rejected, match=r"report\.pdf"):
+            await bucket.write("report.pdf", Payload(b"pdf"), {})

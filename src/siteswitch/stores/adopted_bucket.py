@@ -23,6 +23,7 @@ from siteswitch.protocol.originals import Original
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.endpoints import Endpoints, failed
 from siteswitch.stores.s3_signing import NO_CONTENT, error_code, signed, tls_for
+from siteswitch.stores.s3_throttling import patiently
 
 _PAGE = 1000
 _IRREGULAR = re.compile(r"(^|/)\.{0,2}(/|\Z)|[\x00-\x1f\x7f]")
@@ -42,7 +43,7 @@ class Rejected(StoreError):
 
     def __init__(self, bucket: str, status: int, code: str) -> None:
         super().__init__(f"{bucket}: HTTP {status} {code}".rstrip())
-        self.code = code
+        self.status, self.code = status, code
 
 
 class Listed(Struct, frozen=True):
@@ -94,7 +95,7 @@ class ExactBucket:
         if not is_regular(name) and not await self.find(name):
             return None
         try:
-            response = await self._nodes.call(lambda node: self._send("GET", node + self._path(name)))
+            response = await self._get(self._path(name))
         except Rejected as error:
             if error.code == "NoSuchKey":  # A missing bucket, or a proxy with no route, answers 404 too.
                 return None
@@ -129,7 +130,7 @@ class ExactBucket:
         """The objects whose names begin with `start`, and the next cursor. Empty ones that end in `/` are `folders`."""
         query = {"list-type": 2, "encoding-type": "url", "max-keys": most, "prefix": self._prefix + start, **cursor}
         rest = f"?{urlencode(query, quote_via=quote)}"
-        response = await self._nodes.call(lambda node: self._send("GET", node + rest), sent_bytes=most * 400)
+        response = await self._get(rest, most * 400)
         try:
             listing = ElementTree.fromstring((await self._body(response)).read())
         except ElementTree.ParseError as error:
@@ -160,7 +161,13 @@ class ExactBucket:
         async def probe(node: str) -> None:
             (await self._send("GET", f"{node}?list-type=2&max-keys=1")).release()
 
-        return await self._nodes.call_unbroken(change, probe, payload.size)
+        try:
+            return await patiently(lambda: self._nodes.call_unbroken(change, probe, payload.size))
+        except Rejected as error:
+            raise Rejected(f"{self._prefix + name!r} in {self._name}", error.status, error.code) from error
+
+    async def _get(self, rest: str, size: int = 0) -> aiohttp.ClientResponse:
+        return await patiently(lambda: self._nodes.call(lambda node: self._send("GET", node + rest), size))
 
     async def _send(
         self,

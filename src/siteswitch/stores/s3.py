@@ -5,7 +5,6 @@ import contextlib
 import hashlib
 import math
 import os
-import random
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from datetime import timedelta
 from functools import partial
@@ -24,11 +23,12 @@ from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import each
 from siteswitch.stores import s3_checks, s3_forks, s3_listing
 from siteswitch.stores.adopted_bucket import ExactBucket
-from siteswitch.stores.base import Busy, ObjectId, StoreError, Unreadable
+from siteswitch.stores.base import ObjectId, StoreError, Unreadable
 from siteswitch.stores.endpoints import Endpoints, failed
 from siteswitch.stores.object_names import name_of, object_of
 from siteswitch.stores.ownership import Ownership
 from siteswitch.stores.s3_small import SmallObjects
+from siteswitch.stores.s3_throttling import patiently
 from siteswitch.stores.stamps import Listed, Sightings, stamp_of
 
 Answer = TypeVar("Answer")
@@ -48,8 +48,6 @@ _LARGE_READS_AT_ONCE = 8
 _LOOKS_AT_ONCE = 8
 _REMOVALS_AT_ONCE = 2  # They share one write lock with the uploads, which somebody is waiting for.
 _READS = 3
-_SLOW_DOWN_S = (0.1, 0.2, 0.4, 0.8, 1.6)
-"""The longest rests before each further try, when the store asks for fewer requests."""
 _RETRIES: "obstore.store.RetryConfig" = {
     "max_retries": 2,
     "backoff": {"init_backoff": timedelta(milliseconds=10), "max_backoff": timedelta(milliseconds=50)},
@@ -77,20 +75,6 @@ async def _again_if_broken(read: Callable[[], Awaitable[Answer]]) -> Answer:
         with contextlib.suppress(Unreadable):
             return await read()
     return await read()
-
-
-async def _patiently(request: Callable[[], Awaitable[Answer]]) -> Answer:
-    """The library's own retries must be brief, since they also hold up the turn to another node."""
-    rests = iter(_SLOW_DOWN_S)
-    while True:
-        try:
-            return await request()
-        except StoreError as error:
-            if not any(sign in str(error.__cause__) for sign in ("<Code>SlowDown</Code>", "429 Too Many Requests")):
-                raise
-            if (rest_s := next(rests, None)) is None:
-                raise Busy(str(error)) from error
-        await asyncio.sleep(random.uniform(rest_s / 2, rest_s))
 
 
 async def _hash(found: bytes | AsyncIterator[bytes] | None) -> bytes | None:
@@ -153,6 +137,9 @@ class S3Bodies:
                 "read_timeout": "60s",
                 "timeout": "2h",
                 "pool_idle_timeout": "5m",
+                # No store is reached through a proxy. Only one that is named here displaces the variables' proxy.
+                "proxy_url": endpoint,
+                "proxy_excludes": "*,0.0.0.0/0,::/0",
                 **trusted,
             },
         )
@@ -225,7 +212,7 @@ class S3Bodies:
 
     async def remove(self, objects: Sequence[ObjectId]) -> None:
         async def remove_one(object_: ObjectId) -> None:
-            await self._nodes.call(lambda store: obstore.delete_async(store, name_of(object_)))
+            await self._delete(name_of(object_))
 
         # Most removals are repeats. Each would be a write, and in Garage would keep the object's marker another day.
         sizes = await each(objects, self.size, _LOOKS_AT_ONCE)
@@ -266,7 +253,7 @@ class S3Bodies:
             response = await _open(store, _OWNER)
             return bytes(await response.bytes_async()).decode(errors="replace") if response else ""
 
-        return await _patiently(partial(self._nodes.call, read))
+        return await patiently(partial(self._nodes.call, read))
 
     async def set_owner(self, record: str) -> None:
         await self._write(_OWNER, Payload(record.encode()))
@@ -280,7 +267,7 @@ class S3Bodies:
 
     async def _call(self, request: Callable[[S3Store], Awaitable[Answer]], sent_bytes: int = 0) -> Answer:
         await self.ownership.vet(self.owner)
-        return await _patiently(partial(self._nodes.call, request, sent_bytes))
+        return await patiently(partial(self._nodes.call, request, sent_bytes))
 
     async def _write(self, name: str, payload: Payload) -> str | None:
         """Returns its ETag. In Garage an upload displaces an earlier one of its name just before it ends. If it then
@@ -301,7 +288,7 @@ class S3Bodies:
 
         await self.ownership.vet(self.owner)
         probe = partial(_open, name=_BEACON)
-        return await _patiently(partial(self._nodes.call_unbroken, write, probe, payload.size))
+        return await patiently(partial(self._nodes.call_unbroken, write, probe, payload.size))
 
     async def _read(self, name: str) -> _Found:
         async def read(store: S3Store) -> _Found:

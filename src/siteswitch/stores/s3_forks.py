@@ -4,6 +4,7 @@ obstore starts its threads once, and has no way to start them again. A child has
 would hang. It therefore loads a copy of the native library, which begins afresh.
 """
 
+import ctypes
 import importlib
 import importlib.util
 import os
@@ -16,6 +17,7 @@ import obstore
 
 _NATIVE = "obstore._obstore"
 _LIBRARY = Path(sys.modules[_NATIVE].__file__ or "")
+_CLOSE_ON_EXEC = 1
 _users: dict[str, int] = {}
 _locks: dict[int, threading.Lock] = {}
 
@@ -30,7 +32,10 @@ def make_usable() -> None:
 
 def _load_again() -> None:
     # It is never closed. The loader knows a library by its path, and would take a later copy for this one.
-    with open(copy := os.memfd_create("obstore"), "wb", closefd=False) as file:
+    # Some builds of Python, such as conda-forge's, lack `os.memfd_create`.
+    if (copy := ctypes.CDLL(None, use_errno=True).memfd_create(b"obstore", _CLOSE_ON_EXEC)) < 0:
+        raise OSError(ctypes.get_errno(), "no copy of the S3 library can be made")
+    with open(copy, "wb", closefd=False) as file:
         file.write(_LIBRARY.read_bytes())
     for name in [name for name in list(sys.modules) if name.partition(".")[0] == "obstore"]:
         del sys.modules[name]

@@ -17,7 +17,7 @@ from obstore.store import S3Store
 
 from siteswitch.runtime.tasks import together
 from siteswitch.stores.adopted_bucket import ExactBucket, Listed, is_regular
-from siteswitch.stores.object_names import PREFIX
+from siteswitch.stores.object_names import PREFIX, object_of
 
 T = TypeVar("T")
 
@@ -35,7 +35,7 @@ async def next_page(store: S3Store, exact: ExactBucket, after: str) -> tuple[str
         return names[-1] if names else _PAST_OURS, names
     bound = PREFIX if after < PREFIX else END
     listed = [one.name for one in await exact.page_after("", after)]
-    names = [name for name in listed if name < bound]
+    names = [name for name in listed if name <= bound]
     return names[-1] if names and names[-1] == listed[-1] > after else bound, names
 
 
@@ -74,11 +74,18 @@ async def in_ranges(
 
 
 async def our_page(store: S3Store, exact: ExactBucket, after: str) -> "dict[str, obstore.ObjectMeta]":
-    after = after if after != PREFIX else ""
-    if not after or is_regular(after):
+    """Each name is above `after`, and the last is spelled exactly, so a cursor that follows them only moves on."""
+    start = after if after != PREFIX else ""
+    if not start or is_regular(start):
         with contextlib.suppress(obstore.exceptions.InvalidPathError):
-            return await _list(store, PREFIX, after)
-    return {one.name: _meta(one) for one in await exact.page_after(PREFIX, after)}
+            if _has_no_folder(page := await _list(store, PREFIX, start)):
+                return page
+    return {one.name: _meta(one) for one in await exact.page_after(PREFIX, start) if one.name > after}
+
+
+def _has_no_folder(page: "dict[str, obstore.ObjectMeta]") -> bool:
+    ends_in_a_body = all(page[name]["size"] and object_of(name) for name in list(page)[-1:])
+    return ends_in_a_body and all(meta["size"] or object_of(name) for name, meta in page.items())
 
 
 def _meta(one: Listed) -> "obstore.ObjectMeta":

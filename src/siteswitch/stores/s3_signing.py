@@ -8,6 +8,7 @@ from functools import lru_cache
 from siteswitch.config import BlobsConfig, authority
 
 NO_CONTENT = hashlib.sha256().digest()
+_ALWAYS_SIGNED = ("x-amz-", "content-type")
 
 
 def tls_for(config: BlobsConfig) -> ssl.SSLContext:
@@ -29,12 +30,19 @@ def signed(
     """The headers to send with a body of this SHA-256. The first call spends a while loading botocore."""
     from botocore import auth, awsrequest, credentials  # type: ignore[import-untyped]
 
-    request = awsrequest.AWSRequest(method, url, headers)
+    # Stores disagree on how to sign a run of spaces. Such a header goes unsigned if it may, and loses them if not.
+    tidy = {name: " ".join(value.split()) for name, value in (headers or {}).items()}
+    unsigned = {
+        name: value
+        for name, value in (headers or {}).items()
+        if value != tidy[name] and not name.lower().startswith(_ALWAYS_SIGNED)
+    }
+    request = awsrequest.AWSRequest(method, url, {name: tidy[name] for name in tidy if name not in unsigned})
     key = credentials.Credentials(config.access_key.reveal(), config.secret_key.reveal())
     signer = auth.S3SigV4Auth(key, "s3", config.region)
     signer.payload = lambda _: digest.hex()
     signer.add_auth(request)
-    return dict(request.headers)
+    return dict(request.headers) | unsigned
 
 
 def error_code(text: str) -> str:
