@@ -97,6 +97,7 @@ class Orphans:
             run.touch()  # It has ended here, and its record has yet to say so.
             await self._casebook.save(run.operation)
             return False
+        event = f"{site.name}'s database has gone backwards"
         if state.sites[site.name].rolled_back <= operation.position:
             # Only a scribe can have a restarted database checked, and a move may be what is to bring one.
             no_scribe = min(tip.silent_s for tip in journal.tips.values()) > _NO_SCRIBE_S
@@ -107,10 +108,15 @@ class Orphans:
             is_out = here.standing in ("fenced", "abandoned") and here.wrote_until <= operation.position
             if (is_move and no_scribe) or (is_out and isinstance(operation.order, operations.Failover)):
                 return True
-            return all(await together(self._is_checked(cell, state) for cell in site.stores.cells))
+            is_checked = all(await together(self._is_checked(cell, state) for cell in site.stores.cells))
+            # A failover's record is left for the rejoin to judge, since it may carry a report.
+            may_wait = here.standing not in ("fenced", "abandoned") or isinstance(operation.order, operations.Failover)
+            if is_checked or may_wait:
+                return is_checked
+            event = f"{site.name} is fenced, and its database has restarted"
         with contextlib.suppress(*FAULTS):
             await self._colleagues.pull()
-        why = f"{site.name}'s database has gone backwards since this was ordered, so how it ended is not known here."
+        why = f"{event} since this was ordered, so how it ended is not known here."
         Run(site, operation, self._colleagues).end(Ended("unknown", why, "It is not run again. See `status`."))
         operation.revision += 1
         await self._casebook.save(operation)
