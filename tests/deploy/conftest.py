@@ -14,15 +14,20 @@ DEPLOY = Path(__file__).parents[2] / "deploy"
 
 @pytest.fixture
 def haproxy(tmp_path):
-    """Takes a file's name and a function that edits its text, and returns the balancer's URL."""
+    """Takes a file's name and a function that edits its text, and returns the balancer's URL. It can be
+    either site's copy."""
     program = shutil.which("haproxy", path=f"{os.environ['PATH']}:/usr/sbin") or pytest.skip("haproxy is not on PATH")
 
-    def start(name, edit):
+    def start(name, edit, site="east"):
         listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
         silent = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
         silent.bind(("127.0.0.1", 0))
         text = (DEPLOY / name).read_text().replace("bind :8080", f"bind fd@{listener.fileno()}")
         text = text.replace("parse-resolv-conf", f"nameserver silent 127.0.0.1:{silent.getsockname()[1]}")
+        if site == "west":  # Both files list a site's own servers first, from `readers` on.
+            head, mark, rest = text.partition("\nbackend readers")
+            text = head + mark + "west".join(part.replace("west", "east") for part in rest.split("east"))
+        name = f"{site}-{name}"
         (tmp_path / name).write_text(edit(text))
         subprocess.run([program, "-c", "-f", tmp_path / name], pass_fds=[listener.fileno()], check=True)
         running = subprocess.Popen([program, "-db", "-f", tmp_path / name], pass_fds=[listener.fileno()])

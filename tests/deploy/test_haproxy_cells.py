@@ -99,7 +99,8 @@ async def test_held_pages_outlive_a_web_process_a_switch_and_every_database_and_
 
     async with aiohttp.ClientSession() as session:
         assert (await asyncio.to_thread(lab.run, "switch", "--to", "west"))[0] == 0
-        async with session.put(f"{balancer}/pages/New", json={"text": "new"}) as response:
+        browser = {"Sec-Fetch-Site": "same-origin"}  # Another client than the readers, who have written nothing.
+        async with aiohttp.request("PUT", f"{balancer}/pages/New", json={"text": "new"}, headers=browser) as response:
             assert (response.status, response.headers["Lorewiki-Site"]) == (201, "west")
         # Nobody has read any page yet, at either site.
         stores = [node.name for node in lab.nodes() if node.role in ("rows", "content")]

@@ -27,9 +27,11 @@ from siteswitch.guard import (
     Unavailable,
     WrongSite,
 )
+from siteswitch.protocol.readiness import Use
 
 _SWITCHING_S, _NEWS_S = 10.0, 2.0
 _SWITCHING = "A planned switch has refused this request, and has not moved the writes. Try again."
+_PROBES: dict[str, Use | None] = {"/writable": "write", "/readable": "read", "/serving": None}
 _ADMIN_HOMES = ("admin:index", "wagtailadmin_home")
 _STATUSES = {WrongSite: 307, InvalidRequest: 400, NotFound: 404, Overtaken: 409, ConditionFailed: 412, Unavailable: 503}
 
@@ -43,13 +45,16 @@ class GuardMiddleware:
         before = current().outcome
         whole = RequestTransaction(request, Outcome(before.committed, before.unknown))
         try:
-            if request.path_info in ("/writable", "/readable"):
+            if request.path_info in _PROBES:
                 guard().expect_read()
-                problems = guard().problems("read" if request.path_info == "/readable" else "write")
+                use = None if "site" in request.GET and guard().writable() else _PROBES[request.path_info]
+                problems = guard().problems(use) if use else []
                 return HttpResponse(" ".join(problems), "text/plain; charset=utf-8", 503 if problems else 200)
             if not whole.is_safe:
                 guard().expect_write()
                 _await_writable(True, _NEWS_S)  # The scribe may have taken over before this process has heard.
+            elif "Siteswitch-Site" in request.headers:
+                guard().expect_writer()
             with serving(whole) as scope, contextlib.closing(whole):
                 response = _conclude(request, whole, self._respond(request, whole))
         except GuardError as error:

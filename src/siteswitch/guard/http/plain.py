@@ -20,7 +20,9 @@ from siteswitch.guard.http.headers import etag
 _LINE = re.compile(rb"GET (/[\w!$%&'()*+,./:;=@~-]*) HTTP/1\.1\r\n")
 _MOST_BYTES, _MOST_HEADERS = 8000, 100
 """Both are below aiohttp's limits."""
-_NOT_PLAIN = re.compile(rb"content-.*|transfer-encoding|upgrade|expect|proxy-connection|sec-websocket-.*")
+_NOT_PLAIN = re.compile(
+    rb"content-.*|transfer-encoding|upgrade|expect|proxy-connection|sec-websocket-.*|siteswitch-site"
+)
 
 
 class Parser:

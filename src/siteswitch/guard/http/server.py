@@ -112,6 +112,8 @@ class Front(ABC):
             else:
                 with limiter.live():
                     path, accept = request.rel_url.raw_path, request.headers.get("Accept", "")
+                    if request.method in READS and "Siteswitch-Site" in request.headers:
+                        await self.guard.expect_writer()
                     if request.method in READS and (wanted := self.wanted(path, accept)):
                         response = await respond(request, await self._read(request, wanted))
                     else:
@@ -141,7 +143,7 @@ class Front(ABC):
         return await self.guard.get_as(*wanted)
 
     async def _probe(self, request: web.BaseRequest) -> web.StreamResponse:
-        allow(request, READS)
+        allow(request, (*READS, "OPTIONS"))  # HAProxy asks with that unless it is told otherwise.
         asked = request.rel_url.raw_path[1:]
         if asked == "metrics":
             content_type = prometheus_client.CONTENT_TYPE_LATEST
@@ -150,6 +152,8 @@ class Front(ABC):
             if not (self.guard.readable() and self.guard.filled()):
                 raise Problem(503, f"{self.site} is cut off or has not rejoined, or this process is starting.")
             return web.Response(text=f"{self.site} is serving.\n", headers={"Cache-Control": "no-store"})
+        if asked == "writable" and "site" in request.query and self.guard.writable():  # Whatever its stores do.
+            return web.Response(text=f"{self.site} is the writer.\n", headers={"Cache-Control": "no-store"})
         if not re.fullmatch(r"[0-9]{0,9}", cell := request.query.get("cell", "")):
             raise Problem(400, "`cell` is the number of a shard, from 0.")
         if problems := await self.guard.problems(
