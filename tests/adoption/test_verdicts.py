@@ -4,6 +4,8 @@ import asyncio
 
 import pytest
 
+from siteswitch_lab import configs
+
 
 @pytest.fixture(scope="module")
 def adopted(app):
@@ -49,3 +51,29 @@ async def test_a_standby_whose_tables_differ_is_not_ready(adopted):
     await adopted.until(says_why_not, 30)
     await adopted.sql("east", "ALTER TABLE notes DROP words")
     await adopted.until(is_ready)
+
+
+async def test_a_table_that_is_left_out_is_named_until_a_setting_says_that_it_is_meant(adopted):
+    app, lab = adopted, adopted.lab
+
+    async def names(*tables):
+        return lab.run("status")[1].get("unprotected_tables") == list(tables)
+
+    await app.everywhere("CREATE TABLE django_migrations (id int); CREATE TABLE orders (id int PRIMARY KEY)")
+    await app.sql("east", "INSERT INTO orders VALUES (1)")
+    assert "rows of orders to" in str(lab.run("check")[1]["problems"])
+    await app.until(lambda: names("orders"))
+    assert "written to orders" in lab.run("failover", "--to", "west", "--dry-run")[1]["reason"]
+    assert app.fail_over()["unprotected_tables"] == ["orders"]
+    app.rejoin()
+
+    nodes = [node.name for node in lab.nodes() if node.role in ("auditor", "controller")]
+    for name in nodes:
+        with configs.path_of(lab.folder, name).open("a") as file:
+            file.write('\n[adopt]\nleave_out = ["ord*"]\n')
+    lab.restart(*nodes)
+    await app.until(names)
+    assert "orders" not in str(lab.run("check")[1]["problems"])
+    report = lab.run("report")[1]
+    assert report["unprotected_tables"] == ["orders"]
+    assert "does not cover orders" in report["summary"][0]

@@ -31,6 +31,9 @@ def summary(operation: views.Operation, counts: Mapping[tuple[str, FindingState]
         groups[_group(finding, state, operation.type)] += lines
     total = groups.total()
     affected = f"It lists {counted(total, 'key')} (pages, files or rows):" if total else "It lists no affected key."
+    if tables := ", ".join(operation.unprotected_tables):
+        beyond = f"The report does not cover {tables}. Nothing copies those rows, so either site may lack any of them."
+        doubt = f"{beyond} {doubt or 'It is complete otherwise.'}"
     opening = " ".join(filter(None, [_event(operation), doubt or "The report is complete.", affected]))
     return [opening, *(f"{groups[name]:,} {words}." for name, words in _GROUPS.items() if groups[name])]
 

@@ -38,6 +38,7 @@ class Operation(Struct):
     hooks: list[HookResult]
     controller: str
     revision: int
+    unprotected_tables: list[str]
 
     @classmethod
     def of(cls, operation: operations.Operation) -> Self:
@@ -67,6 +68,7 @@ class Status(Struct):
     places_answering: list[str]
     seen_from: str
     writes: cases.Writes | None
+    unprotected_tables: list[str]
 
     @classmethod
     def of(cls, status: cases.Status, site: str) -> Self:

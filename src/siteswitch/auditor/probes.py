@@ -45,6 +45,9 @@ class Prober:
             n: Latest(site.tasks, partial(self._try, p, self._stores, name)) for n, p in self._parts.items()
         }
         self._reviews = {n: Latest(site.tasks, partial(self._review, p)) for n, p in self._parts.items()}
+        self._bare: dict[str, Latest[list[str] | None]] = {
+            n: Latest(site.tasks, partial(self._unprotected, p)) for n, p in self._parts.items()
+        }
         self._numbers = itertools.count()
 
     async def handle(self, call: Probe) -> dict[str, Probed]:
@@ -80,13 +83,23 @@ class Prober:
             )
         if tried is None or reviewed is None:
             return Probed(tried) if tried else None
-        probed = Probed(tried + reviewed)
+        bare = self._bare[part.name].get(*((0, LIMIT_S) if depth == "check" and not tried else (TRIAL_S, 0)))
+        probed = Probed(tried + reviewed, unprotected=await bare)
         if depth == "check" and part.store == "rows" and not any(found.severity == "outage" for found in tried):
             try:
                 probed.shape = await self._stores.rows[part.indexes[0]].shape()
             except (ConfigError, *FAULTS) as error:
                 probed.problems.append(readiness.unchecked(f"{self._of} {part.name}", f"its schema: {error}"))
         return probed
+
+    async def _unprotected(self, part: Part) -> list[str] | None:
+        """While the database cannot say, which is a problem already, its last word stands."""
+        if part.store == "rows" and (tables := getattr(self._stores.rows[part.indexes[0]], "tables", None)):
+            from siteswitch.stores.postgres.unprotected import unprotected
+
+            with contextlib.suppress(ConfigError, *FAULTS):
+                return await unprotected(tables, self._site.config.adopt.leave_out)
+        return self._bare[part.name].value
 
     def _state(self) -> State | None:
         with contextlib.suppress(*FAULTS):

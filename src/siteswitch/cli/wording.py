@@ -122,6 +122,8 @@ def status(status: Json) -> str:
         doing = f"{order(running)} by {running['who']}, for {duration(running['seconds'])}{at}"
     at_risk = status["at_risk_keys"]
     loss = "unknown" if at_risk is None else f"up to {_plural(at_risk, 'key')}" if at_risk else "nothing"
+    if tables := status.get("unprotected_tables"):
+        loss = f"{'no key' if at_risk == 0 else loss}, and all that was written to {', '.join(tables)}"
     summary = [
         ("Writer", writer(status)),
         ("A failover would lose", loss),

@@ -174,8 +174,12 @@ class Controller:
         for id_ in [id_ for id_, other in self._runs.items() if other.operation.outcome][:-_RUNS_KEPT]:
             del self._runs[id_]
         self._runs[run.operation.id] = run
+        self._note_unprotected(run.operation)
         self._site.tasks.spawn(self._conduct(run))
         return run
+
+    def _note_unprotected(self, operation: Operation) -> None:
+        operation.unprotected_tables = sorted({*operation.unprotected_tables, *self._survey.unprotected_tables()})
 
     async def _conduct(self, run: Run) -> None:
         try:
@@ -269,6 +273,7 @@ class Controller:
             found = next((op for op in await notable(self._site) if "report" in op.resume), None)
         if not found:
             return None
+        self._note_unprotected(found)
         counts = await self._reports.counts(found)
         return await as_it_stands(self._site, found), counts
 

@@ -318,5 +318,7 @@ async def _predict_loss(run: Run, observer: Observer) -> str:
     lost = min(status.sites[run.site.name].stores["rows"].behind_keys or 0, status.at_risk_keys)
     run.operation.counts = {"lost": lost, "dangling": max(0, status.at_risk_keys - lost)}
     cost = f"A failover now would leave up to {counted(status.at_risk_keys, 'key')} lost or unavailable."
+    if status.unprotected_tables:
+        cost += f" It would also leave behind all that was written to {', '.join(status.unprotected_tables)}."
     writing = status.writer and status.sites[status.writer].takes_writes
     return f"{cost} {status.writer} is still taking writes, so that can grow." if writing else cost

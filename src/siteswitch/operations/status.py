@@ -218,6 +218,7 @@ class Observer:
                 status.conflicts = await site.stores.casebook.conflicts()
                 status.operation = next(filter(self._is_running, await notable(site)), None)
         latest, verdicts = await reading, dict(zip(site.config.sites, await judging, strict=True))
+        status.unprotected_tables = self.survey.unprotected_tables()
         if not any(tip.state for tip in journal.tips.values()):
             unknown = {store: StoreLag() for store in STORES}
             for name, verdict in verdicts.items():

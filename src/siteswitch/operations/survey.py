@@ -54,6 +54,8 @@ class Survey:
         self._lost_journal = Latest(tasks, partial(lost_journal, site))
         self._unlike_tables = Latest(tasks, self._compare_tables)
         self._parts = {of: list(parts_of(site.stores_of(of)).values()) for of in config.sites}
+        self._unprotected: dict[tuple[str, str], list[str]] = {}
+        """What each database of each site last said, since a lost site's tables matter most."""
 
     def start(self) -> None:
         self._site.tasks.spawn(repeat("surveying both sites", self._refresh, _STORES_S / 2))
@@ -133,6 +135,9 @@ class Survey:
     def processes(self) -> list[Process]:
         return [latest.value for latest in self._nodes.values() if isinstance(latest.value, Process)]
 
+    def unprotected_tables(self) -> list[str]:
+        return sorted({name for names in self._unprotected.values() for name in names})
+
     def silent(self) -> dict[str, str]:
         answers = {node: latest.value or "it has yet to answer" for node, latest in self._nodes.items()}
         return {node: answer for node, answer in answers.items() if isinstance(answer, str)}
@@ -166,6 +171,7 @@ class Survey:
             yield from readiness.of_nodes(place if place == of else "", self._roles(place), silent)
             yield from readiness.of_keepers(journal.places[place], journal.tips)
             yield from self.of_processes([process for process in self.processes() if process.place == place])
+        yield from readiness.of_unprotected(self.unprotected_tables())
         yield from answers.problems if answers else [readiness.unchecked(of, "its auditors have yet to answer")]
 
     async def _describe(self, node: str) -> Process | str:
@@ -188,6 +194,7 @@ class Survey:
         probed, (problems, guards) = await asyncio.gather(self._probe(of, parts, depth), self._guards(of, depth))
         answers = Answers([found for each in probed.values() for found in each.problems], {}, guards)
         answers.shapes = {name: each.shape for name, each in probed.items()}
+        self._unprotected |= {(of, n): each.unprotected for n, each in probed.items() if each.unprotected is not None}
         if missing := [part.name for part in parts if part.name not in probed]:
             why = "it is slow to answer" if self._probers(of) else f"no auditor or controller at {of} answers"
             where = f"{of} stores" if len(missing) == len(parts) else f"{of} {', '.join(missing)}"

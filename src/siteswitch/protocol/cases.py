@@ -108,6 +108,8 @@ class Status(Struct):
     places_answering: list[str]
     conflicts: int | None = None
     writes: Writes | None = None
+    unprotected_tables: list[str] = field(default_factory=list)
+    """Nothing copies their rows, and `at_risk_keys` does not count them."""
 
 
 class LaggingWrite(Struct, gc=False):

@@ -118,6 +118,8 @@ class Operation(Struct):
     which a move was checked, the `home` site that must run it, and its `report`, the `doubt` on that, or the operation
     whose report it is the `same_as`."""
     hooks: list[HookResult] = field(default_factory=list)
+    unprotected_tables: list[str] = field(default_factory=list)
+    """Those that nothing copied when it was ordered. Its report lists none of their rows."""
 
     @property
     def position(self) -> Version:

@@ -184,6 +184,15 @@ def of_trust(where: str, store: Store, trust: Trust, journal_start: Version) -> 
         yield Problem(where, f"It has lost its {store}, which must be copied back.", fix, severity)
 
 
+def of_unprotected(tables: Sequence[str]) -> Iterator[Problem]:
+    if tables:
+        problem = f"Nothing copies the rows of {', '.join(tables)} to the other site, so a move leaves them behind."
+        fix = (
+            "Add each table to `adopt.tables` and run `adopt`. If each site keeps its own, add it to `adopt.leave_out`."
+        )
+        yield Problem("unprotected tables", problem, fix)
+
+
 def of_lease(site: str, state: State | None, lapsed_s: float) -> Iterator[Problem]:
     """A guard's own. One whose site has not rejoined is meant to have none."""
     if lapsed_s > _NO_LEASE_S and (not state or state.sites[site].standing == "member"):

@@ -18,11 +18,12 @@ const silentPlaces = (session, status) => session.places.filter((place) => !stat
 function tiles(session, status) {
   const { writer, epoch, at_risk_keys: risk, open_findings: open, conflicts, places_answering: places } = status ?? {};
   const silent = silentPlaces(session, status);
+  const bare = status?.unprotected_tables.join(", ");
   const { tone, text } = writer ? aboutWrites(status) : { tone: "bad" };
   return [
     tile("Writer", writer ?? "unknown", `epoch ${epoch ?? "unknown"}${text ? `, ${WRITES[status.writes] ?? "out of reach"}` : ""}`, tone ?? "good"),
-    tile("A failover now would lose", risk == null ? "unknown" : risk ? `up to ${plural(risk, "key")}` : "nothing",
-      risk == null ? "Acknowledged writes may be lost" : "As of this second", risk == null ? "warn" : ""),
+    tile("A failover now would lose", risk == null ? "unknown" : risk ? `up to ${plural(risk, "key")}` : bare ? "no key" : "nothing",
+      bare ? `And all that was written to ${bare}` : risk == null ? "Acknowledged writes may be lost" : "As of this second", risk == null || bare ? "warn" : ""),
     tile("Open findings", count(open), conflicts == null ? "conflicts unknown" : plural(conflicts, "conflict"),
       open === 0 && !conflicts ? "" : "warn"),
     tile("Places answering", places ? `${places.length} of ${session.places.length}` : "unknown",

@@ -58,6 +58,8 @@ class Probed(Struct):
     problems: list[Problem]
     shape: dict[str, str] = {}
     """Of a database, for `check`."""
+    unprotected: list[str] | None = None
+    """A database's tables that nothing copies, once they are known."""
 
 
 Depth = Literal["routine", "switch", "check", "write"]
