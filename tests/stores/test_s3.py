@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from contextlib import aclosing, asynccontextmanager, nullcontext
+from contextlib import asynccontextmanager, nullcontext
 from urllib.parse import quote
 
 import pytest
@@ -94,6 +94,14 @@ async def test_no_foreign_name_stops_a_scan_or_hides_an_object_of_ours(make_lab,
 
 
 @asynccontextmanager
+async def closing(store):
+    try:
+        yield store
+    finally:
+        await store.close()
+
+
+@asynccontextmanager
 async def answering(config, handler, port):
     """Garage can neither keep versions nor be made to fail once."""
     runner = web.ServerRunner(web.Server(handler))
@@ -171,7 +179,7 @@ async def test_every_request_outlasts_each_way_of_throttling(config, unused_tcp_
             return web.Response(status=status, text=f"<Error><Code>{code}</Code></Error>")
         return web.Response(body=b"a", headers={"ETag": '"a"', "Last-Modified": "Mon, 01 Jan 2024 00:00:00 GMT"})
 
-    async with answering(config, handler, unused_tcp_port) as store, aclosing(store):
+    async with answering(config, handler, unused_tcp_port) as store, closing(store):
         await {
             "GET": lambda: store.get(object_),
             "HEAD": lambda: store.size(object_),
@@ -196,18 +204,18 @@ async def test_the_applications_proxy_gets_no_request(config, monkeypatch, varia
         for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
             monkeypatch.delenv(name)
         monkeypatch.setenv(variable, f"http://127.0.0.1:{proxy.port}")
-        async with aclosing(S3Bodies(replace(config, endpoints=[f"http://{host}:{server.port}"]))) as store:
+        async with closing(S3Bodies(replace(config, endpoints=[f"http://{host}:{server.port}"]))) as store:
             await store.put((("media", "a"), 1), Payload(b"a"))
         assert asked == [(server.port, "/")]
 
 
 async def test_headers_with_runs_of_spaces_are_written_and_a_refusal_names_its_file(config, kind):
     headers = {"Content-Disposition": 'attachment; filename="a  b.pdf"', "Content-Type": "a/b;  c=d", "note": "a  b"}
-    async with aclosing(ExactBucket(config, config.bucket)) as bucket:
+    async with closing(ExactBucket(config, config.bucket)) as bucket:
         await bucket.write(kind, Payload(b"pdf"), headers)
         original, _ = await bucket.read(kind)
         await bucket.delete(kind)
     assert original.headers == headers | {"Content-Type": "a/b; c=d", "note": "a b"}
-    async with aclosing(ExactBucket(config, "missing")) as bucket:
+    async with closing(ExactBucket(config, "missing")) as bucket:
         with pytest.raises(Rejected, match=r"report\.pdf"):
             await bucket.write("report.pdf", Payload(b"pdf"), {})

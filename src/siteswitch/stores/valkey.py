@@ -226,10 +226,10 @@ class ValkeyCache:
             problem = "When its memory is full it will refuse writes, or evict its own watermark."
             found.append((problem, "Set `maxmemory-policy volatile-lru`."))
         try:
-            await self._run(_UNSHARED, [], [])
+            await self._run_anywhere(_UNSHARED, [], [])
             if not found:
-                await self._run(_EVICT, [_entry(("", "check")), _ticket(("", "check"))], [_stamp(0)])
-                await self._run(_MAY_RUN_THE_RARE, [_NOTICES], [])
+                await self._run_anywhere(_EVICT, [_entry(("", "check")), _ticket(("", "check"))], [_stamp(0)])
+                await self._run_anywhere(_MAY_RUN_THE_RARE, [_NOTICES], [])
         except StoreError as error:
             if _SHARED in str(error):
                 problem = f"Its database {self._config.database} holds keys of another program, so it is not used."
@@ -272,7 +272,7 @@ class ValkeyCache:
         return int(mark or 0), [int(stamp) if stamp else None for stamp in stamps], notices
 
     async def post(self, notice: bytes) -> None:
-        await self._run_at_claimed(_POST, [_LAST_NOTICE, _NOTICES], [notice])
+        await self._run(_POST, [_LAST_NOTICE, _NOTICES], [notice])
 
     async def keys(self, cursor: str) -> tuple[str, list[Key]]:
         page = await self._call(lambda node: node.call("SCAN", cursor or "0", "MATCH", f"{_ENTRY}*", "COUNT", _BATCH))
@@ -297,18 +297,16 @@ class ValkeyCache:
         dropped: list[Key] = []
         for batch in batches(objects, _BATCH):
             names = [_entry(key) for key, _ in batch] + [_ticket(key) for key, _ in batch]
-            indexes = await self._run_at_claimed(_EVICT, names, [_stamp(version) for _, version in batch])
+            indexes = await self._run(_EVICT, names, [_stamp(version) for _, version in batch])
             dropped += [batch[index][0] for index in indexes]
         return dropped
 
     async def advance(self, since: Version, to: Version) -> bool:
-        return bool(
-            await self._run_at_claimed(_ADVANCE, [_MARK, _RUN, _PLACE], [_stamp(since), _stamp(to), self._place])
-        )
+        return bool(await self._run(_ADVANCE, [_MARK, _RUN, _PLACE], [_stamp(since), _stamp(to), self._place]))
 
     async def reset(self, mark: Version) -> None:
         names, nowhere = [_MARK, _PLACE, _RUN, _NOTICES, _LAST_NOTICE], os.urandom(16).hex().encode()
-        await self._run_at_claimed(_BEGIN_RESET, names, [nowhere])
+        await self._run(_BEGIN_RESET, names, [nowhere])
         for _ in range(2):  # A slow reader can fill an entry behind the first pass, until that has removed its ticket.
             cursor = b"0"
             while (cursor := await self._run(_REMOVE_PAGE, [], [cursor])) != b"0":
@@ -320,7 +318,7 @@ class ValkeyCache:
         return (record or b"").decode(errors="replace")
 
     async def set_owner(self, record: str) -> None:
-        await self._run(f"{_UNSHARED} redis.call('SET', KEYS[1], ARGV[1], 'NX')", [_OWNER], [record.encode()])
+        await self._run_anywhere(f"{_UNSHARED} redis.call('SET', KEYS[1], ARGV[1], 'NX')", [_OWNER], [record.encode()])
 
     async def close(self) -> None:
         await self._connection.close()
@@ -330,10 +328,10 @@ class ValkeyCache:
             self._asked = node, _fields(await node.call("INFO", "server"))["run_id"].encode()
         return self._asked[1]
 
-    async def _run(self, script: str, keys: Sequence[bytes], arguments: Sequence[bytes]) -> Any:
+    async def _run_anywhere(self, script: str, keys: Sequence[bytes], arguments: Sequence[bytes]) -> Any:
         return await self._call(lambda node: node.call(b"EVAL", script, len(keys), *keys, *arguments))
 
-    async def _run_at_claimed(self, script: str, keys: Sequence[bytes], arguments: Sequence[bytes]) -> Any:
+    async def _run(self, script: str, keys: Sequence[bytes], arguments: Sequence[bytes]) -> Any:
         async def ask(node: Pipeline) -> Any:
             if self._is_astray(await self._run_id(node)):
                 raise StoreError(f"{self._name}: this process has reached another server than its site uses")
