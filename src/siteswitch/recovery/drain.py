@@ -141,8 +141,9 @@ class Drain:
         """Why what has been checked may not be here any more."""
         for store, trust in (await watch.look(self._site, self._cell, _SILENT_STORE_S)).items():
             if not trust.continues(self._first_look[store]):
-                name = "database" if store == "rows" else f"store for {store}"
-                return f"{self._site.name}'s {name} has restarted, and may have lost writes that had been checked"
+                # A body store gives no sign of a restart, so its silence counts as one.
+                what = "database has restarted" if store == "rows" else f"store for {store} fell silent or went back"
+                return f"{self._site.name}'s {what}, and may have lost writes that had been checked"
         return ""
 
     async def _flaw(self) -> str:
