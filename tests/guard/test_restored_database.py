@@ -7,7 +7,7 @@ import pytest
 
 from siteswitch import guard
 from siteswitch.guard.admission import Admission
-from siteswitch.guard.errors import Unavailable
+from siteswitch.guard.errors import OutcomeUnknown, Unavailable
 from siteswitch.payload import Payload
 
 
@@ -20,7 +20,7 @@ async def damage(lab):
 
 
 async def begin_puts(site, bodies):
-    """Returns what awaits their receipts, once the journal has every intent and they need no scribe any more."""
+    """Returns what awaits their answers, once the journal has every intent."""
     intend, intended = Admission.intend, asyncio.Queue()
 
     async def note(*arguments):
@@ -29,31 +29,28 @@ async def begin_puts(site, bodies):
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(Admission, "intend", note)
-        puts = asyncio.gather(*(site.put("media", name, body=Payload(body)) for name, body in bodies.items()))
+        puts = asyncio.gather(
+            *(site.put("media", name, body=Payload(body)) for name, body in bodies.items()), return_exceptions=True
+        )
         for _ in bodies:
             await asyncio.wait_for(intended.get(), 60)
     return puts
 
 
-async def test_a_put_whose_fate_never_reached_the_scribe_is_reported(lab, monkeypatch):
-    auditors, scribes = ([node.name for node in lab.nodes("east", role)] for role in ("auditor", "scribe"))
+async def test_a_put_whose_database_is_lost_as_it_is_acknowledged_is_reported_lost(lab):
+    auditors = [node.name for node in lab.nodes("east", "auditor")]
     async with guard.connect(lab.config(), "east") as east:
         await east.put("media", "Film", body=Payload(b"first"))
         lab.stall("rows")
         lab.kill(*auditors)
         await asyncio.to_thread(lab.snapshot, "east-rows-0")
         await asyncio.sleep(0.5)
-        monkeypatch.setattr(Admission, "settle", lambda *_: None)  # As if the process died as it answered.
-        lab.pause("east-blobs-0")
-        put = await begin_puts(east, {"Film": b"second"})
-        lab.kill(*scribes)  # Or one would see the row.
-        lab.resume("east-blobs-0")
-        await put
+        await east.put("media", "Film", body=Payload(b"second"))
         lab.kill("east-rows-0")
     lab.restore("east-rows-0")
     lab.unstall("rows")
-    lab.start(*auditors, *scribes)
-    assert await damage(lab) == {"maybe_lost": 1}
+    lab.start(*auditors)
+    assert await damage(lab) == {"lost": 1}
 
 
 @pytest.mark.long
@@ -78,7 +75,7 @@ async def test_a_backup_serves_no_older_row_while_the_auditors_are_down(lab):
     assert await damage(lab) == {"lost": 1}
 
 
-async def test_puts_that_commit_while_no_scribe_is_in_office_outlive_a_restore(lab):
+async def test_puts_that_commit_while_no_scribe_is_in_office_are_unknown_and_outlive_a_restore(lab):
     scribes, names = [node.name for node in lab.nodes("east", "scribe")], [f"Held-{number}" for number in range(8)]
     async with guard.connect(lab.config(), "east") as east:
         await east.put("media", "Film", body=Payload(b"first"))
@@ -87,12 +84,11 @@ async def test_puts_that_commit_while_no_scribe_is_in_office_outlive_a_restore(l
         lab.kill(*scribes)
         await asyncio.to_thread(lab.snapshot, "east-rows-0")
         lab.resume("east-blobs-0")
-        receipts = await puts
-        await asyncio.sleep(2)
+        assert {type(answer) for answer in await puts} == {OutcomeUnknown}
         await asyncio.to_thread(lab.restore, "east-rows-0")
         lab.start(*scribes)
-        for name, receipt in zip(names, receipts, strict=True):
-            assert (await served(east, name)).version == receipt.version
+        for name in names:
+            assert (await served(east, name)).body.read() == name.encode()
 
 
 async def served(site, name):

@@ -4,19 +4,45 @@ import asyncio
 from dataclasses import replace
 from functools import partial
 from itertools import count
+from unittest import mock
 
+import msgspec
+
+from siteswitch.guard import unseen
+from siteswitch.guard.admission import Admission
+from siteswitch.protocol.election import Ballot
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.run import run_script
 
 FILE, PAGE = FILES[1], PAGES[1]
 """The recovery writes to neither."""
+OPENING_STATE = Ballot.opening_state
 
 
 async def write(clients, key=FILE, site="east", **changes):
     attempt = await clients.write(replace(clients.new_put(key), **changes), site)
     assert attempt.outcome == "acknowledged"
     return attempt.version
+
+
+def acknowledge_early(patch):
+    """As a guard of release 0.5.0 or before, if it died just after it had answered: no scribe hears of the commit."""
+    patch.setattr(Admission, "settle", lambda *_: None)
+    patch.setattr(Admission, "confirm", lambda *_: asyncio.sleep(0, True))
+
+
+def open_as_an_earlier_release(*arguments):
+    """In place of `Ballot.opening_state`."""
+    return msgspec.structs.replace(OPENING_STATE(*arguments), confirms_from=0)
+
+
+async def resend_unawares(clients, change, site="west"):
+    """As releases up to 0.5.0 took it, whose data a repair may still meet."""
+    with mock.patch.object(unseen, "fork_for", return_value=0):
+        resend = await clients.write(change, site, resend=True)
+    assert resend.outcome == "acknowledged"
+    return resend
 
 
 async def until(condition):

@@ -5,7 +5,7 @@ import contextlib
 from dataclasses import replace
 
 import pytest
-from steps import refuse, until
+from steps import refuse, resend_unawares, until
 
 from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.journal import LANES
@@ -180,18 +180,18 @@ def test_a_restored_record_of_an_order_is_not_run_again():
 
 
 @pytest.mark.parametrize("keeper", ["intact", "stopped", "emptied"])
-def test_an_acknowledged_put_is_not_taken_for_one_that_never_committed(keeper):
+def test_no_put_is_acknowledged_that_could_be_taken_for_one_that_never_committed(keeper):
     async def script(stage):
         await asyncio.sleep(2)
-        if keeper == "stopped":  # The put then waits for its outcome to be safe, which the cut prevents.
+        if keeper == "stopped":
             stage.world.kill("east-keeper-0")
         if keeper == "emptied":
             stage.world.events.tripwires["Seize"] = lambda: stage.world.disks.update(
                 {"east-keeper-0": stage.world.new_disk()}
             )
         write = await sequences.return_on_a_backup_from_before_the_commit(stage)
-        assert write.outcome == ("unknown" if keeper == "stopped" else "acknowledged")
-        assert [(line.finding, line.state) for line in lines(stage, FILE)] == [("maybe_lost", "open")]
+        assert write.outcome == "unknown"
+        assert [(line.finding, line.state) for line in lines(stage, FILE)] == [("maybe_lost", "removed")]
         if keeper == "stopped":
             stage.world.start("east-keeper-0")
 
@@ -211,7 +211,7 @@ def test_an_edit_that_a_resend_overwrote_unawares_becomes_a_conflict():
             await asyncio.sleep(2)
             await stage.fail_over("west")
             edit = await stage.put(PAGE, "west")
-            assert (await stage.clients.write(change, "west", resend=True)).outcome == "acknowledged"
+            await resend_unawares(stage.clients, change)
         assert (await stage.order(Rejoin("east"))).counts == {"conflict": 1}
         assert (await stage.order(Resolve(PAGE, "stranded"))).outcome == "done"
         assert await is_served(stage, edit)

@@ -2,21 +2,22 @@
 
 import asyncio
 import copy
-from functools import partial
 
 import pytest
-from steps import FILE, PAGE, holds, until, write
+from steps import FILE, PAGE, until, write
 
+from siteswitch.guard import Condition, Unavailable
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.sequences import Stage
 
 
-async def fail_back_after_giving_up(rejoins, world, clients, faults, operator):
+async def fail_back_after_giving_up(world, clients, faults, operator):
     """East has collected what the given-up write replaced."""
     faults.loses_data = True
     [rows], [theirs] = world.storage.sites["east"].rows, world.storage.sites["west"].rows
+    assert (await clients.read(PAGE, "east")).outcome == "absent"
     first = await write(clients, PAGE)
     await asyncio.sleep(3)
     backup = copy.deepcopy(theirs.tables)
@@ -28,21 +29,24 @@ async def fail_back_after_giving_up(rejoins, world, clients, faults, operator):
         assert (await operator.order(Reconcile(give_up_on="east"))).outcome == "done"
         assert (await clients.read(PAGE, "west")).found.version == first
     await asyncio.sleep(1)
-    assert (await operator.order(Failover("east"))).outcome == "done"
-    reads = [await clients.read(PAGE, "east")]
-    if rejoins:
-        assert (await operator.order(Rejoin("west"))).outcome == "done"
-        reads = [await clients.read(PAGE, site) for site in ("east", "west")]
-    return all(read.found and read.found.version == first for read in reads)
+    assert not (await operator.order(Failover("east"))).complete
+    guard = world.services["east-web-0"]
+    assert [(await clients.read(key, "east")).outcome for key in (PAGE, FILE)] == ["unavailable", "absent"]
+    for call in (
+        guard.keys(PAGE[0]),
+        guard.put(*PAGE, condition=Condition(exists=False)),
+        guard.put(*PAGE, condition=Condition(one_of=(first,))),
+        guard.delete(*PAGE, condition=Condition(one_of=(first,))),
+    ):
+        with pytest.raises(Unavailable, match="Only the other site"):
+            await world.ask("east-web-0", call, 5)
+    assert (await operator.order(Rejoin("west"))).outcome == "done"
+    assert [(await clients.read(PAGE, site)).found.version for site in ("east", "west")] == [first, first]
+    assert [key.version for key in (await world.ask("east-web-0", guard.keys(PAGE[0]), 5)).keys] == [first]
 
 
-def test_a_rejoin_hands_the_writer_what_it_had_collected_beneath_a_given_up_write():
-    assert holds(partial(fail_back_after_giving_up, True), Layout(revisions=1))
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Only the fenced site has that revision.")
 def test_a_site_that_was_given_up_on_denies_no_key_that_was_left_at_an_earlier_revision():
-    assert holds(partial(fail_back_after_giving_up, False), Layout(revisions=1))
+    assert run_script(fail_back_after_giving_up, Layout(revisions=1)).offences == []
 
 
 async def rejoin_by_a_full_copy_after_a_replay(world, clients, faults, operator):

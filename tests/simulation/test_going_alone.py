@@ -9,15 +9,15 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
-from steps import holds
+from steps import acknowledge_early, holds, open_as_an_earlier_release
 
 from siteswitch.guard.admission import Admission
 from siteswitch.network.calls import NotRunning
+from siteswitch.protocol.election import Ballot
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.messages.keepers import Gossip
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
 from siteswitch.recovery.rejoin import voided
-from siteswitch.scribe.unreported import Unreported
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout
@@ -399,11 +399,13 @@ def east_s_lines(world):
 
 
 async def restore_a_lone_site_before_it_rejoins(decided, world, *cast):
-    """Only its keeper still names the put. The put may have been acknowledged before its outcome was recorded."""
+    """Only its keeper still names the put. An earlier release acknowledged it before its outcome was recorded."""
     stage = Stage(world, *cast)
     async with unseen_and_restored(stage):
         earlier = await write(stage.clients, "west")
-        with contextlib.nullcontext() if decided else patch.object(Admission, "settle"):
+        with pytest.MonkeyPatch.context() as early:
+            if not decided:
+                acknowledge_early(early)
             version = await write(stage.clients, "west")
         if decided:
             await asyncio.sleep(1)
@@ -415,7 +417,11 @@ async def restore_a_lone_site_before_it_rejoins(decided, world, *cast):
 
 @pytest.mark.parametrize("witness", [False, True])
 @pytest.mark.parametrize("decided", [False, True])
-def test_a_lone_site_s_write_is_listed_though_its_database_was_restored_before_the_rejoin(decided, witness):
+def test_a_lone_site_s_write_is_listed_though_its_database_was_restored_before_the_rejoin(
+    monkeypatch, decided, witness
+):
+    if not decided:
+        monkeypatch.setattr(Ballot, "opening_state", open_as_an_earlier_release)
     assert run_script(partial(restore_a_lone_site_before_it_rejoins, decided), Layout(witness=witness)).offences == []
 
 
@@ -435,17 +441,14 @@ def test_an_unseen_delete_stands_though_its_database_was_restored_before_the_rej
 
 async def report_an_older_put_last(world, *cast):
     """The backup has the older put, whose outcome follows the newer one's in the journal, on another page."""
-    stage, settle, held = Stage(world, *cast), Admission.settle, []
+    stage = Stage(world, *cast)
     async with unseen_and_restored(stage):
-        with patch.object(Admission, "settle", lambda *call: held.append(call)), patch.object(Unreported, "look"):
+        with pytest.MonkeyPatch.context() as early:
+            acknowledge_early(early)
             await write(stage.clients, "west")
-            restore = stage.back_up("west")
-            with patch.object(Admission, "settle", settle):
-                version = await write(stage.clients, "west")
-                await asyncio.sleep(0.3)
-        for call in held:
-            settle(*call)
-        await asyncio.sleep(1)
+        restore = stage.back_up("west")
+        version = await write(stage.clients, "west")
+        await asyncio.sleep(4)  # The scribe asks the database about the older.
     await restore()
     await asyncio.sleep(5)
     with patch.object(voided, "_PAGE", 1):

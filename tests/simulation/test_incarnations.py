@@ -6,9 +6,11 @@ import copy
 from functools import partial
 
 import pytest
+from steps import acknowledge_early, open_as_an_earlier_release
 
 from siteswitch.guard.admission import Admission
 from siteswitch.protocol.cases import DAMAGE
+from siteswitch.protocol.election import Ballot
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.messages.scribes import Announce
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
@@ -34,7 +36,8 @@ async def restore_past_held_puts(copied, world, clients, faults, operator):
     east = world.storage.sites["east"]
     [rows] = east.rows
     await asyncio.sleep(2)
-    with faults.lagging("rows", 0 if copied else 30):
+    with faults.lagging("rows", 0 if copied else 30), pytest.MonkeyPatch.context() as patch:
+        acknowledge_early(patch)
         with faults.hung(east.servers["blobs"]):
             writing = asyncio.gather(*(clients.write(clients.new_put(key), "east") for key in FILES))
             await asyncio.sleep(0.5)
@@ -55,7 +58,8 @@ async def restore_past_held_puts(copied, world, clients, faults, operator):
 
 
 @pytest.mark.parametrize("copied", [False, True])
-def test_puts_that_only_the_database_knew_of_are_fetched_or_listed(copied):
+def test_puts_that_only_the_database_knew_of_are_fetched_or_listed(monkeypatch, copied):
+    monkeypatch.setattr(Ballot, "opening_state", open_as_an_earlier_release)
     assert run_script(partial(restore_past_held_puts, copied), Layout()).offences == []
 
 

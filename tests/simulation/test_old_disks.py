@@ -10,6 +10,7 @@ from steps import holds, until
 from siteswitch.protocol.messages.keepers import Promise
 from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.sequences import FILE, Stage
 
 SNAPSHOT = pytest.mark.xfail(raises=AssertionError, strict=True, reason="It looks the same as a power cut.")
@@ -33,19 +34,19 @@ async def take_a_keeper_and_its_database_back(way, world, clients, faults, opera
             disaster.enter_context(faults.isolated("east"))
             await until(world.disks[keeper].backup)
             restore, disk = stage.back_up("east"), world.disks[keeper].backup()
-        assert (await put).outcome == "acknowledged"
+        assert (await put).outcome == "unknown"
         disaster.enter_context(faults.stopped("east"))
         await restore()
         put_back(world, keeper, disk, way)
         await stage.fail_over("west")
     assert await stage.order(Rejoin("east"))
     [line] = [line for line in world.storage.sites["west"].findings() if line.key == FILE]
-    return line.state == "open"
+    assert (line.finding, line.state) == ("maybe_lost", "removed")
 
 
-@pytest.mark.parametrize("way", WAYS_BACK)
-def test_an_acknowledged_put_stays_open_when_its_keeper_and_its_database_both_go_back(way):
-    assert holds(partial(take_a_keeper_and_its_database_back, way), Layout())
+@pytest.mark.parametrize("way", ["from a copy of its files", "from a snapshot of its disk"])
+def test_a_put_that_only_one_keeper_and_its_database_knew_of_was_never_acknowledged(way):
+    assert run_script(partial(take_a_keeper_and_its_database_back, way), Layout()).offences == []
 
 
 @contextlib.asynccontextmanager

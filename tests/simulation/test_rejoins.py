@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 from dataclasses import replace
 
-from steps import refuse, until
+from steps import open_as_an_earlier_release, refuse, until
 
+from siteswitch.protocol.election import Ballot
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -130,6 +131,7 @@ async def lose_the_old_site_before_it_has_the_replay(world, clients, faults, ope
     rows.replicate, rows.copy_in = lambda *_: None, refuse
     rejoin = asyncio.create_task(operator.order(Rejoin("east"), 60))
     await until(lambda: world.state().sites["east"].standing == "member")
+    await until(lambda: all(line.state != "open" for line in world.storage.sites["west"].findings()))
     with faults.stopped("east"):
         assert [line.state for line in world.storage.sites["west"].findings()] == ["restored"]
         assert not rows.head(PAGES[0])
@@ -165,7 +167,6 @@ async def strand_a_put_beneath_one_that_nobody_can_vouch_for(world, clients, fau
         in_flight = asyncio.create_task(stage.put(FILES[0], "east"))
         await asyncio.sleep(0.4)
         disaster.enter_context(faults.stopped("east"))
-        world.disks["east-keeper-0"] = world.new_disk()
         await stage.fail_over("west")
     await in_flight
     assert (await operator.order(Rejoin("east"))).outcome == "needs_attention"
@@ -174,5 +175,6 @@ async def strand_a_put_beneath_one_that_nobody_can_vouch_for(world, clients, fau
     assert (await operator.order(Reconcile(give_up_on="east"))).outcome == "done"
 
 
-def test_a_put_that_no_site_has_holds_up_no_replay_beneath_it():
+def test_a_put_that_no_site_has_holds_up_no_replay_beneath_it(monkeypatch):
+    monkeypatch.setattr(Ballot, "opening_state", open_as_an_earlier_release)
     assert run_script(strand_a_put_beneath_one_that_nobody_can_vouch_for, Layout()).offences == []

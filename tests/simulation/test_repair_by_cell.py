@@ -33,7 +33,7 @@ async def write_plainly(clients, keys):
 
 
 async def lose_every_key(clients, faults, operator, keys=KEYS):
-    with faults.lagging("rows", 30):
+    with faults.lagging("rows", 60):
         await write_plainly(clients, keys)
         await asyncio.sleep(1)
         with faults.stopped("east"):

@@ -6,9 +6,8 @@ from functools import partial
 from unittest.mock import patch
 
 import pytest
-from steps import until, write
+from steps import acknowledge_early, until, write
 
-from siteswitch.guard.admission import Admission
 from siteswitch.operations import failover as failing_over
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.operations import Audit, Failover, Reconcile, Rejoin
@@ -231,7 +230,8 @@ async def fail_over_twice_past_a_conditional_delete(world, clients, faults, oper
     east = world.storage.sites["east"]
     first = await clients.write(clients.new_put(PAGE), "east")
     await asyncio.sleep(2)
-    with faults.lagging("rows", 30), patch.object(Admission, "settle"):
+    with faults.lagging("rows", 30), pytest.MonkeyPatch.context() as earlier:
+        acknowledge_early(earlier)
         with faults.hung(east.servers["content"]):
             writing = asyncio.create_task(clients.write(clients.new_put(PAGE), "east"))
             await asyncio.sleep(0.2)

@@ -7,13 +7,12 @@ from dataclasses import replace
 from functools import partial
 
 import pytest
-from steps import until, write
+from steps import acknowledge_early, open_as_an_earlier_release, until, write
 
-from siteswitch.guard.admission import Admission
 from siteswitch.protocol.cases import DAMAGE, LOST
+from siteswitch.protocol.election import Ballot
 from siteswitch.protocol.journal import LANES, Fate
 from siteswitch.protocol.operations import Failover, Rejoin, Switch
-from siteswitch.scribe.unreported import Unreported
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, KEYS, PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -21,12 +20,6 @@ from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.stores.rows import Tables
 
 FILE, PAGE = FILES[0], PAGES[0]
-
-
-def lose_fates(patch):
-    """As if each guard died just after it had answered, and the scribe's own look came too late."""
-    patch.setattr(Admission, "settle", lambda *_: None)
-    patch.setattr(Unreported, "_look_in", unreachable)
 
 
 async def unreachable(*_, **__):
@@ -56,8 +49,7 @@ async def restore_past_a_delete(resent, world, clients, faults, operator):
             0, world.loop.outside, world.kill, "east-web-0"
         )
     delete = replace(clients.new_put(FILE), deleted=True, idempotent=True)
-    with pytest.MonkeyPatch.context() as patch, faults.lagging("rows", 30):
-        lose_fates(patch)
+    with faults.lagging("rows", 30):
         attempt = await clients.write(delete, "east")
         if resent:
             assert attempt.outcome == "unknown"
@@ -79,7 +71,7 @@ def test_a_restored_database_cannot_refuse_a_delete_that_was_acknowledged(resent
 async def restore_past_a_put(copied, scribe_dies, world, clients, faults, operator):
     rows, backup = await back_up_as_the_marks_stand_still(world, clients, faults)
     with pytest.MonkeyPatch.context() as patch, faults.lagging("rows", 0 if copied else 30):
-        lose_fates(patch)
+        acknowledge_early(patch)
         put = await clients.write(clients.new_put(FILE), "east")
         assert put.outcome == "acknowledged"
         await asyncio.sleep(0.3)
@@ -104,7 +96,7 @@ async def restore_under_open_writes(fail_over, world, clients, faults, operator)
     rows, backup = await back_up_as_the_marks_stand_still(world, clients, faults)
     with pytest.MonkeyPatch.context() as patch, faults.lagging("rows", 30):
         told = await clients.write(clients.new_put(PAGES[1]), "east")
-        lose_fates(patch)
+        acknowledge_early(patch)
         untold = await clients.write(clients.new_put(PAGE), "east")
         patch.setattr(rows, "commit", unreachable)
         assert (await clients.write(clients.new_put(FILE), "east")).outcome == "unknown"
@@ -137,7 +129,7 @@ async def restore_while_the_journal_stands_still(world, clients, faults, operato
     east = world.storage.sites["east"]
     [rows] = east.rows
     with pytest.MonkeyPatch.context() as patch, contextlib.ExitStack() as later:
-        lose_fates(patch)
+        acknowledge_early(patch)
         with faults.hung(east.servers["blobs"]):
             writing = asyncio.create_task(clients.write(clients.new_put(FILE), "east"))
             await asyncio.sleep(0.2)
@@ -152,7 +144,8 @@ async def restore_while_the_journal_stands_still(world, clients, faults, operato
     assert [finding.version for finding in await east.casebook.findings(DAMAGE, ["open"], limit=9)] == [put.version]
 
 
-def test_a_put_that_commits_while_the_scribe_is_cut_off_is_reported():
+def test_a_put_that_commits_while_the_scribe_is_cut_off_is_reported(monkeypatch):
+    monkeypatch.setattr(Ballot, "opening_state", open_as_an_earlier_release)
     assert run_script(restore_while_the_journal_stands_still, Layout()).offences == []
 
 
@@ -169,7 +162,7 @@ async def restore_a_second_shard(world, clients, faults, operator):
         other.restore(Tables(marks={lane: [0] for lane in LANES}))
         await asyncio.sleep(8)
         with pytest.MonkeyPatch.context() as patch:
-            lose_fates(patch)
+            acknowledge_early(patch)
             put = await clients.write(clients.new_put(FILE), "east")
         assert put.outcome == "acknowledged"
         rows.restore(backup)
@@ -409,7 +402,7 @@ async def restore_the_old_site(restored, back, world, clients, faults, operator)
     rows, backup = await back_up_as_the_marks_stand_still(world, clients, faults)
     await asyncio.sleep(0.5)
     with pytest.MonkeyPatch.context() as patch, faults.lagging("rows", 30):
-        lose_fates(patch)
+        acknowledge_early(patch)
         assert (await clients.write(clients.new_put(FILE), "east")).outcome == "acknowledged"
         patch.undo()
         with faults.stopped("east"):
@@ -435,15 +428,12 @@ async def restore_the_old_site_to_just_before_a_commit(world, clients, faults, o
     faults.loses_data = True
     east = world.storage.sites["east"]
     [rows] = east.rows
-    with pytest.MonkeyPatch.context() as patch, faults.lagging("rows", 30):
-        patch.setattr(Admission, "settle", lambda *_: None)
+    with faults.lagging("rows", 30):
         with faults.hung(east.servers["blobs"]):
             writing = asyncio.create_task(clients.write(clients.new_put(FILE), "east"))
             await asyncio.sleep(0.6)  # The marks stand just below its intent.
             backup = copy.deepcopy(rows.tables)
         assert (await writing).outcome == "acknowledged"
-        await asyncio.sleep(0.2)
-        patch.undo()
         with faults.stopped("east"):
             assert (await operator.order(Failover("west"))).outcome == "done"
             rows.restore(backup)

@@ -7,6 +7,7 @@ from dataclasses import replace
 
 import pytest
 
+from siteswitch.guard.admission import Admission
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.writes import Writer
 from siteswitch.journal.keeper import Keeper
@@ -35,7 +36,19 @@ async def nothing(*_):
     pass
 
 
+def any_outcome_confirms(patch):
+    """The wait for the outcome backs up the seal and the fence, so it goes with each of them."""
+    confirm = Admission.confirm
+
+    async def regardless(*arguments):
+        await confirm(*arguments)
+        return True
+
+    patch(Admission, "confirm", regardless)
+
+
 def no_seal(patch):
+    any_outcome_confirms(patch)
     append = Keeper._append
 
     def accept_any_epoch(self, call):
@@ -46,6 +59,7 @@ def no_seal(patch):
 
 
 def no_database_fence(patch):
+    any_outcome_confirms(patch)
     patch(MemoryRows, "_is_fenced", lambda *_: False)
 
 

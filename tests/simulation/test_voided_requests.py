@@ -6,7 +6,7 @@ from dataclasses import replace
 from functools import partial
 
 import pytest
-from steps import holds, until
+from steps import holds, resend_unawares, until
 
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.operations import Rejoin, Resolve
@@ -58,7 +58,7 @@ def test_a_resend_after_the_rejoin_undoes_no_later_write(deleted):
 async def resend_over_a_delete(keep, *cast):
     stage = Stage(*cast)
     change, _ = await lose_a_put_and_write_again(stage, deleted=True)
-    assert (await stage.clients.write(change, "west", resend=True)).outcome == "acknowledged"
+    await resend_unawares(stage.clients, change)
     if (await stage.order(Rejoin("east"))).counts != {"conflict": 1}:
         return False
     controller = "west-controller-0"
@@ -76,7 +76,7 @@ def test_a_delete_that_a_resend_undid_unawares_becomes_a_conflict(keep):
 async def edit_after_the_resend(*cast):
     stage = Stage(*cast)
     change, _ = await lose_a_put_and_write_again(stage, deleted=True)
-    assert (await stage.clients.write(change, "west", resend=True)).outcome == "acknowledged"
+    await resend_unawares(stage.clients, change)
     edit = await stage.put(PAGE, "west")
     rejoin = await stage.order(Rejoin("east"))
     told = any(line.finding == "resurrected" for line in stage.world.storage.sites["west"].findings())
@@ -90,7 +90,7 @@ def test_an_undone_delete_is_no_conflict_once_the_key_has_been_edited():
 async def overwrite_a_write_whose_body_was_put_back(deleted, *cast):
     stage = Stage(*cast)
     change, last = await lose_a_put_and_write_again(stage, deleted=deleted)
-    resend = await stage.clients.write(change, "west", resend=True)
+    resend = await resend_unawares(stage.clients, change)
     book = stage.world.storage.sites["west"].casebooks[stage.world.storage.sites["west"].rows.index(shard(stage))]
     version = resend.version if deleted else last.version
     mended = Finding(stage.world.state().operation, PAGE, version, "dangling", ("content",), "restored")

@@ -250,6 +250,8 @@ class Freshness:
 
         Nearly every read takes this path, so it has no task and no future for each. `then` must not raise.
         """
+        if copy.value is None and self._holder.may_lack_revisions:  # An absence. See `collected.py`.
+            return then(copy, False)
         if not copy.homes:
             homes = self._stores.cache_homes(copy.key)
             copy.homes = self._alike.setdefault(homes, homes)

@@ -6,6 +6,7 @@ from itertools import takewhile
 
 from msgspec import Struct
 
+from siteswitch.guard.collected import expect_all_listed
 from siteswitch.guard.errors import InvalidRequest, Unavailable, asking_the_database
 from siteswitch.guard.lease import Lease
 from siteswitch.protocol.keys import Head
@@ -42,6 +43,8 @@ async def list_keys(site: Site, lease: Lease, kind: str, after: str, limit: int)
     shard = int(place[1])
     with asking_the_database():
         await _expect_all_files(site, kind)
+        if lease.holder.may_lack_revisions:
+            await expect_all_listed(site.stores.rows[shard], kind)
         scanned, live = await _page(site, lease, shard, (kind, bytes.fromhex(place[2]).decode(errors="replace")), limit)
     keys = [Listed(head.key[1], head.version, head.body.size if head.body else 0) for head in live]
     if scanned:

@@ -150,10 +150,17 @@ class Holder:
         self.serves_until = 0.0
         self.closed_shards: tuple[int, ...] = ()
         """Those that are yet to be promoted, though a failover has opened the others."""
+        self.may_lack_revisions = False
+        """The site has undone writes, and what it had collected beneath them has yet to come back from the other."""
         self.gaps = 0
         """How many times it may have missed deletes, which its site's stores had applied before it asked."""
         self.era = 0
         """It changes whenever the site may have lost keys that it had."""
+
+    @property
+    def settled(self) -> Version:
+        """A database that meets the floors has followed the safe outcome of every write up to here."""
+        return min(self.floor, self.required.get("rows", 0))
 
     def rows_floor(self, shard: int) -> Version:
         """A database whose `Floors.rows` is below this has gone backwards, or is an earlier incarnation."""
@@ -189,6 +196,8 @@ class Holder:
             self._leases[grantor] = max(self._leases.get(grantor, 0), asked_at + seconds)
         opened = self.state.writer == self._site and self.state.promoted
         self.closed_shards = tuple(self.state.waiting) if opened else ()
+        awaited = any(one.standing in ("fenced", "rejoining") for one in self.state.sites.values())
+        self.may_lack_revisions = awaited and self.state.sites[self._site].overcollected
         member = self.state.sites[self._site].standing == "member"
         self.serves_until = quorum.agreed(self._places, self.state.voters, self._leases) if member else 0
         return Entry(self.seen, 0, 0, 0, b"", tuple(deletes), tuple(fates), urgent=bool(deletes))

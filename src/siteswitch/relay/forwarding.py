@@ -1,22 +1,20 @@
-"""Gathers many guards' calls to the scribe and the keepers into a few, so that their work does
-not grow with the number of guards.
+"""Gathers many guards' calls to the scribe into a few, so that its work does not grow with the number of guards.
 
-It is only a short cut. A guard whose puts are neither admitted nor sent on asks the scribes itself, and the scribe asks
-the database about any outcome that is lost here.
+It is only a short cut. A guard whose puts are not admitted, sent on or confirmed asks the scribes itself, and the
+scribe asks the database about any outcome that is lost here.
 """
 
 from collections.abc import Sequence
-from itertools import accumulate
+from contextlib import suppress
+from itertools import accumulate, pairwise
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.leases import Holder
-from siteswitch.protocol.messages.keepers import TakeReceipts
-from siteswitch.protocol.messages.scribes import Admitted, Intend, Settle
+from siteswitch.protocol.messages.scribes import Admitted, Confirm, Intend, Settle
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import Batcher
 from siteswitch.site import Site
-from siteswitch.site.receipts import ReceiptSender
 
 _INTENTS_APART_S, _FATES_APART_S = 0.006, 0.01
 _CALL_S = 3.0
@@ -30,8 +28,7 @@ class Forwarder:
             site.tasks, self._intend, at_once=500, apart_s=_INTENTS_APART_S, weigh=len, max_bytes=2_000
         )
         self._fates = Batcher(site.tasks, self._settle, at_once=500, apart_s=_FATES_APART_S)
-        self._keepers = ReceiptSender(site)
-        self._receipts = Batcher(site.tasks, self._leave_receipts, at_once=2)
+        self._confirmations = Batcher(site.tasks, self._confirm, at_once=500, apart_s=_INTENTS_APART_S)
 
     async def intend(self, call: Intend) -> Admitted:
         return await self._intents.submit(call.intents)
@@ -39,11 +36,16 @@ class Forwarder:
     def settle(self, call: Settle) -> None:
         self._fates.submit(call.fates)
 
-    async def leave_receipts(self, call: TakeReceipts) -> bool:
-        return await self._receipts.submit(call.versions)
+    async def confirm(self, call: Confirm) -> list[bool] | None:
+        return await self._confirmations.submit(call.fates)
 
-    async def _leave_receipts(self, calls: list[list[Version]]) -> Sequence[bool]:
-        return [await self._keepers.send([version for call in calls for version in call])] * len(calls)
+    async def _confirm(self, calls: list[list[tuple[Version, Fate]]]) -> Sequence[list[bool] | None]:
+        state, recorded = self._holder.state, None
+        if state and state.scribe in self._scribes:
+            with suppress(Unreachable):
+                fates = [fate for call in calls for fate in call]
+                recorded = await self._site.network.call(state.scribe, Confirm(fates), _CALL_S)
+        return [recorded and recorded[start:end] for start, end in pairwise(accumulate(map(len, calls), initial=0))]
 
     async def _intend(self, calls: list[list[Intent]]) -> Sequence[Admitted]:
         state = self._holder.state

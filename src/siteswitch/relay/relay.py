@@ -10,9 +10,9 @@ from siteswitch.protocol.journal import Entry
 from siteswitch.protocol.leases import Holder, Sublessor
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping
-from siteswitch.protocol.messages.keepers import Grant, Renew, TakeReceipts
+from siteswitch.protocol.messages.keepers import Grant, Renew
 from siteswitch.protocol.messages.relays import AwaitReaders
-from siteswitch.protocol.messages.scribes import Intend, Settle
+from siteswitch.protocol.messages.scribes import Confirm, Intend, Settle
 from siteswitch.relay.forwarding import Forwarder
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import repeat
@@ -52,8 +52,8 @@ class Relay:
                 return await self._forwarder.intend(call)
             case Settle():
                 return self._forwarder.settle(call)
-            case TakeReceipts():
-                return await self._forwarder.leave_receipts(call)
+            case Confirm():
+                return await self._forwarder.confirm(call)
             case Ping():
                 return []
             case AwaitReaders(version, voters):

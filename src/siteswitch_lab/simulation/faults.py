@@ -16,7 +16,7 @@ from siteswitch_lab.simulation.world import World
 Fault = Callable[[], Coroutine[Any, Any, None]]
 
 MOMENTS = (
-    *("Promise", "Yield", "Inherit", "Seize", "Inquire", "Intend", "Settle", "AwaitCleared", "Standing", "Reported"),
+    *("Promise", "Yield", "Inherit", "Seize", "Inquire", "Intend", "Confirm", "AwaitCleared", "Standing", "Reported"),
     *("sync", "rows.commit", "rows.settle", "rows.strand", "rows.copy_in", "rows.release", "rows.stranded"),
     *("cache.evict", "cache.fill", "cache.reset", "blobs.put", "content.put", "blobs.remove", "casebook.record"),
 )

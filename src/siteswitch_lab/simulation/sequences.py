@@ -238,7 +238,7 @@ async def replace_both_buckets_in_turn(stage: Stage) -> Attempt:
 
 
 async def return_on_a_backup_from_before_the_commit(stage: Stage) -> Attempt:
-    """The site is cut off as it acknowledges the put, so its outcome never gets out."""
+    """The site is cut off as it commits the put, so its outcome never gets out."""
     with contextlib.ExitStack() as disaster:
         with stage.faults.hung(stage.world.storage.sites[stage.old].servers["blobs"]):
             put = asyncio.create_task(stage.put(FILE, stage.old))

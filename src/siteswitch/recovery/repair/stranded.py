@@ -31,7 +31,7 @@ from siteswitch.recovery.repair.resends import list_overwritten
 from siteswitch.replication.bodies import body_size
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.window import each_by_size
-from siteswitch.site.receipts import unacknowledged
+from siteswitch.site.acknowledgements import unacknowledged
 
 Replay = Callable[[Revision, Intent], Awaitable[Ending | None]]
 """Takes a stranded write and its intent. None only if the sites that were asked have said that they lack its body. Any
@@ -108,7 +108,7 @@ async def _gather(means: Means, keys: list[Key], losses: dict[Version, Loss]) ->
     doubted = [line for line in unended if line.finding == "maybe_lost"] if means.peer else []
     absent = {f.version for f in doubted if f.version not in stranded.get(f.key, ())}
     state = means.site.journal.state
-    untold = await _vouched(means, absent, state)
+    untold = await unacknowledged(means.site, state, voids, absent)
     unrecorded = {line.operation for line in unended if line.is_loss and line.version not in losses}
     voided = await _voided_among(means, unrecorded, voids) if voids and means.peer else set()
     return _Evidence(state, voids, losses, ends, stranded, dossiers(known), by_key(unended), heads, untold, voided)
@@ -119,14 +119,6 @@ async def _voided_among(means: Means, operations: set[str], voids: list[tuple[Ve
     found = [await means.site.stores.casebook.operation(id_) for id_ in sorted(operations)]
     failovers = (one for one in found if one and isinstance(one.order, Failover))
     return {one.id for one in failovers if any(above < one.position < below for above, below in voids)}
-
-
-async def _vouched(means: Means, versions: set[Version], state: State) -> set[Version]:
-    """Those that no site can have acknowledged."""
-    for place in state.sites:
-        asked = sorted(version for version in versions if place in lost_writes.makers_of(version, state))
-        versions = versions.difference(asked) | await unacknowledged(means.site, place, asked)
-    return versions
 
 
 async def _settle(means: Means, finding: Finding, evidence: _Evidence, replay: Replay) -> Ending:
