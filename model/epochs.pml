@@ -4,9 +4,11 @@
  *
  * Each option of the loop is one atomic step, and any step may wait for ever, so every cut, crash and delay is covered.
  * Each term has one write, and a set of writes is a bit mask. Each macro that is tested with #ifdef removes one
- * safeguard, except these two, which add faults:
+ * safeguard, except these three, which add faults:
  *   WIPE   a keeper loses its disk, once
  *   ALONE  two places stop, and the operator tells the site that is left to go on without them
+ *   SNAPSHOT  every scribe ends, and a keeper comes back on an old disk that nothing tells from its own, once
+ * IN_TURN narrows the search instead: an election begins only once every earlier scribe has ended.
  */
 
 #ifndef TERMS
@@ -39,7 +41,8 @@
 #else
 #define NEXT_EPOCH(seen) ((seen) + 2)
 #endif
-#define BLIND_EPOCH(seen, at) (((seen) / 20 + 1) * 20 + 10 * (at) + 2)
+/* A site that has been stopped counts further than one that has not, and two places count furthest. */
+#define BLIND_EPOCH(seen, at, strides) ((((seen) + 10) / 20 + (strides)) * 20 + 10 * (at) + 2)
 
 mtype = { electing, open, over };
 
@@ -53,6 +56,7 @@ byte length[TERMS];  /* its last entry */
 byte safe[TERMS];    /* its last safe entry */
 byte backers[TERMS]; /* the keepers that promised it, or that hold its last entry */
 bool heeded[TERMS];  /* one of the promises came from an attentive keeper */
+bool unsure[TERMS];  /* one of the promises came from a keeper that nobody has vouched for */
 bool blind[TERMS];   /* its epoch is a blind one */
 bool alone[TERMS];   /* its site is the only voter */
 bool promoting[TERMS]; /* it follows a failover, and owes the report */
@@ -65,6 +69,7 @@ byte promised[3] = 1;
 byte tip[3] = ENTRY(0, OPENING);
 byte attentive = 7;
 bool wiped;
+byte unvouched;
 
 /* Writes. */
 byte acknowledged, blocked, reported;
@@ -72,17 +77,28 @@ byte stored[2];
 
 inline begin(at, number) { t = terms; terms++; site[t] = at; epoch[t] = number }
 
+/* What no later step reads is cleared, so that states which differ only in that count as one. */
+inline end_all() {
+  for (t : 0 .. TERMS - 1) {
+    phase[t] = (t < terms -> over : phase[t]); backers[t] = 0; heeded[t] = false; unsure[t] = false; blind[t] = false
+  }
+  inherited = BIT(terms) - 1
+}
+
 inline build_on(entry) {
   base[t] = entry; past[t] = CHAIN(base[t]); lineage[t] = lineage[TERM(base[t])] | BIT(t);
-  phase[t] = open; length[t] = OPENING; backers[t] = 0; heeded[t] = false; blind[t] = false
+  phase[t] = open; length[t] = OPENING; backers[t] = 0; heeded[t] = false; unsure[t] = false; blind[t] = false
 }
 
 /* The epoch's number comes from an earlier look at some keepers, which may be out of date in any way. */
 inline stand(at, k) {
+#ifdef IN_TURN
+  end_all();
+#endif
   if
   :: begin(at, NEXT_EPOCH(promised[k]))
 #ifdef ALONE
-  :: begin(at, BLIND_EPOCH(promised[k], at)); blind[t] = true
+  :: begin(at, BLIND_EPOCH(promised[k], at, 3)); blind[t] = true
 #endif
   fi;
   phase[t] = electing
@@ -117,7 +133,15 @@ inline stand(at, k) {
 #endif
 /* Some keeper has promised a blind epoch, in which a site may be writing alone. */
 #define LEAPS (epoch[t] / 10 > epoch[PARENT] / 10 && !BOTH_SITES)
-#define IN_DOUBT (UNWATCHED || LEAPS)
+/* A keeper may have forgotten an entry that only the silent place holds. */
+#ifdef RESTARTED_KEEPER_TRUSTED
+#define FORGETFUL false
+#elif defined(BOTH_SITES_VOUCH)
+#define FORGETFUL (unsure[t] && !BOTH_SITES)
+#else
+#define FORGETFUL (unsure[t] && backers[t] != 7)
+#endif
+#define IN_DOUBT (UNWATCHED || LEAPS || FORGETFUL)
 
 #ifdef ONE_PROMISE_IS_ENOUGH
 #define ELECTED (backers[t] != 0)
@@ -134,7 +158,8 @@ inline stand(at, k) {
 /* The promise and the reading of the keeper's tip are one step. */
 inline promise(k) {
   promised[k] = epoch[t]; backers[t] = backers[t] | BIT(k);
-  base[t] = NEWER(tip[k], base[t]); heeded[t] = heeded[t] || IN(k, attentive)
+  base[t] = NEWER(tip[k], base[t]); heeded[t] = heeded[t] || IN(k, attentive);
+  unsure[t] = unsure[t] || IN(k, unvouched)
 }
 
 inline keeper_steps(k) {
@@ -142,7 +167,7 @@ inline keeper_steps(k) {
   :: phase[t] == electing && !IN(k, backers[t]) && MAY_PROMISE(k) -> promise(k)
   :: phase[t] == open && ACCEPTS(k) && OLD_VOTERS_KNOW(k) -> /* An append, with any pull that it needs. */
        promised[k] = MAX(promised[k], epoch[t]); tip[k] = ENTRY(t, length[t]);
-       backers[t] = backers[t] | BIT(k); attentive = attentive | BIT(k);
+       backers[t] = backers[t] | BIT(k); attentive = attentive | BIT(k); unvouched = unvouched & ~BIT(k);
        if
        :: safe[t] == length[t] || QUORUM(t, backers[t]) -> safe[t] = length[t]; backers[t] = 0
        :: else
@@ -209,12 +234,11 @@ inline term_steps() {
 
 /* The operator's word is true: the other places stop, and every earlier term ends. They may start again at once. */
 inline go_alone(at) {
-  for (u : 0 .. TERMS - 1) { phase[u] = (u < terms -> over : phase[u]) }
-  inherited = BIT(terms) - 1; attentive = attentive & BIT(at);
+  end_all(); attentive = attentive & BIT(at);
 #ifdef ALONE_IN_THE_NEXT_EPOCH
   begin(at, NEXT_EPOCH(promised[at]));
 #else
-  begin(at, BLIND_EPOCH(promised[at], at));
+  begin(at, BLIND_EPOCH(promised[at], at, 2 - IN(at, attentive)));
 #endif
   promised[at] = epoch[t]; build_on(tip[at]); doubtful[t] = true;
   alone[t] = true; promoting[t] = true
@@ -229,6 +253,16 @@ inline wipe(k) {
 #else
   promised[k] = MAX(promised[(k + 1) % 3], promised[(k + 2) % 3]); tip[k] = NEWER(tip[(k + 1) % 3], tip[(k + 2) % 3])
 #endif
+}
+
+/* It goes back to the first epoch, before or after that epoch's write. */
+inline put_back(k) {
+  wiped = true;
+  end_all(); attentive = attentive & ~BIT(k); unvouched = BIT(k); promised[k] = 1;
+  if
+  :: tip[k] = ENTRY(0, OPENING)
+  :: IN(0, CHAIN(tip[k])) -> tip[k] = ENTRY(0, INTENT)
+  fi
 }
 
 #define VOIDS(v) (IN(v, lineage[t]) && doubtful[v] && epoch[TERM(base[v])] <= epoch[u] && epoch[u] < epoch[v])
@@ -262,6 +296,9 @@ active proctype world() {
        :: terms < TERMS -> if :: u = 0 :: u = 1 :: u = 2 fi; if :: stand(EAST, u) :: stand(WEST, u) fi
 #ifdef WIPE
        :: !wiped -> if :: wipe(0) :: wipe(1) :: wipe(2) fi
+#endif
+#ifdef SNAPSHOT
+       :: !wiped -> if :: put_back(0) :: put_back(1) :: put_back(2) fi
 #endif
 #ifdef ALONE
        :: terms < TERMS -> if :: go_alone(EAST) :: go_alone(WEST) fi

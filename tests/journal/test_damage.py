@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from siteswitch.journal.chain import Chain
 from siteswitch.journal.log import Damaged, Facts, Log
 from siteswitch.journal.mending import Mender
-from siteswitch.network.calls import NotRunning
+from siteswitch.network.calls import NotDelivered
 from siteswitch.protocol.journal import Entry, Piece, SiteState, State
 from siteswitch.protocol.versions import ORIGIN
 
@@ -114,7 +114,7 @@ async def test_two_damaged_keepers_mend_each_other_with_the_third_place_gone(tmp
 
     async def call(node, message, _timeout_s):
         if node not in menders:
-            raise NotRunning(node)
+            raise NotDelivered(node)
         return await menders[node].handle(message)
 
     for name, entry in (("west", b"entry 20"), ("witness", b"entry 40")):

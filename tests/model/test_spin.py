@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 MODELS = Path(__file__).parents[2] / "model"
-SOUND = [("epochs",), ("epochs", "WIPE"), ("epochs", "ALONE"), ("leases",)]
+SOUND = [("epochs",), ("epochs", "WIPE"), ("epochs", "ALONE"), ("epochs", "SNAPSHOT"), ("leases",)]
 BROKEN = [
     ("epochs", "NO_SEAL"),
     ("epochs", "PROMISED_TWICE"),
@@ -23,6 +23,8 @@ BROKEN = [
     ("epochs", "ALONE", "FAILOVER_IN_DOUBT"),
     ("epochs", "ALONE", "STANDBY_NEVER_ALONE"),
     ("epochs", "ALONE", "BLIND_WITHOUT_OWN_KEEPER"),
+    ("epochs", "SNAPSHOT", "RESTARTED_KEEPER_TRUSTED"),
+    ("epochs", "SNAPSHOT", "BOTH_SITES_VOUCH"),
     ("leases", "NO_WAIT_FOR_READERS"),
     ("leases", "ONE_PLACE_LEASES"),
     ("leases", "LEASE_COUNTED_FROM_REPLY"),

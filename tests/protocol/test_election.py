@@ -60,6 +60,14 @@ def test_no_promise_is_asked_for_without_the_right_to_it(site, mandate, answers,
         stand(site, mandate, answers)
 
 
+def test_a_keeper_that_restarted_while_the_other_site_was_silent_makes_no_report_complete():
+    answers = tips("x") | {"w": replace(tips("w", attentive=False)["w"], unvouched=True)}
+    with pytest.raises(Refusal, match="--confirm-down east"):
+        stand("west", FAILOVER, answers)
+    assert "w has restarted" in stand("west", Mandate("op", ("east",)), answers).doubt
+    assert not stand("west", FAILOVER, answers | tips("e")).doubt
+
+
 @pytest.mark.parametrize(("epoch", "promised"), [(499, 501), (499, 505), (999, 1003)])
 def test_an_unfinished_election_is_not_taken_for_a_forced_one(epoch, promised):
     answers = tips("wx", promised=promised)

@@ -139,8 +139,11 @@ async def abandon_a_put_before_a_restore_is_noticed(world, clients, faults, oper
     await write(clients)
     rows.restore(backup)
     await asyncio.sleep(0.001)
-    await write(clients, next(key for key in PAGES if east.shard(key) is not rows))
+    known = len(world.storage.committed)
+    other = asyncio.create_task(write(clients, next(key for key in PAGES if east.shard(key) is not rows)))
+    await until(lambda: len(world.storage.committed) > known)
     await abandon_a_put(world, clients, faults)
+    await other
     for _ in range(8):
         await clients.write(clients.new_put(FILE), "east")
         await asyncio.sleep(0.3)

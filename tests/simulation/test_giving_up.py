@@ -39,7 +39,7 @@ def test_a_failover_checks_again_that_the_journal_still_reaches_back_to_its_stor
 async def fail_over_to_a_site_that_was_given_up_on(world, clients, faults, operator):
     kept = await write(clients, FILES[0])
     await asyncio.sleep(2)
-    with faults.stopped("west"):
+    with faults.isolated("west"), faults.lagging("rows", 60):
         await operator.order(Reconcile(give_up_on="west"))
         await write(clients, FILES[0])
         await asyncio.sleep(8)  # With nobody to keep it for, the first revision is collected.

@@ -12,7 +12,7 @@ import pytest
 from steps import acknowledge_early, holds, open_as_an_earlier_release
 
 from siteswitch.guard.admission import Admission
-from siteswitch.network.calls import NotRunning
+from siteswitch.network.calls import NotDelivered
 from siteswitch.protocol.election import Ballot
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.messages.keepers import Gossip
@@ -108,7 +108,7 @@ def test_a_site_that_may_have_missed_a_delete_does_not_go_on_alone():
 
 async def go_alone_behind_a_firewall_that_rejects(world, clients, faults, operator):
     async def reject(node, *_):
-        raise NotRunning(node)
+        raise NotDelivered(node)
 
     await write(clients)
     await asyncio.sleep(1)
@@ -121,7 +121,6 @@ async def go_alone_behind_a_firewall_that_rejects(world, clients, faults, operat
             return await found(clients, "west") in ("unavailable", "absent")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="A rejected connection looks like a stopped keeper.")
 def test_a_site_whose_connections_were_rejected_serves_no_key_that_the_others_deleted():
     assert holds(go_alone_behind_a_firewall_that_rejects, Layout())
 
@@ -138,6 +137,8 @@ class SeeBothStop:
             with faults.stopped(self.places[1]):
                 await asyncio.sleep(10)
                 order = Failover(self.site, confirm_down=self.places)
+                assert "--accept-missed-deletes" in (await operator.order(order)).reason
+                order = Failover(self.site, confirm_down=self.places, accept_missed_deletes=True)
                 assert (await operator.order(order)).outcome == "needs_attention"
                 await asyncio.sleep(1)
                 assert await found(clients, self.site) == version
@@ -152,7 +153,7 @@ class SeeBothStop:
         ("west", "witness", "east"),
     ],
 )
-def test_a_site_that_saw_the_others_stop_needs_no_more_than_the_operators_word(places):
+def test_a_site_that_saw_the_others_stop_goes_on_only_if_missed_deletes_are_accepted(places):
     assert run_script(SeeBothStop(*places), Layout()).offences == []
 
 
@@ -160,7 +161,7 @@ async def restart_a_lone_site_that_the_others_have_left_behind(world, clients, f
     await write(clients)
     await asyncio.sleep(1)
     with faults.stopped("west", "witness"):
-        await operator.order(Failover("east", confirm_down=("west", "witness")))
+        await operator.order(Failover("east", confirm_down=("west", "witness"), accept_missed_deletes=True))
         for name in world.named("east"):
             world.kill(name)
     await asyncio.sleep(2)
@@ -199,7 +200,7 @@ async def go_alone_with_a_delete_open(world, clients, faults, operator):
     await write(clients, condition=Condition(one_of=(version,)))
     with faults.stopped("west", "witness"):
         await asyncio.sleep(0.5)
-        await operator.order(Failover("east", confirm_down=("west", "witness")))
+        await operator.order(Failover("east", confirm_down=("west", "witness"), accept_missed_deletes=True))
         assert rows.head(FILE).last_delete == 0
 
 
@@ -249,7 +250,7 @@ async def restart_the_old_writer_behind_a_cut(world, clients, faults, operator):
     await asyncio.sleep(1)
     with contextlib.ExitStack() as later:
         with faults.stopped("east", "witness"):
-            await operator.order(Failover("west", confirm_down=("east", "witness")))
+            await operator.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
             later.enter_context(faults.isolated("west"))
         await asyncio.sleep(8)
         assert (await clients.write(clients.new_put(FILE), "east")).outcome == "refused"
@@ -326,7 +327,7 @@ async def restart_the_writer_while_a_fenced_site_goes_on(world, clients, faults,
     with contextlib.ExitStack() as later:
         with faults.stopped("west", "witness"):
             await asyncio.sleep(1)
-            await operator.order(Failover("east", confirm_down=("west", "witness")))
+            await operator.order(Failover("east", confirm_down=("west", "witness"), accept_missed_deletes=True))
             later.enter_context(faults.isolated("east"))
         await asyncio.sleep(8)
         await write(clients, "east", FILES[1])
@@ -365,7 +366,7 @@ async def resend_a_delete_to_a_site_that_writes_alone(world, clients, faults, op
     delete = replace(clients.new_put(FILE), deleted=True, idempotent=True)
     await clients.write(delete, "east")
     with faults.stopped("west", "witness"):
-        await operator.order(Failover("east", confirm_down=("west", "witness")))
+        await operator.order(Failover("east", confirm_down=("west", "witness"), accept_missed_deletes=True))
         await asyncio.sleep(2)
         assert (await clients.write(delete, "east", resend=True)).outcome == "unknown"
     await asyncio.sleep(15)

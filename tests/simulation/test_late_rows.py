@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 
-from steps import PAGE, lines, write
+from steps import PAGE, lines, until, write
 
 from siteswitch.protocol.operations import Failover
 from siteswitch.recovery.promote import Promotion
@@ -30,13 +30,17 @@ async def deliver_a_later_row_just_before_the_promotion(world, clients, faults, 
         await write(clients, PAGE)
         await asyncio.sleep(10)
         world.events.tripwires["rows.commit"] = lambda: disaster.enter_context(faults.isolated("east"))
-        later = await write(clients, PAGE)
+        known = len(world.storage.committed)
+        writing = asyncio.create_task(clients.write(clients.new_put(PAGE), "east"))
+        await until(lambda: len(world.storage.committed) > known)
+        later = max(world.storage.committed)
         failover = asyncio.create_task(operator.order(Failover("west")))
         await asyncio.sleep(3.5)
         Backlog._look_for_rows = look
         await rows.copy_in([world.storage.committed[later].revision])  # It was on its way.
         assert lines(world, "west", await failover, PAGE) == []
         assert (await clients.read(PAGE, "west")).found.version == later
+        assert (await writing).outcome == "unknown"
 
 
 def test_a_write_is_not_reported_lost_if_a_later_one_arrives_just_before_the_promotion():

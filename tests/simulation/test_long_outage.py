@@ -54,12 +54,13 @@ def test_a_journal_that_is_nearly_full_refuses_writes_and_serves_reads_and_order
 async def fail_over_to_an_abandoned_site_and_back(world, clients, faults, operator):
     first = await write(clients, PAGE, links=())
     await asyncio.sleep(2)
-    with faults.stopped("west"):
+    with faults.isolated("west"), faults.lagging("rows", 60):
         assert (await operator.order(Reconcile(give_up_on="west"))).outcome == "done"
         await write(clients, PAGE, links=())
         await asyncio.sleep(5)
     with faults.stopped("east"):
         assert (await operator.order(Failover("west"))).writer == "west"
+    await asyncio.sleep(2)  # East's keeper hears from the other two.
     with faults.stopped("west"):
         await asyncio.sleep(2)
         assert (await operator.order(Failover("east", confirm_down=("west",)))).writer == "east"

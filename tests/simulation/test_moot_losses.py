@@ -161,7 +161,7 @@ async def fail_over_to_a_full_copy_before_a_moot_loss_is_released(world, clients
     await begin_to_rejoin(world)
     world.kill("west-controller-0")
     await asyncio.sleep(10)
-    assert world.events.reached["log: copying shard %d from %s"]
+    assert world.events.reached["log: copying %s from %s"]
     with faults.stopped("west"):
         assert lines(world, "east", await operator.order(Failover("east")), PAGE) == []
     world.start("west-controller-0")

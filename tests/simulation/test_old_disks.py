@@ -13,8 +13,7 @@ from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.sequences import FILE, Stage
 
-SNAPSHOT = pytest.mark.xfail(raises=AssertionError, strict=True, reason="It looks the same as a power cut.")
-WAYS_BACK = ["from a copy of its files", pytest.param("from a snapshot of its disk", marks=SNAPSHOT)]
+WAYS_BACK = ["from a copy of its files", "from a snapshot of its disk"]
 
 
 def put_back(world, keeper, backup, way):
@@ -44,7 +43,7 @@ async def take_a_keeper_and_its_database_back(way, world, clients, faults, opera
     assert (line.finding, line.state) == ("maybe_lost", "removed")
 
 
-@pytest.mark.parametrize("way", ["from a copy of its files", "from a snapshot of its disk"])
+@pytest.mark.parametrize("way", WAYS_BACK)
 def test_a_put_that_only_one_keeper_and_its_database_knew_of_was_never_acknowledged(way):
     assert run_script(partial(take_a_keeper_and_its_database_back, way), Layout()).offences == []
 
@@ -85,6 +84,34 @@ async def fail_over_to_a_site_that_went_back(way, world, clients, faults, operat
 @pytest.mark.parametrize("way", WAYS_BACK)
 def test_no_report_is_complete_on_the_word_of_a_keeper_that_went_back_with_its_database(way):
     assert holds(partial(fail_over_to_a_site_that_went_back, way), Layout())
+
+
+async def restart_the_writer_on_a_snapshot_without_the_witness(world, clients, faults, operator):
+    """Only the witness still knows of an acknowledged put."""
+    stage, keeper = Stage(world, clients, faults, operator), "east-keeper-0"
+    await asyncio.sleep(2)
+    with contextlib.ExitStack() as disaster:
+        with faults.isolated("west"):
+            await asyncio.sleep(1)
+            await until(world.disks[keeper].backup)
+            restore, disk = stage.back_up("east"), world.disks[keeper].backup()
+            assert (await stage.put(FILE, "east")).outcome == "acknowledged"
+            disaster.enter_context(faults.stopped("witness"))
+            with faults.stopped("east"):
+                await asyncio.sleep(1)
+                world.links._held.clear()
+                await restore()
+                put_back(world, keeper, disk, WAYS_BACK[1])
+        await asyncio.sleep(8)
+        if (await stage.put(FILE, "east")).outcome != "refused":
+            return False
+        assert "--confirm-down witness" in (await operator.order(Failover("east"))).reason
+        reopened = await operator.order(Failover("east", confirm_down=("witness",)))
+        return reopened.complete is False and (await stage.put(FILE, "east")).outcome == "acknowledged"
+
+
+def test_both_sites_cannot_vouch_for_a_keeper_that_restarted_while_the_witness_was_silent():
+    assert holds(restart_the_writer_on_a_snapshot_without_the_witness, Layout())
 
 
 async def fail_over_after_a_forced_election_broke_off(restarted, world, clients, faults, operator):

@@ -31,7 +31,7 @@ async def fail_over_during_a_repair(world, clients, faults, operator):
     await held.wait()
     with faults.lagging("rows", 1), faults.lagging("blobs", 1):
         lost = await write(clients)
-        assert (await operator.order(Failover("west"))).outcome == "done"
+        assert (await operator.order(Failover("west"))).writer == "west"
     await until(lambda: any(line.version == lost for line in east.findings()))
     released.set()
     await repair

@@ -119,7 +119,8 @@ def no_losses_in_the_report(patch):
 
 def no_wait_for_a_lone_site(patch):
     doubt = Candidate.doubt
-    patch(Candidate, "doubt", lambda *args: "" if "had both stopped" in (why := doubt(*args)) else why)
+    patch(Candidate, "doubt", lambda *args, **more: "" if "had both stopped" in (why := doubt(*args, **more)) else why)
+    patch(Candidate, "_unvouched", lambda *_: [])
 
 
 def no_rivals_for_a_delete(patch):
@@ -254,7 +255,7 @@ async def restart_two_places_while_the_third_goes_on(world, clients, faults, ope
     await put(clients)
     with ExitStack() as later:
         with faults.stopped("east", "witness"):
-            await operator.order(Failover("west", confirm_down=("east", "witness")))
+            await operator.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
             await clients.write(clients.new_put(PAGE), "west")
             later.enter_context(faults.isolated("west"))
         await asyncio.sleep(8)

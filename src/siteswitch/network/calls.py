@@ -15,10 +15,6 @@ class NotDelivered(Unreachable):
     """The call was certainly never sent."""
 
 
-class NotRunning(NotDelivered):
-    """The node's machine turned the connection down, which a cut or a frozen node would not."""
-
-
 class Restarting(NotDelivered):
     """The node stopped in good order a moment ago, so it is expected back."""
 

@@ -285,15 +285,18 @@ async def _check_failover(run: Run, order: operations.Failover, *, trusting: boo
 
 
 async def _check_missed_deletes(run: Run) -> None:
+    """The other two places can acknowledge a delete without this one, and nothing here shows that they have not: a
+    firewall turns a connection down just as a stopped keeper's machine does."""
     site, journal = run.site, run.site.journal
 
-    def missed_nothing() -> bool:
-        return any(tip.missed_nothing for keeper, tip in journal.tips.items() if keeper in journal.places[site.name])
+    def is_alone_already() -> bool:
+        own = (tip for keeper, tip in journal.tips.items() if keeper in journal.places[site.name])
+        return any(tip.attentive and tip.state and tip.state.alone for tip in own)
 
-    if not await journal.changed.until(missed_nothing, _NOTICED_S):
+    if len(journal.places) > 2 and not await journal.changed.until(is_alone_already, _NOTICED_S):
         others = " and ".join(place for place in journal.places if place != site.name)
-        why = f"{site.name} did not see {others} stop, so it may serve keys that they have deleted without it."
-        next_step = "Start the keepers of either one. If both are gone for good, add --accept-missed-deletes."
+        why = f"{site.name} may serve keys that {others} have deleted without it."
+        next_step = "Start the keepers of either one. To take that risk, add --accept-missed-deletes."
         raise Ended("refused", why, next_step)
 
 

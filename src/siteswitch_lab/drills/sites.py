@@ -168,7 +168,7 @@ def no_witness(trial: Trial) -> None:
 
 
 def two_places_lost(trial: Trial) -> None:
-    """The last site goes on alone if it saw the others stop, but not if they may have deleted without it."""
+    """The last site goes on alone only if the operator accepts that the others may have deleted without it."""
     old, new, probe = trial.writer, trial.standby, [key_at("page", trial.workload.pages[-1])]
     word = "--confirm-down", old, "--confirm-down", "witness"
     with trial.load(stray_share=0.3):
@@ -186,7 +186,7 @@ def two_places_lost(trial: Trial) -> None:
         time.sleep(3)
         trial.fault("kill", "witness")
         trial.fault("kill", old)
-        trial.survey(trial.failover(*word, outcome="needs_attention"))
+        trial.survey(trial.failover(*word, "--accept-missed-deletes", outcome="needs_attention"))
         expect_writes(trial, "at a site that goes on alone")
         trial.fault("start", old, "witness")
         trial.rejoin()

@@ -8,7 +8,7 @@ from typing import Any, TypeVar, cast
 
 from msgspec import msgpack
 
-from siteswitch.network.calls import Handler, NotRunning, Unreachable, describe_failure, failure_from
+from siteswitch.network.calls import Handler, NotDelivered, Unreachable, describe_failure, failure_from
 from siteswitch.protocol.messages import Call, reply_type
 from siteswitch_lab.simulation.events import Events
 from siteswitch_lab.simulation.loop import Process, VirtualLoop
@@ -103,7 +103,7 @@ class SimulatedNetwork:
             listener.open_calls[answer] = caller
             self._links.send(caller, listener.process, self._arrive, listener, kind, _encode(message), caller, answer)
         else:
-            self._links.send(listener.process, caller, resolve, answer, NotRunning(f"{node}: it is not running"))
+            self._links.send(listener.process, caller, resolve, answer, NotDelivered(f"{node}: it is not running"))
         if timeout_s > _DEAD_LINK_SECONDS:
             loop.call_later(_DEAD_LINK_SECONDS, self._probe, listener, caller, answer)
         timer = loop.call_later(timeout_s, self._expire, answer, node)

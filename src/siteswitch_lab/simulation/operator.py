@@ -226,7 +226,17 @@ class Operator:
         storage = self.world.storage
         heads = ((storage.sites[name].shard(key).head(key), version) for key, version in storage.tombstones)
         applied = all(head and head.last_delete >= version for head, version in heads)
-        return applied and not self.faults.loses_data and not self._has_missed_a_refusal(name)
+        knows = self._journal_has_every_delete(name) or (applied and not self.faults.loses_data)
+        return knows and not self._has_missed_a_refusal(name)
+
+    def _journal_has_every_delete(self, name: str) -> bool:
+        """Each of its keepers has the newest epoch, and every entry with a delete that any keeper has."""
+        disks = self.world.disks
+        entries = (entry for disk in disks.values() for entry in disk.entries(0))
+        needed = {e.version for e in entries if e.deletes or (e.state and e.state.opened == e.version)}
+        own = [disks[keeper] for keeper in self.world.named(name, "keeper")]
+        collected = max(disk.start for disk in disks.values())
+        return all(disk.end >= collected and all(v <= disk.start or disk.has(v) for v in needed) for disk in own)
 
     def _has_missed_a_refusal(self, name: str) -> bool:
         """Of a delete that it knows to have begun, and so would apply."""
