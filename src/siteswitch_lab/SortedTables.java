@@ -1,5 +1,5 @@
 // Writes one Cassandra node's files without the node. sorted_tables.py runs it.
-//   owned AFTER THROUGH   reads names, and prints the line numbers of those in that range of the ring, by token
+//   owned PAGES AFTER THROUGH   prints the numbers of the pages in that range of the ring, by token
 //   write FOLDER TABLE INSERT   reads names and bodies, each after its length, in that order, and writes one table
 
 import java.io.*;
@@ -12,22 +12,22 @@ import org.apache.cassandra.io.sstable.CQLSSTableWriter;
 public class SortedTables {
     public static void main(String[] words) throws IOException {
         if (words[0].equals("owned")) {
-            owned(Long.parseLong(words[1]), Long.parseLong(words[2]));
+            owned(Long.parseLong(words[1]), Long.parseLong(words[2]), Long.parseLong(words[3]));
         } else {
             write(words[1], words[2], words[3]);
         }
         System.exit(0);
     }
 
-    static void owned(long after, long through) throws IOException {
-        var names = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+    static void owned(long pages, long after, long through) {
         var owned = new ArrayList<long[]>();
-        long line = 0;
-        for (String name; (name = names.readLine()) != null; line++) {
+        for (long page = 0; page < pages; page++) {
+            // If this were not the name that `write` is given, the writer would refuse the rows as out of order.
+            var name = "v1/page/Page-" + page + ".0-" + (2 * page + 1);
             var key = ByteBuffer.wrap(name.getBytes(StandardCharsets.UTF_8));
             long token = Murmur3Partitioner.instance.getToken(key).getLongValue();
             if (after < through ? after < token && token <= through : after < token || token <= through) {
-                owned.add(new long[] {token, line});
+                owned.add(new long[] {token, page});
             }
         }
         owned.sort((one, other) -> Long.compare(one[0], other[0]));

@@ -19,6 +19,9 @@ class Folder:
     def __init__(self, path: Path | str) -> None:
         self.path = Path(path).resolve()
         self.conf, self.copies, self.data, self.logs, self.run, self.secrets = (self.path / part for part in _PARTS)
+        self.wal = self.path / "wal"
+        """If it exists, a link to a folder on another disk, for the journal and the stores' write-ahead logs."""
+        self.timings = self.logs / "timings.jsonl"
         self.plan_file = self.path / "lab.json"
         self.config = self.path / "siteswitch.toml"
         self.ca_file = self.path / "ca.pem"
@@ -35,11 +38,13 @@ class Folder:
         except (OSError, msgspec.DecodeError) as error:
             raise UsageError(f"{self.path} holds no lab ({error}). Make one with `siteswitch lab up`.") from error
 
-    def create(self, plan: Plan) -> None:
+    def create(self, plan: Plan, wal: Path | None = None) -> None:
         """Begin an empty lab, in place of any earlier one."""
         taken = [path for path in (self.config, self.ca_file, *(self.path / part for part in _PARTS)) if path.exists()]
         if taken and not self.plan_file.exists():
             raise UsageError(f"{taken[0]} exists and is no part of a lab. Choose another folder.")
+        if wal and wal.exists() and any(wal.iterdir()) and wal.resolve() != self.wal.resolve():
+            raise UsageError(f"{wal} is not empty, and is no part of this lab. Choose another folder.")
         self.keep_plan(plan)
         if {path.name for path in self.path.iterdir()} <= {self.plan_file.name, "up.lock"}:
             # The folder is the lab's alone. It holds keys, and may be inside a clone.
@@ -47,6 +52,12 @@ class Folder:
         for part in _PARTS:
             remove(self.path / part)
             (self.path / part).mkdir(mode=0o700)
+        if self.wal.is_symlink():
+            remove(self.wal.resolve())
+            self.wal.unlink()
+        if wal:
+            wal.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self.wal.symlink_to(wal.resolve())
 
     def keep_plan(self, plan: Plan) -> None:
         write_private(self.plan_file, msgspec.json.encode(plan))

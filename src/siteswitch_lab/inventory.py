@@ -6,11 +6,24 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
+from msgspec.structs import asdict
 
 from siteswitch.config import ConfigError
 from siteswitch.config.loading import read_toml
 from siteswitch_lab.errors import UsageError
-from siteswitch_lab.plan import SITE_ROLES, SITES, TOOL_ROLES, Count, Options, Plan, Role, Shards, name_nodes
+from siteswitch_lab.plan import (
+    SITE_ROLES,
+    SITES,
+    TOOL_ROLES,
+    Count,
+    Memory,
+    Minutes,
+    Options,
+    Plan,
+    Role,
+    Shards,
+    name_nodes,
+)
 
 
 class _Hosts(Struct, forbid_unknown_fields=True):
@@ -31,6 +44,9 @@ class _Inventory(Struct, forbid_unknown_fields=True):
     pages_list_files: bool = False
     store_tls: bool = False
     lags: bool = False
+    memory_mib: Memory = Memory()
+    small_disks: bool = False
+    load_minutes: Minutes = 60
 
 
 def read(path: Path, here: str) -> Plan:
@@ -43,17 +59,8 @@ def read(path: Path, here: str) -> Plan:
             [(h.place, r, addresses[name]) for h in inventory.hosts for name in h.names for r in h.roles]
         )
         witness = any(node.place == "witness" for node in nodes)
-        options = Options(
-            witness=witness,
-            shards=inventory.shards,
-            bucket_per_shard=inventory.bucket_per_shard,
-            cells=inventory.cells,
-            pages=inventory.pages,
-            media=inventory.media,
-            pages_list_files=inventory.pages_list_files,
-            store_tls=inventory.store_tls,
-            lags=inventory.lags,
-        )
+        settings = {name: value for name, value in asdict(inventory).items() if name not in ("format", "hosts")}
+        options = Options(witness=witness, **settings)
         plan = Plan(options=options, nodes=nodes, here=addresses[here])
         _check(plan)
     except ConfigError as error:
@@ -61,6 +68,14 @@ def read(path: Path, here: str) -> Plan:
     except ValueError as error:
         raise UsageError(f"{path}: {error}") from error
     return plan
+
+
+def names(path: Path) -> dict[str, str]:
+    """What the inventory calls the host at each address, in its order."""
+    try:
+        return {_resolve(name): name for hosts in read_toml(path, _Inventory).hosts for name in hosts.names}
+    except (ConfigError, ValueError) as error:
+        raise UsageError(str(error)) from error
 
 
 def _resolve(name: str) -> str:

@@ -2,11 +2,11 @@
 
 import errno
 import itertools
-import math
 import os
 import random
 import socket
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from siteswitch_lab import binaries, configs, credentials, processes, readiness
@@ -16,8 +16,9 @@ from siteswitch_lab.link import control
 from siteswitch_lab.link.conditions import Conditions
 from siteswitch_lab.locks import locked
 from siteswitch_lab.nodes import Nodes
-from siteswitch_lab.plan import PRODUCT_ROLES, SITES, Options, Plan, on_one_machine, with_witness
-from siteswitch_lab.progress import console, step
+from siteswitch_lab.plan import PRODUCT_ROLES, SITES, Node, Options, Plan, on_one_machine, with_witness
+from siteswitch_lab.progress import console, step, timed
+from siteswitch_lab.servers import server_for
 from siteswitch_lab.servers.cassandra import Cassandra
 from siteswitch_lab.servers.garage import Garage, loads_offline
 from siteswitch_lab.waiting import in_parallel, wait_for
@@ -37,6 +38,7 @@ def up(
     *,
     link: Conditions | None = None,
     secrets: Path | None = None,
+    wal: Path | None = None,
 ) -> None:
     """Make a new lab, or start the same one again on its disks. A failure leaves no process that was not there."""
     folder.path.mkdir(parents=True, exist_ok=True)
@@ -47,7 +49,7 @@ def up(
         if not again:
             if folder.plan_file.exists():
                 down(folder)
-            folder.create(make_plan())
+            folder.create(make_plan(), wal)
         was_running = any(server.roots() for server in Nodes(folder, folder.plan.local).servers)
         try:
             if again:
@@ -102,18 +104,15 @@ def free_block() -> tuple[int, int]:
 
 def _start_new(folder: Folder, link: Conditions | None) -> None:
     plan = folder.plan
-    stores = Nodes(folder, [node for node in plan.local if node.role not in PRODUCT_ROLES])
-    for server in stores.servers:
-        if isinstance(server, Garage):
-            server.loading = bool(plan.block) and loads_offline(plan, server.node)
-    for content in (server for server in stores.servers if isinstance(server, Cassandra) and plan.here):
+    # Cassandra's files are built while the machine's other stores are loaded.
+    content = [node for node in plan.local if node.role == "content" and plan.here]
+    others = [node for node in plan.local if node.role not in PRODUCT_ROLES and node not in content]
+    if content:
         binaries.fetch()
-        content.preload()
-    with step("Starting the stores"):
-        stores.start()
-        in_parallel(lambda server: server.settle(), stores.servers)
-    if not plan.options.stores_only or plan.options.pages or plan.options.media:
-        _load(folder)
+        jobs = [partial(_start_and_load, folder, others), *(partial(_preload, folder, node) for node in content)]
+        in_parallel(lambda job: job(), jobs)
+    else:
+        _start_and_load(folder, others)
     if plan.here:
         # Other hosts may use these disks from now on, so a power cut must not lead to a fresh start.
         os.sync()
@@ -129,12 +128,42 @@ def _start_new(folder: Folder, link: Conditions | None) -> None:
     write_private(folder.ready, "")
 
 
+def _start_and_load(folder: Folder, nodes: list[Node]) -> None:
+    plan, stores = folder.plan, Nodes(folder, nodes)
+    for server in stores.servers:
+        if isinstance(server, Garage):
+            server.loading = bool(plan.block) and loads_offline(plan, server.node)
+    with step("Starting the stores"), timed(folder.timings, "starting the stores"):
+        stores.start()
+        in_parallel(lambda server: server.settle(), stores.servers)
+    if not plan.options.stores_only or plan.options.pages or plan.options.media:
+        _load(folder)
+
+
+def _preload(folder: Folder, node: Node) -> None:
+    with timed(folder.timings, "content"):
+        Cassandra(folder, node).preload()
+    with timed(folder.timings, "joining the ring"):
+        Nodes(folder, [node]).start()
+
+
+def _leads(folder: Folder) -> bool:
+    """The first controller's host does. Only a meter can show that it is missing, and then the next takes its place."""
+    plan = folder.plan
+    controllers = plan.select(SITES[0], "controller")
+    if plan.here not in {node.host for node in controllers}:
+        return plan.here is None
+    before = {node.host for node in itertools.takewhile(lambda node: node.host != plan.here, controllers)}
+    meters = {node.host: server_for(folder, node) for node in plan.select(role="meter")}
+    return all(host in meters and not meters[host].arrives() for host in before)
+
+
 def _load(folder: Folder) -> None:
     """Hosts load their shares, the first controller's finishes, and those that use the data wait."""
     from siteswitch_lab import loading  # It imports the stores' drivers, which no other command needs.
 
     plan = folder.plan
-    leads = plan.here in (None, plan.select(SITES[0], "controller")[0].host)
+    leads = _leads(folder)
     roles = {node.role for node in plan.local}
     if (leads or loading.has_a_share(plan)) and (plan.block or not loading.is_loaded(folder)):
         with step(f"Loading {plan.options.pages:,} pages and {plan.options.media:,} files"):
@@ -143,7 +172,8 @@ def _load(folder: Folder) -> None:
         # No controller starts sooner. Hundreds of machines that asked the stores would slow the load.
         controllers = itertools.cycle(Nodes(folder, plan.select(role="controller")).servers)
         with step("Waiting for the data to be loaded"):
-            wait_for(folder, "the load", lambda: next(controllers).listens(), seconds=math.inf, pause_seconds=1)
+            seconds = plan.options.load_minutes * 60
+            wait_for(folder, "the load", lambda: next(controllers).listens(), seconds=seconds, pause_seconds=1)
 
 
 def _start_again(folder: Folder, link: Conditions | None) -> None:

@@ -122,6 +122,8 @@ class Nodes:
 
     @contextmanager
     def _locked(self) -> Iterator[None]:
+        if self.servers and self._folder.wal.is_symlink():
+            raise UsageError("This machine's nodes have their logs on another disk, so no disk can be wiped or copied.")
         with ExitStack() as locks:
             for server in sorted(self.servers, key=lambda server: server.node.name):
                 locks.enter_context(server.lock())

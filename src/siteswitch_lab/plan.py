@@ -52,6 +52,17 @@ _NODES_PER_BLOCK = 253
 
 Count = Annotated[int, Meta(ge=0)]
 Shards = Annotated[int, Meta(ge=1, le=256)]
+Minutes = Annotated[int, Meta(ge=1, le=10_000)]
+_MiB = Annotated[int, Meta(ge=16, le=1 << 20)]
+
+
+class Memory(Struct, frozen=True, forbid_unknown_fields=True):
+    """For each process of a role: held pages, the cache's entries, PostgreSQL's buffers and Cassandra's heap."""
+
+    web: _MiB | None = None
+    cache: _MiB | None = None
+    rows: _MiB | None = None
+    content: _MiB | None = None
 
 
 class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -76,6 +87,11 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     relays: Annotated[int, Meta(ge=0, le=16)] = 0
     lags: bool = False
     """On many machines, what a store gets from the other site then passes a link that can hold it."""
+    memory_mib: Memory = Memory()
+    small_disks: bool = False
+    """No disk holds two databases. So Patroni rewinds a former primary, or else deletes it before it copies another."""
+    load_minutes: Minutes = 60
+    """On many machines, how long each waits for any stage of the others' loading."""
 
 
 class Node(Struct, frozen=True, kw_only=True):

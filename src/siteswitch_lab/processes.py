@@ -112,10 +112,13 @@ def started_as(*command: str) -> list[int]:
     return found
 
 
-def family(roots: Iterable[int]) -> set[int]:
+def all_parents() -> dict[int, int]:
+    return {pid: status.parent for pid in _all_pids() if (status := _status(pid))}
+
+
+def family(roots: Iterable[int], parents: dict[int, int] | None = None) -> set[int]:
     """These processes and all their descendants."""
-    parents = {pid: status.parent for pid in _all_pids() if (status := _status(pid))}
-    members = set(roots)
+    parents, members = parents or all_parents(), set(roots)
     while children := {pid for pid, parent in parents.items() if parent in members} - members:
         members |= children
     return members

@@ -18,8 +18,8 @@ _VOCABULARY = """
 _WORDS = _VOCABULARY.split()
 PROSES = 100_000
 """Later pages repeat one under their own title. Drawing the words was most of the work of a large load."""
-_FULL_FILES = 10_000_000
-"""Later files are smaller, so that a page of Garage's index holds four instead of two."""
+_FULL_FILES = 1_000_000
+"""Later files are smaller, so that a cell's 10 million fit on one small disk beside its rows."""
 
 
 def page_text(i: int) -> str:
@@ -54,7 +54,7 @@ def _prose(number: int) -> str:
 
 def file_bytes(i: int) -> bytes:
     """Bytes that do not compress."""
-    return hashlib.shake_128(f"File-{i}".encode()).digest(1024 if i < _FULL_FILES else 600)
+    return hashlib.shake_128(f"File-{i}".encode()).digest(1024 if i < _FULL_FILES else 256)
 
 
 def page_version(i: int) -> Version:
@@ -71,3 +71,8 @@ def page_name(i: int) -> tuple[Key, Version]:
 
 def file_name(i: int) -> tuple[Key, Version]:
     return ("media", f"File-{i}"), file_version(i)
+
+
+def stored_file_name(i: int) -> str:
+    """What `name_of(file_name(i))` gives, at a tenth of the cost. SortedTables.java does the same for pages."""
+    return f"v1/media/File-{i}.0-{2 * i + 2}"

@@ -34,8 +34,7 @@ FOLDER = Path("data", KEYSPACE, f"{_TABLE}-{table_id(KEYSPACE, _TABLE).hex}")
 def build(java: list[str], folder: Path, pages: int, after: int, through: int) -> None:
     """Write the pages whose tokens are in this range of the ring, as a table for each core. They do not overlap."""
     with tempfile.TemporaryFile() as listed:
-        names = (_name(i) + b"\n" for i in range(pages))
-        _feed([*java, str(_SOURCE), "owned", str(after), str(through)], names, listed)
+        _feed([*java, str(_SOURCE), "owned", str(pages), str(after), str(through)], [], listed)
         listed.seek(0)
         owned = array("q", map(int, listed))
     folder.mkdir(parents=True)

@@ -1,6 +1,7 @@
 """What the loader writes straight into the stores' files is what the stores would have written."""
 
 import json
+import re
 import sqlite3
 import urllib.request
 from contextlib import closing
@@ -44,8 +45,20 @@ def test_loaded_files_are_served_listed_and_deleted_as_any_other(make_lab, tmp_p
         with closing(sqlite3.connect(lab.data_dir(node.name) / "metadata/db.sqlite")) as database:
             database.execute("BEGIN")
             objects, nodes = (dict(database.execute(f"SELECT * FROM tree_object_COLON_{t}")) for t in tables)
-        with garage_index.Tree(Garage(lab.folder, node).bucket_id(), tmp_path) as tree:
-            return len(list(map(tree.add, objects.items()))) > 1000 and dict(tree.nodes()) == nodes
+        tree = garage_index.tree_of(Garage(lab.folder, node).bucket_id(), objects.items())
+        return len(objects) > 1000 and dict(tree) == nodes
 
     for node in lab.nodes(role="blobs"):
         wait_for(lab.folder, "its tree", lambda: garage_has_kept_up_the_tree(node), seconds=30)  # noqa: B023
+
+    # The loader has recorded each file's ETag, so the comparison after a failover reads only its sample.
+    lab.kill("east")
+    operation = lab.run("failover", "--to", "west", "--via", "west")[1]["operation"]
+
+    def compared():
+        report = lab.run("report", "--operation", operation)[1]
+        return report.get("stores_verified") and json.dumps([report, lab.run("history")[1]])
+
+    account = wait_for(lab.folder, "the comparison", compared, pause_seconds=1)
+    assert re.search(r"when last verified: 2,499\. Reads of their bytes: \d{1,3}\.", account)
+    assert "had no recorded ETag" not in account

@@ -64,6 +64,20 @@ def test_the_data_is_loaded_and_served_though_some_machines_never_come(machines)
     Patroni(labs[1].folder, lab.nodes("east", "rows")[0]).settle()
 
 
+def test_the_data_is_loaded_though_the_machine_that_would_set_up_each_store_never_comes(machines):
+    first = ("east", ["controller", "content", "blobs", "meter"])
+    east = [("east", ["content", "blobs", "meter"]), ("east", [*STORES, *HARNESS, "meter"])]
+    others = [("west", [*STORES, *HARNESS, "meter"]), ("witness", ["keeper"])]
+    late, *labs = machines.list([first, *east, *others], pages=50, media=2100)
+    machines.join(*labs)
+    lab = labs[-1]
+    for site in ("east", "west"):
+        for path, body in (("media/File-2099", seed.file_bytes(2099)), ("pages/Page-49", seed.page_html(49))):
+            url = f"{lab.urls(site)[0]}/{path}"
+            assert body in wait_for(lab.folder, url, lambda url=url: http.get(url))
+    machines.join(late)  # It returns only once its stores have the accounts that were made without it.
+
+
 @pytest.mark.parametrize(
     "east",
     [

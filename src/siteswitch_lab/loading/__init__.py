@@ -4,13 +4,13 @@ The watermarks are set last, so a load that fails leaves both sites saying that 
 """
 
 import asyncio
-import math
 import sys
 from functools import partial
 
 from siteswitch import config
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.versions import ORIGIN
+from siteswitch.runtime.tasks import together
 from siteswitch.stores.base import Bodies, StoreError
 from siteswitch.stores.connect import SiteStores
 from siteswitch.stores.sharded import Stores
@@ -20,7 +20,7 @@ from siteswitch_lab.loading.sites import both_sites
 from siteswitch_lab.nodes import Nodes
 from siteswitch_lab.plan import SITES, Node, Plan
 from siteswitch_lab.processes import python_environment
-from siteswitch_lab.servers import server_for
+from siteswitch_lab.progress import timed
 from siteswitch_lab.servers.garage import Garage, cluster_of, loads_offline
 from siteswitch_lab.servers.patroni import Patroni
 from siteswitch_lab.waiting import PATIENCE_SECONDS, in_parallel, wait_for
@@ -29,25 +29,40 @@ from siteswitch_lab.waiting import PATIENCE_SECONDS, in_parallel, wait_for
 def load(folder: Folder, *, leads: bool) -> None:
     """Do this machine's shares. The one that `leads` also makes the schema first, and sets the watermarks last."""
     plan = folder.plan
-    seconds, pause_seconds = (math.inf, 1.0) if plan.here else (PATIENCE_SECONDS, 0.1)
+    seconds, pause_seconds = (plan.options.load_minutes * 60, 1.0) if plan.here else (PATIENCE_SECONDS, 0.1)
     wait = partial(wait_for, folder, retry=(StoreError,), seconds=seconds, pause_seconds=pause_seconds)
     if leads:
         wait("the stores to take the schema", lambda: asyncio.run(_install(folder)))
     else:
         wait("the schema", lambda: asyncio.run(_installed(folder)))
-    offline = [node for node in plan.local if loads_offline(plan, node)]
-    jobs = [("files", node.name) for node in offline] + [("uploads", str(number)) for number in uploads.ours(plan)]
+
+    def work(job: str, which: str) -> None:
+        with timed(folder.timings, job):
+            run([sys.executable, "-m", __name__, str(folder.path), job, which], environment=python_environment())
+
+    def load_files(nodes: list[Node]) -> None:
+        in_parallel(lambda node: work("files", node.name), nodes)
+        if plan.here:  # A node that started on its index sooner would send every file to the others.
+            peers = [peer for node in nodes for peer in plan.blob_clusters(node.place)[cluster_of(plan, node)]]
+            wait("Garage to take a write", lambda: asyncio.run(_mark(folder, nodes, "built")))
+            wait("the other Garage nodes' indexes", lambda: asyncio.run(_are_marked(folder, peers, "built")))
+        Nodes(folder, nodes).kill()
+        in_parallel(Garage.take_loaded_index, [Garage(folder, node) for node in nodes])
+        Nodes(folder, nodes).start()
+        wait("Garage to take writes again", lambda: asyncio.run(_mark(folder, nodes, "loaded")))
+
+    jobs = [partial(work, "uploads", str(number)) for number in uploads.ours(plan)]
     if plan.options.pages or plan.options.media:
-        jobs += [("rows", node.name) for node in plan.local if node.role == "rows" and _loads_rows(folder, node)]
-    worker = [sys.executable, "-m", __name__, str(folder.path)]
-    in_parallel(lambda job: run([*worker, *job], environment=python_environment()), jobs)
-    if offline:
-        Nodes(folder, offline).kill()
-        in_parallel(Garage.take_loaded_index, [Garage(folder, node) for node in offline])
-        Nodes(folder, offline).start()
-        wait("Garage to take writes again", lambda: asyncio.run(_mark_loaded(folder, offline)))
+        jobs += [partial(work, "rows", n.name) for n in plan.local if n.role == "rows" and _is_primary(folder, n)]
+    if offline := [node for node in plan.local if loads_offline(plan, node)]:
+        jobs.append(partial(load_files, offline))
+    in_parallel(lambda job: job(), jobs)
     if leads:
+        builders = [node for node in plan.select(role="blobs") if loads_offline(plan, node)]
+        wait("every Garage node's files", lambda: asyncio.run(_are_marked(folder, builders, "loaded")))
         wait("every share", lambda: asyncio.run(_shares_are_done(folder)))
+        if plan.here and is_loaded(folder):
+            return  # Another host led while this one was late.
         wait("the stores to take the watermarks", lambda: asyncio.run(_finish(folder)))
 
 
@@ -96,24 +111,24 @@ async def _finish(folder: Folder) -> bool:
     return True
 
 
-def _loads_rows(folder: Folder, node: Node) -> bool:
-    """A replica's machine makes the rows, since the primary's has enough to do in storing them, unless it is late."""
+def _is_primary(folder: Folder, node: Node) -> bool:
     plan = folder.plan
-    members = plan.shard(node.place, plan.shard_of(node))
-    primary = Patroni(folder, node).leader() if plan.has_patroni(node.place) else members[0].name
-    maker = server_for(folder, next((member for member in members if member.name != primary), node))
-    if node.name == primary and maker.node not in plan.local:
-        wait_for(folder, maker.node.name, lambda: maker.is_late() or maker.listens())
-        return maker.is_late()
-    return node == maker.node
+    first = plan.shard(node.place, plan.shard_of(node))[0]
+    return node.name == (Patroni(folder, node).leader() if plan.has_patroni(node.place) else first.name)
 
 
-async def _mark_loaded(folder: Folder, nodes: list[Node]) -> bool:
-    """The other nodes of its cluster can answer for a node, so each must say that it has its own copy."""
+async def _mark(folder: Folder, nodes: list[Node], stage: str) -> bool:
+    """The other nodes of its cluster can answer for a Garage node, so each must say how far it has come."""
     async with both_sites(folder) as sites:
         for node in nodes:
-            await _bucket_of(sites, folder.plan, node).set_beacon(ORIGIN, f"-loaded-{node.name}")
+            await _bucket_of(sites, folder.plan, node).set_beacon(ORIGIN, f"-{stage}-{node.name}")
     return True
+
+
+async def _are_marked(folder: Folder, nodes: list[Node], stage: str) -> bool:
+    async with both_sites(folder) as sites:
+        marks = await together(_bucket_of(sites, folder.plan, n).beacon(f"-{stage}-{n.name}") for n in nodes)
+    return all(mark or Garage(folder, node).is_late() for node, mark in zip(nodes, marks, strict=True))
 
 
 def _bucket_of(sites: list[SiteStores], plan: Plan, node: Node) -> Bodies:
@@ -133,8 +148,5 @@ async def _shares_are_done(folder: Folder) -> bool:
     async with both_sites(folder) as sites:
         for site in sites:
             if len(await Stores(site).holds([(row.key, row.version) for row in rows])) < len(rows):
-                return False
-        for node in (node for node in plan.nodes if loads_offline(plan, node)):
-            if not await _bucket_of(sites, plan, node).beacon(f"-loaded-{node.name}"):
                 return False
         return not plan.here or await uploads.are_done(plan, sites)

@@ -4,19 +4,23 @@ Garage 2 keeps a file of under 3 KB inside the object's entry. Each node of a cl
 trees agree, and a node that is later wiped is refilled from the others as usual.
 """
 
+import gc
 import hashlib
-import itertools
-import pickle
+import multiprocessing
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Executor, Future, ProcessPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import lmdb
 from msgspec import msgpack
 
-from siteswitch.stores.object_names import name_of
 from siteswitch_lab import seed
+from siteswitch_lab.loading.shares import Numbers
 
 _OBJECTS, _TREE, _UNHASHED = b"object:table", b"object:merkle_tree", b"object:merkle_todo"
 _FORMAT = b"G2s3ob"
@@ -24,25 +28,62 @@ _UPLOADED_MS = 1_700_000_000_000
 _PLAIN: object = {"Plaintext": {"inner": {"headers": [], "checksum": None, "checksum_type": None}}}
 _PER_TRANSACTION = 20_000
 
+_LEAST_PER_PROCESS = 100_000
+_HASH_BYTES = 32
+
+T = TypeVar("T")
+R = TypeVar("R")
 Entry = tuple[bytes, bytes]
-_Leaf = tuple[bytes, bytes, bytes]
-"""The hash of a key, the key, and the hash of its value."""
 _encode = msgpack.Encoder().encode
 
 
 def _hash(data: bytes) -> bytes:
-    return hashlib.blake2b(data).digest()[:32]
+    return hashlib.blake2b(data).digest()[:_HASH_BYTES]
 
 
 def _open(folder: Path) -> lmdb.Environment:
     return lmdb.open(str(folder), map_size=1 << 40, max_dbs=100, sync=False, readahead=False)
 
 
-def build(folder: Path, bucket: bytes, files: Iterable[int]) -> None:
-    """The files must come in the order of their names, so that the index is only appended to and its pages are full."""
-    with _open(folder) as index, Tree(bucket, folder) as tree:
-        _put(index, _OBJECTS, (tree.add(_entry(bucket, number)) for number in files), append=True)
-        _put(index, _TREE, tree.nodes())
+def build(folder: Path, bucket: bytes, files: Numbers, cores: int) -> None:
+    """The files must come in the order of their names, so that the index is only appended to and its pages are full.
+
+    Other processes make the entries, and this one stores them. The tree is a radix tree over the hashes of the keys.
+    Its leaves wait on disk, in a file for each first byte.
+    """
+    processes = max(1, min(cores, len(files) // _LEAST_PER_PROCESS))
+    pool = ProcessPoolExecutor(processes, multiprocessing.get_context("spawn"), gc.disable)
+    with _open(folder) as index, pool, ExitStack() as stack:
+        waiting = [stack.enter_context(tempfile.TemporaryFile(dir=folder)) for _ in range(256)]
+        lengths: list[list[int]] = [[] for _ in waiting]
+        batches = (files[n : n + _PER_TRANSACTION].tolist() for n in range(0, len(files), _PER_TRANSACTION))
+        for entries, leaves in _ahead(pool, processes, partial(_entries, bucket), batches):
+            _put(index, _OBJECTS, entries)
+            for byte, some in enumerate(leaves):
+                lengths[byte].append(waiting[byte].write(some))
+
+        def read_back(byte: int) -> list[bytes]:
+            with waiting[byte] as file:
+                file.seek(0)
+                return list(map(file.read, lengths[byte]))
+
+        branches, children = _ahead(pool, processes, partial(_branch, bucket), map(read_back, range(256))), []
+        for byte, nodes in enumerate(branches):
+            if nodes:
+                _put(index, _TREE, nodes)
+                children.append((byte, _hash(nodes[0][1])))
+        _put(index, _TREE, [(_partition(bucket), _encode({"Intermediate": children}))], append=False)
+        index.sync(True)
+
+
+def _ahead(pool: Executor, processes: int, work: Callable[[T], R], inputs: Iterable[T]) -> Iterator[R]:
+    """Like `pool.map`, which would hold all the results in memory if the disk were the slower."""
+    begun: deque[Future[R]] = deque()
+    for given in inputs:
+        begun.append(pool.submit(work, given))
+        if len(begun) > processes:
+            yield begun.popleft().result()
+    yield from (future.result() for future in begun)
 
 
 def take_in(built: Path, live: Path) -> None:
@@ -60,62 +101,64 @@ def take_in(built: Path, live: Path) -> None:
         index.sync(True)
 
 
-def _entry(bucket: bytes, number: int) -> Entry:
-    name, data = name_of(seed.file_name(number)), seed.file_bytes(number)
-    etag = hashlib.md5(data).hexdigest()
-    state = {"Complete": {"Inline": [{"size": len(data), "etag": etag, "encryption": _PLAIN}, data]}}
-    version = {"uuid": etag.encode(), "timestamp": _UPLOADED_MS, "state": state}
-    return bucket + name.encode(), _FORMAT + _encode({"bucket_id": bucket, "key": name, "versions": [version]})
+def etag_of(data: bytes) -> str:
+    return hashlib.md5(data).hexdigest()
 
 
-def _put(index: lmdb.Environment, name: bytes, entries: Iterator[Entry], append: bool = False) -> None:
-    table = index.open_db(name)
-    while batch := list(itertools.islice(entries, _PER_TRANSACTION)):
-        with index.begin(table, write=True) as writing:
-            given, added = writing.cursor().putmulti(batch, append=append)
-            assert given == added, "an entry was out of order"
+def _entries(bucket: bytes, numbers: list[int]) -> tuple[list[Entry], list[bytes]]:
+    """These files' entries, and their leaves for each first byte."""
+    meta = {"size": 0, "etag": "", "encryption": _PLAIN}
+    inline: list[object] = [meta, b""]
+    version = {"uuid": b"", "timestamp": _UPLOADED_MS, "state": {"Complete": {"Inline": inline}}}
+    whole = {"bucket_id": bucket, "key": "", "versions": [version]}
+    entries, leaves = [], [list[bytes]() for _ in range(256)]
+    for number in numbers:
+        whole["key"] = name = seed.stored_file_name(number)
+        inline[1] = data = seed.file_bytes(number)
+        meta["etag"] = etag = etag_of(data)
+        meta["size"], version["uuid"] = len(data), etag.encode()
+        entries.append(entry := (bucket + name.encode(), _FORMAT + _encode(whole)))
+        leaf = _leaf(*entry)
+        leaves[leaf[0]].append(leaf)
+    return entries, list(map(_encode, leaves))
 
 
-class Tree(ExitStack):
-    """A radix tree over the hashes of one bucket's keys. The leaves wait in a file for each first byte."""
+def _put(index: lmdb.Environment, name: bytes, entries: list[Entry], append: bool = True) -> None:
+    with index.begin(index.open_db(name), write=True) as writing:
+        given, added = writing.cursor().putmulti(entries, append=append)
+        assert given == added, "an entry was out of order"
 
-    def __init__(self, bucket: bytes, scratch: Path) -> None:
-        super().__init__()
-        self._partition = b"\0" + bucket[:1]
-        self._files = [self.enter_context(tempfile.TemporaryFile(dir=scratch)) for _ in range(256)]  # noqa: SIM115
-        self._waiting: list[list[_Leaf]] = [[] for _ in self._files]
 
-    def add(self, entry: Entry) -> Entry:
-        key_hash = _hash(entry[0])
-        waiting = self._waiting[key_hash[0]]
-        waiting.append((key_hash, entry[0], _hash(entry[1])))
-        if len(waiting) == 1000:
-            pickle.dump(waiting, self._files[key_hash[0]])
-            waiting.clear()
-        return entry
+def _leaf(key: bytes, value: bytes) -> bytes:
+    return _hash(key) + _hash(value) + key
 
-    def nodes(self) -> Iterator[Entry]:
-        """For at least two keys, in the order of the nodes' own keys, except that the root comes last."""
-        children = []
-        for byte, (file, leaves) in enumerate(zip(self._files, self._waiting, strict=True)):
-            end = file.tell()
-            file.seek(0)
-            while file.tell() < end:
-                leaves += pickle.load(file)
-            if leaves:
-                nodes: list[Entry] = []
-                children.append((byte, self._subtree(sorted(leaves), 1, nodes)))
-                leaves.clear()
-                yield from sorted(nodes)
-        yield self._partition, _encode({"Intermediate": children})
 
-    def _subtree(self, leaves: list[_Leaf], depth: int, nodes: list[Entry]) -> bytes:
-        """Adds its nodes, and returns its hash."""
-        if len(leaves) == 1:
-            node = _encode({"Leaf": [list(leaves[0][1]), leaves[0][2]]})
-        else:
-            groups = itertools.groupby(leaves, lambda leaf: leaf[0][depth])
-            children = [(byte, self._subtree(list(group), depth + 1, nodes)) for byte, group in groups]
-            node = _encode({"Intermediate": children})
-        nodes.append((self._partition + leaves[0][0][:depth], node))
-        return _hash(node)
+def _partition(bucket: bytes) -> bytes:
+    return b"\0" + bucket[:1]
+
+
+def tree_of(bucket: bytes, entries: Iterable[Entry]) -> list[Entry]:
+    """All the nodes of the tree of a few entries."""
+    return _nodes(_partition(bucket), sorted(_leaf(*entry) for entry in entries), 0)
+
+
+def _branch(bucket: bytes, encoded: list[bytes]) -> list[Entry]:
+    leaves = sorted(leaf for some in encoded for leaf in msgpack.decode(some))
+    return _nodes(_partition(bucket), leaves, 1) if leaves else []
+
+
+def _nodes(partition: bytes, leaves: list[bytes], depth: int) -> list[Entry]:
+    """The subtree of sorted leaves that share their first `depth` bytes, in the order of the nodes' keys."""
+    first = leaves[0]
+    if len(leaves) == 1:
+        key, value_hash = first[2 * _HASH_BYTES :], first[_HASH_BYTES : 2 * _HASH_BYTES]
+        return [(partition + first[:depth], _encode({"Leaf": (list(key), value_hash)}))]
+    groups: dict[int, list[bytes]] = {}
+    for leaf in leaves:
+        groups.setdefault(leaf[depth], []).append(leaf)
+    children, below = [], []
+    for byte, group in groups.items():
+        nodes = _nodes(partition, group, depth + 1)
+        children.append((byte, _hash(nodes[0][1])))
+        below += nodes
+    return [(partition + first[:depth], _encode({"Intermediate": children})), *below]

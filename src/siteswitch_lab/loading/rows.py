@@ -2,13 +2,17 @@
 
 import asyncio
 import itertools
+from collections.abc import Iterator
 
 import asyncpg
 
 from siteswitch import config
 from siteswitch.stores.postgres import columns
+from siteswitch.stores.stamps import Sightings
 from siteswitch_lab.folder import Folder
-from siteswitch_lab.loading import items, shares
+from siteswitch_lab.loading import garage_index, items, shares
+from siteswitch_lab.plan import Plan
+from siteswitch_lab.servers.garage import loads_offline
 
 _STAGED_ROWS = 20_000
 _INDEXES = """
@@ -27,6 +31,19 @@ _TAKE_STAGED = """
     TRUNCATE staged"""
 
 
+def _batches(plan: Plan, site: str, shard: int) -> Iterator[tuple[list[columns.Row], list[columns.Row]]]:
+    """Rows, and the stamps of the files whose ETags the loader itself sets. A failover reads a file that has none."""
+    offline, seen = loads_offline(plan, plan.select(site, "blobs")[0]), Sightings()
+    seen.take()
+    for kind, stamped in ((items.files(plan), offline), (items.pages(plan), False)):
+        numbers = map(int, shares.owned(kind.prefix, kind.count, shard, plan.options.shards))
+        while made := list(map(kind.make, itertools.islice(numbers, _STAGED_ROWS))):
+            for row, body in made if stamped else ():
+                seen.note((row.key, row.version), body.digest, garage_index.etag_of(body.read()))
+            stamps: list[columns.Row] = [(version, record) for (_, version), record in seen.take().items()]
+            yield [columns.from_revision(row, "copy") for row, _ in made], stamps
+
+
 async def load(folder: Folder, site: str, shard: int) -> None:
     plan, settings = folder.plan, config.load(folder.config).places[site].rows[shard]
     connection = await asyncpg.connect(
@@ -43,15 +60,16 @@ async def load(folder: Folder, site: str, shard: int) -> None:
             await connection.execute(";".join(drop for drop, _ in indexes))
             await connection.execute("CREATE TEMPORARY TABLE staged ON COMMIT DROP AS TABLE revisions WITH NO DATA")
             await connection.execute("ALTER TABLE staged ALTER data SET STORAGE PLAIN")
-            records = (
-                columns.from_revision(kind.make(number)[0], "copy")
-                for kind in (items.files(plan), items.pages(plan))
-                for number in map(int, shares.owned(kind.prefix, kind.count, shard, plan.options.shards))
-            )
-            batch = list(itertools.islice(records, _STAGED_ROWS))
+
+            async def store(rows: list[columns.Row], stamps: list[columns.Row]) -> None:
+                await connection.copy_records_to_table("stamps", records=stamps)
+                await connection.copy_records_to_table("staged", records=rows)
+
+            batches = _batches(plan, site, shard)
+            batch = next(batches, None)
             while batch:
-                await connection.copy_records_to_table("staged", records=batch)
-                making = asyncio.to_thread(lambda: list(itertools.islice(records, _STAGED_ROWS)))
+                await store(*batch)
+                making = asyncio.to_thread(next, batches, None)
                 _, batch = await asyncio.gather(connection.execute(_TAKE_STAGED), making)
             await connection.execute(";".join(create for _, create in indexes))
     finally:

@@ -6,7 +6,7 @@ import socket
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -20,10 +20,23 @@ T = TypeVar("T")
 _LATE_SECONDS = 60
 
 
+def _connect(node: Node) -> bool:
+    with socket.create_connection((node.host, node.port()), timeout=2):
+        return True
+
+
+def accepts_connections(node: Node) -> bool:
+    with suppress(OSError):
+        return _connect(node)
+    return False
+
+
 class Server(ABC):
     def __init__(self, folder: Folder, node: Node) -> None:
         self.folder, self.plan, self.node = folder, folder.plan, node
-        self.disk = folder.data / node.name
+        self.wal = folder.wal.resolve() / node.name if folder.wal.is_symlink() else None
+        """Where its write-ahead log goes, if not on its disk. A keeper or etcd keeps everything there."""
+        self.disk = self.wal if self.wal and node.role in ("keeper", "etcd") else folder.data / node.name
 
     @abstractmethod
     def prepare(self) -> list[str]:
@@ -41,17 +54,25 @@ class Server(ABC):
         """While the whole lab is starting, also wait for what this server needs from its peers."""
 
     def listens(self) -> bool:
-        with socket.create_connection((self.node.host, self.node.port()), timeout=2):
-            return True
+        return _connect(self.node)
 
     def is_late(self) -> bool:
-        """It is another machine's, and still does not listen long after this one began. It may never come."""
+        """It is another machine's, and long after this one began, neither it nor its meter listens. It may never."""
         if self.node in self.plan.local or time.time() < self.folder.plan_file.stat().st_mtime + _LATE_SECONDS:
             return False
-        try:
-            return not self.listens()
-        except OSError:
-            return True
+        meters = [meter for meter in self.plan.select(role="meter") if meter.host == self.node.host]
+        return not any(map(accepts_connections, [*meters, self.node]))
+
+    def arrives(self) -> bool:
+        """Wait until it listens, or is late."""
+        wait_for(
+            self.folder,
+            self.node.name,
+            lambda: accepts_connections(self.node) or self.is_late(),
+            seconds=self.plan.options.load_minutes * 60,
+            pause_seconds=0.5,
+        )
+        return not self.is_late()
 
     def roots(self) -> list[int]:
         """The processes from which all of this node's others descend."""

@@ -70,7 +70,7 @@ class Garage(ClusterMember):
         fronted = fsync or self.plan.options.store_tls
         settings = {
             "metadata_dir": str(metadata),
-            "data_dir": str(self.disk / "blocks"),
+            "data_dir": str((self.wal or self.disk) / "blocks"),
             "db_engine": engine,
             "metadata_fsync": fsync,
             "data_fsync": fsync,
@@ -140,14 +140,18 @@ class Garage(ClusterMember):
         return all(self._admin("SetWorkerVariable?node=self", setting)["success"] for setting in settings)
 
     def provision(self) -> None:
-        if self.node == self._members[0]:
+        if self.node == next(
+            node for node in self._members if not self.plan.here or Garage(self.folder, node).arrives()
+        ):
             self.wait("to make its bucket", self._make_bucket)
         self.wait(
             "to see its bucket", lambda: self._admin(f"GetKeyInfo?id={self.folder.secret('blobs-key')}")["buckets"]
         )
 
     def _make_bucket(self) -> bool:
-        if not all(peer["success"] for peer in self._admin("ConnectClusterNodes", self._contacts())):
+        peers = [Garage(self.folder, node) for node in self._members if node != self.node]
+        reached = self._admin("ConnectClusterNodes", self._contacts())
+        if not all(answer["success"] or peer.is_late() for peer, answer in zip(peers, reached, strict=True)):
             return False
         if not self._admin("GetClusterLayout")["version"]:
             roles = [{"id": self._id(n), "zone": n.name, "capacity": 1 << 40, "tags": []} for n in self._members]

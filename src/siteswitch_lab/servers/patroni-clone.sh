@@ -3,7 +3,10 @@
 #
 # Patroni's data_dir is a symbolic link to a folder beside it, named copy-*. When Patroni "removes" a former primary's
 # data, it removes only that link. This script makes the new copy first, and only then removes the old one.
+# --wal_dir names a folder on another disk for the copies' logs. --delete_first gives up the old copy once the leader
+# has answered, for a disk that cannot hold two.
 set -eu
+logs= delete_first=
 for option; do
     case $option in
     --datadir=*) link=${option#*=} ;;
@@ -11,18 +14,26 @@ for option; do
     --bin_dir=*) PATH=${option#*=}:$PATH ;;
     --patronictl=*) patronictl=${option#*=} ;;
     --peer=*) peer=${option#*=} ;;
+    --wal_dir=*) logs=${option#*=} ;;
+    --delete_first=*) delete_first=yes ;;
     esac
 done
 cd "$(dirname "$link")"
 
 if [ -n "$leader" ]; then
     rm -rf draft
-    pg_basebackup --pgdata=draft --wal-method=stream --checkpoint=fast --dbname="$leader"
+    if [ -n "$delete_first" ]; then
+        pg_isready --dbname="$leader"
+        rm -rf copy-* ${logs:+"$logs"}
+    fi
+    log=${logs:+$(mkdir -p "$logs" && mktemp -d "$logs/copy-XXXXXX")}
+    pg_basebackup --pgdata=draft ${log:+"--waldir=$log"} --wal-method=stream --checkpoint=fast --dbname="$leader"
     copy=$(mktemp -d copy-XXXXXX)
     mv -T draft "$copy"
     ln -sfT "$copy" "$link"
     sync .
     find . -maxdepth 1 -name 'copy-*' ! -name "$copy" -exec rm -rf {} +
+    if [ -n "$log" ]; then find "$logs" -mindepth 1 -maxdepth 1 ! -name "${log##*/}" -exec rm -rf {} +; fi
     exit
 fi
 

@@ -31,6 +31,8 @@ class Patroni(Database):
     def prepare(self) -> list[str]:
         if not self._has_a_copy():
             self._forget_lost_cluster()
+            if self.plan.here and self.members[0] not in self.plan.local and not self.folder.ready.exists():
+                Patroni(self.folder, self.members[0]).arrives()  # The inventory gave the first a primary's machine.
         if self.is_empty() or (self.disk / "PG_VERSION").exists():
             self._link_first_copy()
         self.prepare_disk()
@@ -101,6 +103,7 @@ class Patroni(Database):
         tidy = shlex.join(["sh", "-c", f"PGPASSWORD=$(cat {shlex.quote(str(self.folder.secrets / 'rows'))}) {psql}"])
         certificate = {"certfile": str(self.folder.cert_file), "keyfile": str(self.folder.key_file)}
         own_file = self.folder.conf / f"{self.node.name}.yaml"
+        first_log = [{"waldir": str(self.wal / "copy-first")}] if self.wal else []
         return {
             "scope": self._scope,
             "name": self.node.name,
@@ -130,9 +133,9 @@ class Patroni(Database):
                     # A crashed primary's disk may be an old copy. So its replica takes over, and it is copied afresh.
                     "primary_start_timeout": 0,
                     "ignore_slots": [{"type": "logical"}],
-                    "postgresql": {"use_pg_rewind": False, "parameters": self.parameters()},
+                    "postgresql": {"use_pg_rewind": self.plan.options.small_disks, "parameters": self.parameters()},
                 },
-                "initdb": [{"encoding": "UTF8"}, {"locale": "C"}, {"wal-segsize": str(WAL_SEGMENT_MIB)}],
+                "initdb": [{"encoding": "UTF8"}, {"locale": "C"}, {"wal-segsize": str(WAL_SEGMENT_MIB)}, *first_log],
                 "post_bootstrap": shlex.join([program("psql"), "-X", "-c", f"CREATE DATABASE {DATABASE}"]),
             },
             "postgresql": {
@@ -150,8 +153,11 @@ class Patroni(Database):
                     "no_leader": True,
                     "bin_dir": str(prefix() / "bin"),
                     "patronictl": shlex.join([sys.executable, "-c", _PATRONICTL, "-c", str(own_file)]),
+                    **({"wal_dir": str(self.wal)} if self.wal else {}),
+                    **({"delete_first": "yes"} if self.plan.options.small_disks else {}),
                     "peer": next((node.name for node in self.members if node != self.node), ""),
                 },
+                "remove_data_directory_on_rewind_failure": True,
                 "remove_data_directory_on_diverged_timelines": True,
                 "parameters": {
                     "sync_replication_slots": "on",

@@ -45,7 +45,9 @@ class Web(Product):
         command = self.python("lorewiki", "--site", self.node.place, "--listen", self.node.address)
         if self.plan.options.cells:
             command += [f"--{name}={number}" for name, number in asdict(self.plan.share_of(self.node)).items()]
-        if self.plan.has_its_machine(self.node):
+        if mib := self.plan.options.memory_mib.web:
+            command.append(f"--held-mib={mib}")
+        elif self.plan.has_its_machine(self.node):
             command.append(f"--held-mib={psutil.virtual_memory().total * 3 // 5 >> 20}")
         return command
 

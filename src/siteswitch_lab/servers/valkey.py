@@ -10,13 +10,14 @@ from siteswitch_lab.servers.base import Server
 
 class Valkey(Server):
     def prepare(self) -> list[str]:
+        usual_mib = psutil.virtual_memory().total * 2 // 3 >> 20 if self.plan.has_its_machine(self.node) else 512
         settings = {
             "bind": self.node.host,
             "port": self.node.port(),
             "requirepass": self.folder.secret("cache"),
             "save": '""',
             "appendonly": "no",
-            "maxmemory": psutil.virtual_memory().total * 2 // 3 if self.plan.has_its_machine(self.node) else "512mb",
+            "maxmemory": f"{self.plan.options.memory_mib.cache or usual_mib}mb",
             "maxmemory-policy": "volatile-lru",
         }
         if self.plan.options.store_tls:
