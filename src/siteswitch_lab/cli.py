@@ -1,5 +1,6 @@
 """`siteswitch lab`."""
 
+import dataclasses
 import json
 import signal
 from collections.abc import Callable
@@ -16,7 +17,8 @@ from siteswitch_lab.errors import LabError, UsageError
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.link.conditions import STORES
 from siteswitch_lab.plan import PLACES, SITES
-from siteswitch_lab.scale.layout import inventory
+from siteswitch_lab.scale import pack as packing
+from siteswitch_lab.scale.layout import RUNS, SPREAD, inventory
 
 _PATH = click.Path(path_type=Path)
 _STORE = click.argument("store", type=click.Choice(STORES))
@@ -103,27 +105,53 @@ def up(folder: Path, **options: Any) -> dict[str, Any]:
     return Lab.up(folder, **options).info()
 
 
-@_command(
-    _FOLDER,
-    click.option("--inventory", type=_PATH, required=True, help="The file of hosts, places and roles."),
-    click.option("--host", required=True, help="This machine, as the inventory names it."),
-    click.option("--secrets", type=_PATH, required=True, help="A copy of the folder that `lab secrets` made."),
-)
-def join(folder: Path, inventory: Path, host: str, secrets: Path) -> None:
+def join_options(command: Callable[..., Any]) -> Callable[..., Any]:
+    for option in (
+        click.option(
+            "--wal-dir", "wal", type=_PATH, help="A folder on another disk, for the journal and the stores' logs."
+        ),
+        click.option("--secrets", type=_PATH, required=True, help="A copy of the folder that `lab secrets` made."),
+        click.option("--host", required=True, help="This machine, as the inventory names it."),
+        click.option("--inventory", "inventory_file", type=_PATH, required=True, help="The hosts, places and roles."),
+        _FOLDER,
+    ):
+        command = option(command)
+    return command
+
+
+@_command(join_options)
+def join(**options: Any) -> None:
     """Start this machine's part of a lab that is spread over many. Run it on all of them at once."""
-    Lab.join(folder, inventory, host, secrets)
+    Lab.join(**options)
 
 
 @_command(
-    click.option("--cells", type=click.IntRange(1, 256), required=True, help="Each has a million pages."),
+    click.option("--run", type=click.Choice(list(RUNS)), help="A: one cell. B: 40 thin. C: 40 full. D: 998 machines."),
+    click.option("--cells", type=click.IntRange(1, 256), help="Without --run, each role has a machine of its own."),
     *(
-        click.option(f"--{place}", required=True, help="The names of its machines, with spaces between.")
+        click.option(f"--{place}", default="", help="Its machines, as NAME or NAME:CORES, with spaces between.")
         for place in (*PLACES, "clients")
     ),
 )
-def layout(cells: int, **machines: str) -> None:
-    """Print an inventory for `bench scale`, from the machines that have come up."""
-    click.echo(inventory(cells, {place: names.split() for place, names in machines.items()}), nl=False)
+def layout(run: str | None, cells: int | None, **machines: str) -> None:
+    """Print an inventory for a large run, from the machines that have come up. Given none, list those that it needs."""
+    if not (run or cells):
+        raise UsageError("Give --run, --cells or both.")
+    shape = RUNS[run] if run else SPREAD
+    shape = dataclasses.replace(shape, cells=cells or shape.cells)
+    if any(machines.values()):
+        click.echo(inventory(shape, {place: names.split() for place, names in machines.items()}), nl=False)
+    else:
+        click.echo("\n".join(map(json.dumps, shape.needs())))
+
+
+@_command(click.argument("archive", type=click.Path(dir_okay=False, path_type=Path)))
+def pack(archive: Path) -> None:
+    """Pack the servers, this Python's libraries and nft, for machines like this one that reach no registry.
+
+    There, put the source tree at the same path, and run `tar -xf ARCHIVE -C / --skip-old-files`.
+    """
+    packing.pack(archive)
 
 
 @_command(click.argument("folder", type=click.Path(file_okay=False, path_type=Path)))

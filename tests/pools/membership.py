@@ -6,7 +6,7 @@ from siteswitch_lab.binaries import CACHE_VARIABLE
 
 LAB_FOLDERS = {"deploy", "drills", "lab", "packaging", "stores"}
 """Their tests also start servers without a fixture."""
-LOADED = {"drills", "packaging", "test_django_drills", "test_lost_machines", "test_scale"}
+LOADED = {"drills", "packaging", "test_django_drills", "test_fleet", "test_lost_machines", "test_scale"}
 """The folders and files that put a load on Cassandra."""
 SHARED_STORES = {"stores_lab", "shard", "unopened_bodies", "unopened_cache"}
 """The session's lab, and the fixtures that ask for it as they run."""

@@ -9,6 +9,7 @@ from siteswitch_lab.bench.blobs import blobs
 from siteswitch_lab.bench.commands import commands
 from siteswitch_lab.bench.death import death
 from siteswitch_lab.bench.emergency import emergency
+from siteswitch_lab.bench.fleet import fleet
 from siteswitch_lab.bench.guard import guard
 from siteswitch_lab.bench.holders import holders
 from siteswitch_lab.bench.journal import journal
@@ -29,6 +30,7 @@ _ALL = [
     crowded_link,
     death,
     emergency,
+    fleet,
     guard,
     holders,
     journal,

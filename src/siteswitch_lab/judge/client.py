@@ -26,7 +26,9 @@ class Target:
     urls: dict[str, list[str]]
     origin: float
     cells: int = 0
-    """With these, a key goes to its cell's first member, or to the next if that takes no connection."""
+    """With these, a key goes to the first that takes a connection: two members of its cell, and one of another."""
+    absent: frozenset[str] = frozenset()
+    """The URLs of a cell's members that never came, which a load balancer would pass over."""
 
     def now(self) -> float:
         return round(time.monotonic() - self.origin, 6)
@@ -107,20 +109,24 @@ class Client:
                 call.flaw = f"a redirect to {location}, which is not this key at either site"
                 return
             url, call.site = location, self._site_at[location.origin()]
+            url = self._url(call) if str(url.origin()) in self._target.absent else url
             call.redirects += 1
         if call.acknowledged and (epoch := answer.get("Lorewiki-Epoch", "")).isdecimal():
             call.epoch = int(epoch)
         elif call.acknowledged:
             call.flaw = "an acknowledgement with no Lorewiki-Epoch"
 
-    def _url(self, call: Call, *, spare: bool = False) -> URL:
+    def _url(self, call: Call, web: str | None = None) -> URL:
         folder = "pages" if call.kind == "page" else "media"
-        urls, cells = self._target.urls[call.site], self._target.cells
-        if cells:
-            turn, cell = divmod(zlib.crc32(f"{call.kind}/{call.key}".encode()), cells)
-            members = len(urls) // cells
-        web = urls[cell * members + (turn + spare) % members] if cells else next(self._next_url[call.site])
+        web = web or (self._homes(call)[0] if self._target.cells else next(self._next_url[call.site]))
         return URL(f"{web}/{folder}/{quote(call.key, safe='')}", encoded=True)
+
+    def _homes(self, call: Call) -> list[str]:
+        urls, cells = self._target.urls[call.site], self._target.cells
+        turn, cell = divmod(zlib.crc32(f"{call.kind}/{call.key}".encode()), cells)
+        members, other = len(urls) // cells, (cell + 1 + turn % max(1, cells - 1)) % cells
+        webs = [urls[at * members + member % members] for at, member in ((cell, turn), (cell, turn + 1), (other, turn))]
+        return [web for web in dict.fromkeys(webs) if web not in self._target.absent] or webs[:1]
 
     async def _exchange(
         self, call: Call, url: URL, headers: dict[str, str], body: bytes | None
@@ -133,8 +139,9 @@ class Client:
                 content = await response.read()
         except aiohttp.ClientConnectorError:
             call.status = NOT_CONNECTED
-            if self._target.cells and (spare := self._url(call, spare=True)) != url:
-                return await self._exchange(call, spare, headers, body)
+            homes = [self._url(call, web) for web in self._homes(call)] if self._target.cells else []
+            if spares := homes[homes.index(url) + 1 :] if url in homes else homes:
+                return await self._exchange(call, spares[0], headers, body)
             return {}, b""
         except (aiohttp.ClientError, TimeoutError):
             return {}, b""

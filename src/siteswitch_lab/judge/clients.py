@@ -29,8 +29,9 @@ SWEEP_WIDTH = 32
 _SPAWN = multiprocessing.get_context("spawn")
 
 
-def _processes(wanted: float) -> int:
-    return max(1, min(math.ceil(wanted), cores() // 2, 8))
+def _processes(target: Target, wanted: float) -> int:
+    """A lab in cells is on other machines, and leaves this one's cores to the clients."""
+    return max(1, min(math.ceil(wanted * (2 if target.cells else 1)), cores() * (3 if target.cells else 2) // 4, 8))
 
 
 def _work(
@@ -54,7 +55,7 @@ def _work(
 def generate(target: Target, workload: Workload, writer: str, stem: Path) -> Iterator[None]:
     """Keep the load on for the length of the block. On leaving it, every request has ended and is on disk."""
     count = _processes(
-        max(workload.writes_per_second / WRITES_PER_PROCESS, workload.bytes_per_second / BYTES_PER_PROCESS)
+        target, max(workload.writes_per_second / WRITES_PER_PROCESS, workload.bytes_per_second / BYTES_PER_PROCESS)
     )
     pipes, processes = [], []
     try:
@@ -116,7 +117,7 @@ def _run_sweep(target: Target, site: str, phase: Phase, keys: list[Key], deadlin
 def sweep(target: Target, site: str, phase: Phase, keys: list[Key]) -> list[Call]:
     """Read each key once, in order. A site too slow for that leaves keys unread, which the checker notices."""
     deadline = target.now() + 60 + len(keys) / 200
-    count = _processes(len(keys) / KEYS_PER_PROCESS)
+    count = _processes(target, len(keys) / KEYS_PER_PROCESS)
     if count == 1:
         return _run_sweep(target, site, phase, keys, deadline)
     with ProcessPoolExecutor(count, _SPAWN) as pool:

@@ -18,7 +18,7 @@ class Written:
 
     def keys(self) -> list[Key]:
         self._keys.update((call.kind, call.key) for tail in self._tails for call in tail.new_writes())
-        return list(self._keys)
+        return sorted(self._keys, key=lambda key: (key[0], len(key[1]), key[1]))
 
 
 def as_loaded(key: Key, listable_files: int) -> Call:

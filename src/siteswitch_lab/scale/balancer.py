@@ -28,6 +28,8 @@ BROWSER = (
 )
 """All of a request but its first line."""
 TIMEOUT_S = 3.0
+_ABANDONED_S = 30.0
+"""A read that has timed out keeps its connection so long. Closing it at once would meet a stall with new ones."""
 _PROBE_S = 0.5
 _CONNECTIONS = 600
 """To each web process. With few, slow reads of cold files would hold them all, and the rest would queue here."""
@@ -52,12 +54,13 @@ class _Connection(asyncio.Protocol):
     def __init__(self, web: "_Web") -> None:
         self._web, self._held = web, b""
         self.read: Read | None = None
+        self.timed_out = False
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
 
     def send(self, read: Read) -> None:
-        self.read = read
+        self.read, self.timed_out = read, False
         path = b"media/File" if read.is_file else b"pages/Page"
         self.transport.write(b"GET /%b-%d HTTP/1.1\r\n%b" % (path, read.number, BROWSER))
 
@@ -67,8 +70,10 @@ class _Connection(asyncio.Protocol):
         length = _LENGTH.search(data, 0, start)
         if self.read and length and len(data) - start >= int(length[1]):
             read, self.read, self._held = self.read, None, b""
+            counted = self.timed_out
             self._web.release(self)
-            self._web.site.ended(self._web, read, int(data[9:12]), data, start)
+            if not counted:
+                self._web.site.ended(self._web, read, int(data[9:12]), data, start)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._web.forget(self)
@@ -105,14 +110,22 @@ class _Web:
         self._all.discard(connection)
         if connection in self._idle:
             self._idle.remove(connection)
-        if connection.read:
+        if connection.read and not connection.timed_out:
             self._waiting.append(connection.read)
             self._give_up()
 
     def expire(self, due_before: float) -> None:
         for connection in list(self._all) if len(self._all) > len(self._idle) else ():
-            if connection.read and connection.read.due < due_before:
+            if not (read := connection.read) or read.due >= due_before:
+                continue
+            if not connection.timed_out:
+                connection.timed_out = True
+                self.doubt()
+                self.site.ended(self, read, NO_ANSWER)
+            elif read.due < due_before - _ABANDONED_S:
                 connection.transport.abort()
+        while self._waiting and self._waiting[0].due < due_before:
+            self.site.ended(self, self._waiting.popleft(), NO_ANSWER)
 
     def doubt(self) -> None:
         """Ask whether it is serving, until it is."""
@@ -160,7 +173,7 @@ class _Web:
 class Site:
     """One site's web processes. A read that none of its own can take goes to another of `sites` that is in use."""
 
-    def __init__(self, plan: Plan, name: str, parts: range, sites: dict[str, "Site"], answered: Answered) -> None:
+    def __init__(self, plan: Plan, name: str, parts: list[int], sites: dict[str, "Site"], answered: Answered) -> None:
         self._name, self._sites, self._answered = name, sites, answered
         self.in_use = False
         self._webs = [_Web(self, node) for node in plan.select(name, "web")]
@@ -168,6 +181,11 @@ class Site:
         self._ours = self._webs
         if cells := self._cells:
             self._ours = [self._webs[part % cells * len(self._webs) // cells + part // cells] for part in parts]
+
+    def probe(self) -> None:
+        """After a power cut, a reader is back before the web processes beside it."""
+        for web in self._ours:
+            web.doubt()
 
     def send(self, read: Read, but: _Web | None = None, *, abroad: bool = False) -> None:
         """With `abroad`, the other site is asked first."""

@@ -16,6 +16,7 @@ _SHARES = 0.95, 0.05
 """Of the reads: pages, and files."""
 _HOT_PER_S = 500
 """A key that a site is asked for more often is spread over all its web processes."""
+MOST_HOT = 256
 _DRAWS = 1024
 
 Drawn = tuple[bool, int, bool]
@@ -42,7 +43,7 @@ class Demand:
         found = []
         for kind, (zipf, sums) in enumerate(self._weights[skew] if site_rate else ()):
             rate = site_rate * _SHARES[kind]
-            hot = np.arange(min(self._counts[kind], zipf.ranks_above(_HOT_PER_S / rate)))
+            hot = np.arange(min(self._counts[kind], MOST_HOT, zipf.ranks_above(_HOT_PER_S / rate)))
             parts = [(self._numbers[kind], sums, len(hot), peers), (hot, np.cumsum((hot + 1.0) ** -skew), 0, readers)]
             for numbers, weights, least, sharers in (part for part in parts if len(part[0])):
                 draws = self._draw(bool(kind), numbers, weights, least, hot=numbers is hot)

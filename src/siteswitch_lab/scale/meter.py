@@ -1,7 +1,9 @@
 """Tells how much processor time and memory the nodes on its machine have used, and what they have warned of."""
 
+import json
 import os
 import re
+import shutil
 import statistics
 import time
 from collections import defaultdict
@@ -35,15 +37,24 @@ class _Meter:
         self._servers = [server_for(folder, node) for node in folder.plan.local if node.role != "meter"]
 
     def __call__(self, order: dict[str, Any]) -> Any:
+        if "loading" in order:
+            return self._loading()
         return {"usage": self._usage(), "warnings": [*self._warnings()] if order["warnings"] else []}
 
+    def _loading(self) -> dict[str, float]:
+        folder = self._folder
+        lines = folder.timings.read_text().splitlines() if folder.timings.exists() else []
+        disks = {"disk": folder.path} | ({"wal disk": folder.wal} if folder.wal.exists() else {})
+        free = {f"free GB of {name}": round(shutil.disk_usage(path).free / 1e9, 1) for name, path in disks.items()}
+        return free | {f"seconds for {name}": seconds for name, seconds in map(json.loads, lines)}
+
     def _usage(self) -> Reading:
-        times, reading = psutil.cpu_times(), {}
+        times, parents, reading = psutil.cpu_times(), processes.all_parents(), {}
         machine = sum(times) - times.idle - times.iowait
         for server in self._servers:
             if roots := server.roots():
                 seconds, memory = 0.0, 0
-                for member in processes.family(roots):
+                for member in processes.family(roots, parents):
                     with suppress(psutil.Error):
                         process = psutil.Process(member)
                         seconds += sum(process.cpu_times()[:4])
@@ -72,6 +83,18 @@ def read_all(folder: Folder, *, warnings: bool = False) -> tuple[Reading, list[d
     parts = ask_all(folder, addresses, {"warnings": warnings}).values()
     reading = {name: values for part in parts for name, values in part["usage"].items()}
     return reading, [warning for part in parts for warning in part["warnings"]]
+
+
+def loading(folder: Folder) -> dict[str, Any]:
+    """How long the machines took over each part of the load, and what room it left them."""
+    found = defaultdict(list)
+    for part in ask_all(folder, [node.address for node in folder.plan.select(role="meter")], {"loading": 1}).values():
+        for name, value in part.items():
+            found[name].append(value)
+    return {
+        name: {"machines": len(values), "least": min(values), "median": statistics.median(values), "most": max(values)}
+        for name, values in found.items()
+    }
 
 
 def usage(folder: Folder, before: Reading, after: Reading) -> dict[str, dict[str, Any]]:

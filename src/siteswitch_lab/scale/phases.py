@@ -12,6 +12,7 @@ from siteswitch_lab.bench.base import Figures, is_error, latency_by_kind_ms
 from siteswitch_lab.judge.pauses import Pauses, Span
 from siteswitch_lab.judge.record import Call
 from siteswitch_lab.judge.trial import Trial
+from siteswitch_lab.progress import console
 from siteswitch_lab.scale import meter
 from siteswitch_lab.scale.balancer import TIMEOUT_S
 from siteswitch_lab.scale.crowd import Crowd
@@ -41,13 +42,18 @@ class Phases:
     def figures(self, name: str) -> Figures:
         return self._ended[name].result()
 
-    def all_figures(self) -> dict[str, Figures]:
-        return {name: self.figures(name) for name in self._ended}
+    def finish(self) -> None:
+        """Return once every phase is written down."""
+        for name in self._ended:
+            self.figures(name)
 
     def _finish(self, name: str, own: Figures, wall: Span) -> Figures:
         time.sleep(max(0, wall[1] + _LAST_ANSWERS_S - time.time()))
         figures = {"reads": self._crowd.figures(*wall), "writes": write_figures(self._crowd.writes, own["span"]), **own}
         self._write("phases", [{"phase": name, **figures}])
+        reads = {field: figures["reads"].get(field) for field in ("per_second", "p99_ms", "errors")}
+        writes = {field: figures["writes"][field] for field in ("acknowledged_per_second", "errors")}
+        console.print(f"{name}: reads {reads}, writes {writes}", soft_wrap=True)
         return figures
 
     def _write(self, file: str, lines: list[dict[str, Any]]) -> None:

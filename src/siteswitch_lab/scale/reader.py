@@ -9,6 +9,7 @@ import gc
 import math
 import random
 import re
+import secrets
 import time
 import zlib
 from collections import Counter, defaultdict, deque
@@ -45,13 +46,13 @@ class _Stream:
 
 
 class Reader:
-    def __init__(self, folder: Folder, node: Node) -> None:
-        plan, self._index = folder.plan, node.index
-        parts = len(plan.select(SITES[0], "web")) if plan.options.cells else 1
-        self._groups = min(parts, len(plan.select(role="reader")))
-        ours = range(node.index % self._groups, parts, self._groups)
-        self._demand, self._sites = Demand(plan.options, ours, parts), dict[str, Site]()
-        self._sites.update({name: Site(plan, name, ours, self._sites, self._judge) for name in SITES})
+    def __init__(self, folder: Folder, _: Node) -> None:
+        self._plan = plan = folder.plan
+        self._life, self._turn, self._duty = secrets.token_hex(8), -1, dict[str, Any]()
+        self._handed: dict[str, list[Any]] = {}
+        self._sites: dict[str, Site] = {}
+        self._shares: list[float] = []
+        self._under_way = 0
         self._streams: list[_Stream] = []
         self._newest: dict[int, tuple[int, int]] = {}
         """The version and the write of each key that is not as it was loaded."""
@@ -67,27 +68,44 @@ class Reader:
         gc.set_threshold(100_000, 50, 1000)  # Its pauses would be counted against the site.
 
     def __call__(self, order: dict[str, Any]) -> Any:
-        if "rates" in order:
-            return self._set_rates(order["rates"], order["zipf"], order["readers"])
-        if "news" in order:
-            return self._trade(order["news"], order["now"], anew=order["anew"])
-        return [(*at, counts) for at, counts in self._seconds.items() if order["since"] <= at[0] < order["until"]]
+        """A caller that does not know this reader's `life` has begun a new run, or has missed its restart."""
+        if order["life"] != self._life:
+            self._life, self._turn, self._duty, self._streams = secrets.token_hex(8), -1, {}, []
+            self._newest, self._doubtful, self._heard = {}, {}, deque([(0, 0)], maxlen=self._heard.maxlen)
+            self._seconds.clear()
+            return {"life": self._life}
+        if order["turn"] < self._turn:
+            return None  # The caller gave up on this call, and has had an answer to a later one.
+        if order["turn"] > self._turn:  # Otherwise the last answer did not arrive.
+            self._turn, self._handed = order["turn"], {"doubtful": [], "counts": []}
+        self._handed["doubtful"] += self.trade(order["news"], order["now"])
+        self._handed["counts"] += [(*at, self._seconds.pop(at)) for at in list(self._seconds)]
+        if order["duty"] != self._duty:
+            self._take_up(**order["duty"])
+            self._duty = order["duty"]
+        return {"life": self._life, "shares": self._shares, "under_way": self._under_way, **self._handed}
 
-    def _set_rates(self, rates: dict[str, float], skew: float, readers: list[int]) -> None:
-        """`readers` are the numbers of those that take part."""
-        peers = sum(other % self._groups == self._index % self._groups for other in readers)
+    def _take_up(
+        self, sites: list[str], parts: list[int], peers: int, team: int, rates: dict[str, float], zipf: float
+    ) -> None:
+        if not self._duty:
+            plan = self._plan
+            self._demand = Demand(plan.options, parts, len(plan.select(SITES[0], "web")) if plan.options.cells else 1)
+            self._sites.update({name: Site(plan, name, parts, self._sites, self._judge) for name in SITES})
         for name, site in self._sites.items():
             site.in_use = name in rates
-        self._streams = [
-            _Stream(self._sites[site], 1 / rate, draws, time.time() + random.random() / rate)
-            for site, site_rate in rates.items()
-            for rate, draws in self._demand.streams(skew, site_rate, len(readers), peers)
-        ]
+            if name in sites:
+                site.probe()
+        self._demand.streams(zipf, 0, team, peers)  # It works out the weights, before any read is due.
+        self._streams = []
+        for name in (name for name in sites if rates.get(name)):
+            self._shares = [0.0, 0.0]
+            for rate, draws in self._demand.streams(zipf, rates[name], team, peers):
+                self._shares[next(draws)[2]] += rate / rates[name]
+                self._streams.append(_Stream(self._sites[name], 1 / rate, draws, time.time() + random.random() / rate))
 
-    def _trade(self, news: list[list[int]], now: float, *, anew: bool) -> list[tuple[Any, ...]]:
+    def trade(self, news: list[list[int]], now: float) -> list[tuple[Any, ...]]:
         """Hear of writes, and hand over the doubtful answers, each with a moment by which it had not been sent."""
-        if anew:
-            self._newest, self._doubtful, self._heard = {}, {}, deque([(0, 0)], maxlen=self._heard.maxlen)
         self._newest.update((key, (version, write)) for key, version, write in news)
         doubtful, self._doubtful = self._doubtful, {}
         found = [
@@ -104,6 +122,7 @@ class Reader:
             now = time.time()
             for stream in self._streams:
                 while stream.due <= now:
+                    self._under_way += 1
                     stream.site.send(Read(stream.due, *next(stream.draws)))
                     stream.due += stream.apart_s
             if now - expired_at > 0.2:
@@ -116,7 +135,10 @@ class Reader:
         counts[math.ceil(STEPS_PER_DOUBLING * math.log2(max(1, (time.time() - read.due) * 1000)))] += 1
         counts[_FAILURES.get(status, "answered")] += 1
         counts["retried"] += read.retried
+        self._under_way -= 1
         if status in _FAILURES:
+            name = b"%b-%d" % (b"media/File" if read.is_file else b"page/Page", read.number)
+            counts[f"cell {zlib.crc32(name) % self._plan.options.shards}"] += 1
             return
         key, number = read.number << 1 | read.is_file, read.number
         newest = self._newest.get(key)

@@ -44,25 +44,31 @@ def serve(make: Callable[[Folder, Node], Answer]) -> None:
     uvloop.run(main())
 
 
+def session(folder: Folder, seconds: float) -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0),
+        timeout=aiohttp.ClientTimeout(total=seconds),
+        headers={"Authorization": _authorization(folder)},
+    )
+
+
+async def ask(through: aiohttp.ClientSession, address: str, question: dict[str, Any]) -> Any:
+    """None if it gives no answer in time. In a large lab, some machine is always down."""
+    with suppress(aiohttp.ClientConnectionError, aiohttp.ClientPayloadError, TimeoutError):
+        async with through.post(f"http://{address}/", data=msgspec.json.encode(question), raise_for_status=True) as got:
+            return msgspec.json.decode(await got.read())
+    return None
+
+
 def ask_all(folder: Folder, addresses: Collection[str], question: dict[str, Any], seconds: float = 5) -> dict[str, Any]:
-    """The answers of those that gave one in time. In a large lab, some machine is always down."""
-    answers, body = {}, msgspec.json.encode(question)
+    """The answers of those that gave one."""
 
-    async def ask(session: aiohttp.ClientSession, address: str) -> None:
-        with suppress(aiohttp.ClientConnectionError, aiohttp.ClientPayloadError, TimeoutError):
-            async with session.post(f"http://{address}/", data=body, raise_for_status=True) as response:
-                answers[address] = msgspec.json.decode(await response.read())
+    async def main() -> list[Any]:
+        async with session(folder, seconds) as through:
+            return await asyncio.gather(*(ask(through, address, question) for address in addresses))
 
-    async def main() -> None:
-        async with aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0),
-            timeout=aiohttp.ClientTimeout(total=seconds),
-            headers={"Authorization": _authorization(folder)},
-        ) as session:
-            await asyncio.gather(*(ask(session, address) for address in addresses))
-
-    uvloop.run(main())
-    return answers
+    answers = zip(addresses, uvloop.run(main()), strict=True)
+    return {address: answer for address, answer in answers if answer is not None}
 
 
 def _authorization(folder: Folder) -> str:

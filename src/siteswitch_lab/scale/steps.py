@@ -1,9 +1,17 @@
-"""The steps of a large run. Edits and reads go on throughout."""
+"""The steps of a large run. Reads go on throughout. Edits stop only while the run waits for web processes to fill."""
 
+import copy
+import math
 import random
+import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from collections.abc import Collection
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import ExitStack, suppress
+from functools import partial
+
+from obstore.exceptions import BaseError
+from obstore.store import S3Store
 
 from siteswitch.protocol.keys import key_hash
 from siteswitch.stores.object_names import name_of
@@ -15,144 +23,265 @@ from siteswitch_lab.drills.base import stall, unstall
 from siteswitch_lab.judge.record import Key, Step
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import key_at
+from siteswitch_lab.link import control
 from siteswitch_lab.link.conditions import COPIED_STORES
-from siteswitch_lab.plan import SITES
+from siteswitch_lab.plan import SITES, STORE_ROLES, Node
 from siteswitch_lab.scale.crowd import Crowd
 from siteswitch_lab.scale.phases import Phases
+from siteswitch_lab.scale.power import Power, silent
+from siteswitch_lab.servers.garage import cluster_of
+from siteswitch_lab.servers.patroni import Patroni
+from siteswitch_lab.waiting import wait_for
 
 SKEWS = 1.0, 0.8
 """Of the reads. The run goes on at the last, which is the harder."""
-_FILLING_S = 900
 _STRAGGLERS = 0.03
 """The share of the web machines that the run does not wait long for."""
 _STRAGGLING_S = 45
 _WARM_UP_S = 10
 _APART_S = 5
 _AFTER_FAILOVER_S = 10
-_COMPARING_S = 600
+_PLANTING_S = 2
+_RESTARTING_S = 300
 PLANTED = 5
 """So many of the last files are removed from the survivor. The edits leave them alone, and list none of them."""
 _DOWN_S = 30
-_LOST_SHARE = 0.05
+_LOST_SHARE = 0.01
+_SWITCHING_BEFORE_S = 3
 _RAISE_BY = 0.25
 _RAISED_S = 10
 
 
 class Steps:
-    def __init__(self, trial: Trial, crowd: Crowd, reads: float, sites: tuple[str, ...]) -> None:
-        self._trial, self._crowd, self._reads, self._sites = trial, crowd, reads, sites
+    def __init__(
+        self, trial: Trial, crowd: Crowd, power: Power, absent: Collection[str], reads: float, sites: tuple[str, ...]
+    ) -> None:
+        self._trial, self._crowd, self._power, self._reads, self._sites = trial, crowd, power, reads, sites
         self._plan, self.phases = trial.lab.folder.plan, Phases(trial, crowd)
-        self._side = ThreadPoolExecutor(1)
+        self._nodes = [node for node in self._plan.nodes if node.host not in absent]
+        self._side, self._ended = ThreadPoolExecutor(3), threading.Event()
+        self._edits: ExitStack | None = None
+        self._off: tuple[Future[None], list[str], list[str]] | None = None
+        """A cut that has been asked for and not undone, with its targets and their hosts."""
+
+    def _edit(self) -> None:
+        if not self._edits:
+            self._edits = ExitStack()
+            self._edits.enter_context(self._trial.load())
+
+    def _stop_editing(self) -> None:
+        edits, self._edits = self._edits, None
+        if edits:
+            edits.close()
+
+    def _resume(self) -> None:
+        self._edit()
+        self._crowd.set_rate(self._reads, SKEWS[-1], self._sites)
+
+    def end(self) -> None:
+        self._ended.set()
+        self._crowd.set_rate(0)
+        self._stop_editing()
+        self.phases.finish()
+
+    def mend(self) -> None:
+        """Undo whatever a step that failed has left in force."""
+        trial = self._trial
+        self._stop_editing()
+        self._restore_power()
+        if self._plan.options.lags:
+            unstall(trial, *COPIED_STORES)
+        status = trial.status()
+        trial.writer = status.get("writer") or trial.writer
+        if status.get("sites", {}).get(trial.standby, {}).get("state") != "standby":
+            trial.command("rejoin", "--site", trial.standby)
+        trial.settle()
+
+    def _cut_power(self, targets: list[str], at: float) -> Future[None]:
+        """A target is a place, or a node, which stands for its whole host."""
+        trial = self._trial
+        hosts = list(dict.fromkeys(node.host for node in self._nodes if {node.place, node.name} & {*targets}))
+
+        def cut() -> None:
+            began = self._power.cut(hosts, at) - trial.target.origin
+            trial.note(Step("fault", "kill", targets, began, trial.now()))
+
+        self._off = self._side.submit(cut), targets, hosts
+        return self._off[0]
+
+    def _restore_power(self) -> None:
+        """A machine that does not come back is left behind."""
+        if self._off:
+            (cut, targets, hosts), trial = self._off, self._trial
+            wait([cut])
+            began, self._off = trial.now(), None
+            waiting = [node for node in self._nodes if node.host in hosts and node.role in (*STORE_ROLES, "meter")]
+            try:
+                self._power.switch("on", hosts)
+                while (waiting := silent(waiting)) and trial.now() < began + _RESTARTING_S:
+                    time.sleep(0.2)
+            finally:
+                trial.note(Step("fault", "start", targets, began, trial.now()))
+            gone = {node.host for node in waiting if node.role == "meter"}
+            self._nodes = [node for node in self._nodes if node.host not in gone]
 
     def wait_for_filling(self) -> Figures:
-        waiting, start = [node.address for node in self._plan.select(role="web")], self._trial.now()
-        few, deadline = _STRAGGLERS * len(waiting), start + _FILLING_S
+        waiting, start = [node.address for node in self._nodes if node.role == "web"], self._trial.now()
+        few, deadline = _STRAGGLERS * len(waiting), math.inf
         with ThreadPoolExecutor(64) as pool:
             while waiting and self._trial.now() < deadline:
                 waiting = [web for web, up in zip(waiting, pool.map(_serves, waiting), strict=True) if not up]
                 if len(waiting) <= few:
                     deadline = min(deadline, self._trial.now() + _STRAGGLING_S)
                 time.sleep(bool(waiting))
-        self._trial.premise(len(waiting) <= few, "the web processes serve")
         return {"waited_seconds": round(self._trial.now() - start, 1), "not_serving": waiting}
 
     def warm_up(self) -> None:
         for skew in SKEWS:
             self._crowd.set_rate(0, skew)  # The readers work out each skew's weights.
+        self._edit()
         with self.phases.measured("warm_up"):
             self._crowd.set_rate(self._reads, SKEWS[0], self._sites)
             time.sleep(_WARM_UP_S)
 
     def steady(self, seconds: float) -> None:
+        self._edit()
         for skew in SKEWS:
             self._crowd.set_rate(self._reads, skew, self._sites)
             with self.phases.measured(f"steady_{skew}"):
                 time.sleep(seconds)
 
     def switch(self, times: int) -> None:
-        self._crowd.set_rate(self._reads, SKEWS[-1], self._sites)
-        with self.phases.measured("switches"):
-            switch_to_and_fro(self._trial, times, _APART_S)
+        self._resume()
+        with self.phases.measured("switches") as figures:
+            figures["done"] = 0
+            for _ in range(times):
+                writer = self._trial.writer
+                switch_to_and_fro(self._trial, 1, _APART_S)
+                figures["done"] += self._trial.writer != writer
 
-    def lose_the_writer(self, old: str, lag_s: float) -> None:
+    def lose_the_writer(self, old: str, lag_s: float, comparing_s: float) -> None:
         """That site is first made the writer. It is repaired, and then writes again."""
         trial, stalled = self._trial, COPIED_STORES if lag_s else ()
+        self._resume()
         if trial.writer != old:
-            switch_to_and_fro(trial, 1, _APART_S)
+            trial.lift_lags()
+            trial.switch()
+            trial.draw_lags()
         survivor = trial.target.other(old)
+        at = time.monotonic() + max(lag_s, self._power.notice_s, _PLANTING_S)
+        cut = self._cut_power([old], at)
+        wait([cut], max(0, at - max(lag_s, _PLANTING_S) - time.monotonic()))
         with self.phases.measured("lag"):
             stall(trial, *stalled)
-            time.sleep(lag_s)
-            planted = self._plant_losses(survivor)
+            wait([cut], max(0, at - _PLANTING_S - time.monotonic()))
+            planted = self._plant_losses(survivor) if stalled else set()
         with self.phases.measured("power_cut"):
-            trial.fault("kill", old)
+            cut.result()
             moving = self._side.submit(self._crowd.set_rate, self._reads, SKEWS[-1], [survivor])
+            planted = planted or self._plant_losses(survivor)  # Until now, the auditors would have restored them.
             failover = trial.failover()
             moving.result()
-        comparing = self._side.submit(self._await_comparison, failover)
+        comparing = self._side.submit(self._await_comparison, failover, comparing_s)
         with self.phases.measured("survivor"):
             time.sleep(_AFTER_FAILOVER_S)
         with self.phases.measured("survey_and_restart"):
-            trial.fault("forget", old)
-            if stalled:  # Nothing can then arrive from it, so it may start while the keys are read.
-                trial.fault("start", old)
+            if self._plan.options.lags:
+                with control.holding(trial.lab.folder, [old]):
+                    pass  # What the dead site sent, and the links still hold, is lost.
             trial.survey(failover)
-            if not stalled:
-                trial.fault("start", old)
-            trial.wait_for_stores(old)
+            self._restore_power()
             unstall(trial, *stalled)
         with self.phases.measured("rejoin"):
             trial.rejoin()
         with self.phases.measured("filling_and_comparing") as figures:
-            figures |= self.wait_for_filling() | {"compared_after_seconds": comparing.result()}
+            figures["compared_after_seconds"] = compared = comparing.result()
             lines = {(line.kind, line.key) for line in trial.report(failover).findings}
-            trial.expect(lines >= planted, "the report lists the planted losses", planted - lines)
-        self._crowd.set_rate(self._reads, SKEWS[-1], self._sites)
+            figures["planted_found"] = len(lines & planted)
+            if compared:  # One that is still running has missed its target, and has claimed nothing.
+                trial.expect(lines >= planted, "the report lists the planted losses", planted - lines)
+            self._stop_editing()
+            figures |= self.wait_for_filling()
+        self._resume()
         with self.phases.measured("switch_back"):
+            time.sleep(_SWITCHING_BEFORE_S)
             switch_to_and_fro(trial, 1, _APART_S)
 
     def _plant_losses(self, site: str) -> set[Key]:
-        options, door = self._plan.options, Backdoor(self._trial.info, site)
+        options, info = self._plan.options, copy.deepcopy(self._trial.info)
+        stores, present = info["sites"][site]["stores"], {node.address for node in self._nodes}
+        for blobs in (shard.get("blobs", stores["blobs"]) for shard in stores["rows"]["shards"]):
+            blobs["endpoints"] = [url for url in blobs["endpoints"] if url.partition("//")[2] in present]
+        door = Backdoor(info, site)
         numbers = range(options.media)[-PLANTED:]
         for name in map(seed.file_name, numbers):
-            door.bucket(key_hash(name[0]) % options.shards).delete(name_of(name))
+            bucket = door.bucket(key_hash(name[0]) % options.shards)
+            remove = partial(_remove, bucket, name_of(name))
+            wait_for(self._trial.lab.folder, "a loss to be planted", remove, retry=(BaseError,), seconds=30)
         keys, now = {key_at("media", number) for number in numbers}, self._trial.now()
         for key in sorted(keys):
             self._trial.note(Step("planted", "missing body", [site, *key], now, now))
         return keys
 
-    def _await_comparison(self, failover: Step) -> float | None:
+    def _await_comparison(self, failover: Step, seconds: float) -> float | None:
         """How long after the command the survivor's stores had been compared with its rows."""
         trial, operation = self._trial, str(failover.result["operation"])
-
-        def verified() -> bool:
-            return bool(trial.lab.run("report", "--operation", operation)[1].get("stores_verified"))
-
-        return round(trial.now() - failover.start, 1) if trial.wait_until(verified, _COMPARING_S, every=5) else None
+        while not trial.lab.run("report", "--operation", operation)[1].get("stores_verified"):
+            if self._ended.wait(5) or trial.now() > failover.start + seconds:
+                return None
+        return round(trial.now() - failover.start, 1)
 
     def lose_machines(self) -> None:
-        """Switches follow one another while they go, so that one is hit. An inventory always loses the same hosts."""
-        trial, nodes = self._trial, self._plan.nodes
-        hosts = list(dict.fromkeys(node.host for node in nodes if node.place in SITES))
-        victims = random.Random(0).sample(hosts, round(len(hosts) * _LOST_SHARE) or 1)
-        lost = [node.name for node in nodes if node.host in victims and node.role != "meter"]
-        self._crowd.set_rate(self._reads, SKEWS[-1], self._sites)
+        """Switches follow one another while they go, so that one is hit."""
+        trial = self._trial
+        lost = [node for node in self._victims() if node.role != "meter"]
+        self._resume()
+        at = time.monotonic() + max(self._power.notice_s, _SWITCHING_BEFORE_S)
+        cut = self._cut_power([node.name for node in lost], at)
+        wait([cut], max(0, at - _SWITCHING_BEFORE_S - time.monotonic()))
         with self.phases.measured("lost_machines") as figures:
-            figures["lost"] = lost
+            figures["lost"] = [node.name for node in lost]
+            figures["cells_hit"] = sorted({cell for node in lost if (cell := self._cell_of(node)) is not None})
             trial.lift_lags()
-            losing = self._side.submit(trial.fault, "kill", *lost)
-            while not losing.done():
+            while not cut.done():
                 step = trial.command("switch", "--to", trial.standby, "--drain-timeout-s", "15")
                 trial.require(step, "done", "aborted", "refused")
-            losing.result()
+            cut.result()
             time.sleep(_DOWN_S)
-        with self.phases.measured("machines_return") as figures:
-            trial.fault("start", *lost)
+        with self.phases.measured("machines_return"):
+            self._restore_power()
             trial.settle()
             trial.draw_lags()
-            figures |= self.wait_for_filling()
+
+    def _victims(self) -> list[Node]:
+        """The nodes of a primary's machine, of its cell's web machine at the other site, and of more by lot."""
+        plan, site = self._plan, self._trial.writer
+        shards = [plan.shard(site, number) for number in range(plan.options.shards)]
+        members = max(([node for node in shard if node in self._nodes] for shard in shards), key=len)
+        leader = Patroni(self._trial.lab.folder, members[0]).leader() if plan.has_patroni(site) else members[0].name
+        chosen = {node.host for node in members if node.name == leader}
+        webs = [node for node in self._nodes if node.role == "web" and node.place != site]
+        chosen.add(max(webs, key=lambda web: self._cell_of(web) == plan.shard_of(members[0])).host)
+        others = list(
+            dict.fromkeys(node.host for node in self._nodes if node.place in SITES and node.host not in chosen)
+        )
+        wanted = math.ceil(len({node.host for node in plan.nodes}) * _LOST_SHARE)
+        chosen.update(random.Random(0).sample(others, max(0, wanted - len(chosen))))
+        return [node for node in self._nodes if node.host in chosen]
+
+    def _cell_of(self, node: Node) -> int | None:
+        """None for a node that serves them all."""
+        plan = self._plan
+        if node.role == "blobs" and plan.options.bucket_per_shard:
+            return cluster_of(plan, node)
+        if node.role == "rows" or (node.role in ("web", "cache") and plan.options.cells):
+            return node.index * plan.options.shards // len(plan.select(node.place, node.role))
+        return None
 
     def raise_reads(self, p99_ms: float, most: float) -> None:
+        self._stop_editing()
+        self.wait_for_filling()
+        self._edit()
         rate = self._reads
         while (rate := rate + _RAISE_BY * self._reads) <= most:
             self._crowd.set_rate(rate, SKEWS[-1], self._sites)
@@ -162,6 +291,11 @@ class Steps:
             seen = self.phases.figures(name)["reads"]
             if seen["per_second"] < 0.98 * rate or seen["p99_ms"] > p99_ms:
                 return
+
+
+def _remove(bucket: S3Store, name: str) -> bool:
+    bucket.delete(name)
+    return True
 
 
 def _serves(address: str) -> bool:
