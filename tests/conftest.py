@@ -3,6 +3,7 @@
 `lab.run("status")` runs an operator's command with `--json --yes`, and returns its exit code and what it printed.
 """
 
+import compileall
 import functools
 import os
 import shutil
@@ -81,6 +82,7 @@ def _environment_of(commit, tmp_path_factory):
         pytest.skip("this copy lacks the history of the released code")
     folder = tmp_path_factory.mktemp("released")
     subprocess.run(["tar", "-x", "-C", folder], input=archive.stdout, check=True)
+    compileall.compile_dir(folder, quiet=1)  # Each of a lab's processes would do it again if bytecode is not written.
     return os.environ | {"PYTHONPATH": str(folder / "src")}
 
 

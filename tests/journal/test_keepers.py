@@ -1,5 +1,6 @@
 """Changes to the keepers of a running site."""
 
+import asyncio
 import itertools
 import json
 import sqlite3
@@ -9,7 +10,10 @@ import urllib.request
 
 import pytest
 
+from siteswitch.protocol.messages.keepers import Peek
+from siteswitch.site.wiring import open_site
 from siteswitch_lab.plan import PRODUCT_ROLES
+from siteswitch_lab.waiting import wait_for
 
 _texts = (f"text {number}" for number in itertools.count())
 
@@ -43,6 +47,21 @@ def text_of(lab, title, site="east"):
     return json.loads(answer[1])["text"]
 
 
+def wait_until_it_counts(lab, place):
+    """Until the place is one of the epoch's voters, and its keeper votes and has every entry written so far."""
+
+    async def poll():
+        async with open_site(lab.config(), "east") as site, asyncio.timeout(60):
+            last = max(tip.last for tip in (await site.journal.ask(Peek(), 10)).values())
+            while True:
+                tip = (await site.journal.ask(Peek(), 10)).get(f"{place}-keeper-0")
+                if tip and tip.health == "voting" and tip.safe >= last and place in tip.state.voters:
+                    return
+                await asyncio.sleep(0.1)
+
+    asyncio.run(poll())
+
+
 def test_a_witness_is_added_by_restarting_one_process_at_a_time(make_lab):
     lab = make_lab(witness=False)
     names = [node.name for node in lab.nodes() if node.role in PRODUCT_ROLES]
@@ -56,7 +75,7 @@ def test_a_witness_is_added_by_restarting_one_process_at_a_time(make_lab):
         lab.kill(name)
         lab.start(name)
         written[name] = write(lab, name)
-    time.sleep(5)
+    wait_until_it_counts(lab, "witness")
 
     lab.kill("west")
     written["after"] = write(lab, "after")
@@ -96,18 +115,18 @@ def flip_a_delete(data):
 def test_a_flipped_bit_in_a_keepers_file_is_mended_and_never_acted_on(make_lab, move):
     lab = make_lab()
     texts = {title: write(lab, title) for title in ("Flip-12", "Flip-13")}
-    time.sleep(1)
+    wait_for(lab.folder, "west to have both", lambda: lab.run("status")[1]["at_risk_keys"] == 0, seconds=60)
     lab.kill(*(auditors := [node.name for node in lab.nodes("west", "auditor")]))
     lab.stall("rows")
     assert request(lab, "DELETE", "Flip-12")[0] == 204
-    time.sleep(1)
+    wait_until_it_counts(lab, "west")
     damage(lab, "west-keeper-0", flip_a_delete)
     if move == "failover":
         lab.kill("east")  # So it can only be mended. As a new member it could not vote.
     lab.start("west-keeper-0")
     time.sleep(4)
     lab.start(*auditors)
-    time.sleep(3)
+    time.sleep(3)  # The time in which they could act on the flipped delete.
     lab.unstall("rows")
     assert lab.run(move, "--to", "west")[1]["outcome"] == "done"
     assert (text_of(lab, "Flip-13", "west"), request(lab, "GET", "Flip-12", site="west")[0]) == (texts["Flip-13"], 404)
@@ -122,7 +141,7 @@ def test_a_flipped_bit_in_a_keepers_file_is_mended_and_never_acted_on(make_lab, 
     while "voting" not in lab.log("west-keeper-0").read_text().rpartition("as a new member")[2]:
         assert time.monotonic() < deadline
         time.sleep(0.2)
-    time.sleep(5)
+    wait_until_it_counts(lab, "west")
     lab.kill("witness")
     assert lab.run("switch", "--to", "east")[1]["outcome"] == "done"
     assert (text_of(lab, "Flip-13"), request(lab, "GET", "Flip-12")[0]) == (texts["Flip-13"], 404)

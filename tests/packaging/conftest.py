@@ -50,7 +50,7 @@ def install(tmp_path):
 
     def install(*requirements):
         _run(sys.executable, "-m", "venv", tmp_path / "venv")
-        pip = [tmp_path / "venv/bin/pip", "install", "--no-compile", "--constraint", ROOT / "constraints.txt"]
+        pip = [tmp_path / "venv/bin/pip", "install", "--constraint", ROOT / "constraints.txt"]
         _run(*pip, *requirements)
         return tmp_path / "venv/bin"
 

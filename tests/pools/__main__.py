@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 from xml.etree import ElementTree
@@ -51,10 +52,13 @@ def run(labs, others, arguments):
     if labs.cores == others.cores:
         return [subprocess.call(pool.command(arguments)) for pool in (labs, others)]
     log = REPORTS / f"{others.name}.log"
-    with log.open("w") as output, subprocess.Popen(others.command(arguments), stdout=output, stderr=output) as beside:
-        code = subprocess.call(labs.command(arguments))
+    with log.open("w") as output, subprocess.Popen(labs.command(arguments)) as first:
+        code = subprocess.call(others.command(arguments), stdout=output, stderr=output)
+        for worker in psutil.Process(first.pid).children():  # The labs that start from now on have every core.
+            with suppress(psutil.NoSuchProcess):
+                worker.cpu_affinity(labs.cores + others.cores)
     print(log.read_text(), end="")
-    return [code, beside.returncode]
+    return [first.returncode, code]
 
 
 def closing_line():

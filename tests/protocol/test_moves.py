@@ -44,3 +44,18 @@ def test_the_longer_the_pause_the_later_it_is_accepted_and_never_above_what_is_a
     assert waits[0] == pytest.approx(3.2)
     assert waits[2] > 100
     assert fenced_after(steady(9), budget_s=10) is None
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="It waits for a shorter pause: journal/when-to-fence.md")
+@pytest.mark.parametrize(
+    ("rounds", "most_s"),
+    [
+        (steady(0.2), 0.2),
+        ([*steady(0.2, 60 << 20)[:10], *steady(0.2)], 2.2),
+        ([Round(seconds, 0, 0, 0, 0) for seconds in (8, 4, 2, 1, 0.5, 0.25, 0.125)], 15.75),
+        (steady(0.8), 2),
+    ],
+    ids=["quick", "after a large file", "shrinking", "steady"],
+)
+def test_it_fences_as_soon_as_release_0_4_0_did(rounds, most_s):
+    assert round(fenced_after(rounds), 3) <= most_s

@@ -1,6 +1,7 @@
 """A store that belongs to another deployment, site or shard is refused, and comes to no harm."""
 
 import asyncio
+import json
 import re
 import tomllib
 from contextlib import suppress
@@ -10,6 +11,7 @@ import tomli_w
 from msgspec.structs import replace
 
 from siteswitch.guard import Unavailable, connect_sync
+from siteswitch.protocol.tips import newest
 from siteswitch.site.wiring import open_site
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.connect import connect
@@ -107,6 +109,11 @@ async def remove_record(lab, site):
         await stores.close()
 
 
+async def journals_id(lab):
+    async with open_site(lab.config(), "east") as site:
+        return newest(await site.journal.survey(30)).state.deployment
+
+
 def test_keepers_that_start_empty_learn_the_deployments_id_from_its_databases(module_lab, operator_of):
     before = asyncio.run(records(module_lab, "east"))
     assert module_lab.run("switch", "--to", "west")[0] == module_lab.run("switch", "--to", "east")[0] == 0
@@ -118,16 +125,20 @@ def test_keepers_that_start_empty_learn_the_deployments_id_from_its_databases(mo
     operator = operator_of(module_lab)
     operator.until(lambda: "the journal has been lost" in operator.check())
     assert not operator.site("east")["ready"]
-    assert module_lab.run("failover", "--to", "east", "--accept-backup")[1]["writer"] == "east"
+    failover = module_lab.run("failover", "--to", "east", "--accept-backup")[1]
+    assert failover["writer"] == "east"
     operator.until(lambda: operator.http("east", "/media/After", "PUT", b"bytes")[0] == 201)
     module_lab.restart("east-web-0")
     operator.until(lambda: operator.http("east", "/media/After") == (200, "bytes"))
     assert "another deployment" not in operator.check()
     database, *others = asyncio.run(records(module_lab, "east"))
-    assert (re.sub(r"\+\d+\.\w+", "", database), others) == (before[0], before[1:])
+    old, new = json.loads(before[0])["deployment"], asyncio.run(journals_id(module_lab))
+    assert re.fullmatch(rf"{old}\+{failover['epoch']}\.[0-9a-f]+", new)
+    assert (database, others) == (before[0].replace(old, new), before[1:])
 
 
-def test_a_backup_from_between_two_returns_to_the_same_backups_is_refused(make_lab, operator_of):
+@pytest.mark.parametrize("record_is_gone", [False, True])
+def test_a_backup_from_between_two_returns_to_the_same_backups_is_refused(make_lab, operator_of, record_is_gone):
     lab = make_lab(content=False)
     operator, everything = operator_of(lab), ("east", "west", "witness")
     stores, snapshot = ("east-rows-0", "west-rows-0"), lab.folder.copies / "west-rows-0.snapshot"
@@ -167,7 +178,7 @@ def test_a_backup_from_between_two_returns_to_the_same_backups_is_refused(make_l
     lab.snapshot("west-rows-0")
     between = snapshot.rename(snapshot.with_suffix(".between"))
     first.rename(snapshot)
-    assert go_on_from_the_backups(as_a_copy_of_wests=True) // 100 == epoch // 100
+    assert go_on_from_the_backups(as_a_copy_of_wests=record_is_gone) // 100 == epoch // 100
     put("Kept")
 
     snapshot.rename(first)
