@@ -225,3 +225,14 @@ async def test_a_restore_loses_no_conversion_that_no_write_has_followed(app):
     app.rejoin()
     app.must("adopt")
     assert (await app.agree("kept"), await app.agree("twice")) == (["(1,10)", "(2,20)"], ["(1,700)"])
+
+
+@pytest.mark.xfail(raises=subprocess.CalledProcessError, strict=False, reason="journal/bugs/restore-races-auditors.md")
+async def test_a_restore_beside_the_auditors_needs_only_one_try(app):
+    await app.everywhere("CREATE TABLE once (id serial PRIMARY KEY)")
+    app.configure('\n[adopt]\ntables = ["once"]\n')
+    app.must("adopt")
+    dump = await asyncio.to_thread(run, app, app.standby, "pg_dump", "-Fc")
+    for _ in range(20):
+        await app.write("INSERT INTO once DEFAULT VALUES")
+        await asyncio.to_thread(run, app, app.standby, "pg_restore", "--clean", "--if-exists", feed=dump)

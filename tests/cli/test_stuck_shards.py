@@ -3,7 +3,6 @@
 import json
 import subprocess
 import sys
-import time
 
 import psycopg
 import pytest
@@ -23,10 +22,13 @@ def report(lab):
     return {line["key"]: line["finding"] for line in map(json.loads, lines)}
 
 
-def strand(lab, wiki, *titles):
+def strand(lab, wiki, wait_for, *titles):
+    def committed():
+        return {write["key"] for write in lab.run("lagging", "--site", "west")[1]["writes"] if write["committed"]}
+
     lab.stall("rows")
     assert [wiki.put("east", title, "stranded") for title in titles] == [201] * len(titles)
-    time.sleep(1)
+    wait_for(lambda: committed() >= set(titles))
     lab.kill("east")
 
 
@@ -38,7 +40,7 @@ def lab(make_lab):
 def test_a_failover_goes_on_without_the_first_shard_and_finishes_when_it_is_back(lab, wiki, wait_for):
     (down, later, *_), (up, new, *_) = titles_in(0), titles_in(1)
     database = [node.name for node in lab.nodes("west", "rows")[:2]]
-    strand(lab, wiki, down, up)
+    strand(lab, wiki, wait_for, down, up)
     lab.kill(*database)
     code, failover = lab.run("failover", "--to", "west")
     assert (code, failover["writer"], failover["complete"]) == (5, "west", False), failover["reason"]
@@ -69,7 +71,7 @@ def test_a_failover_names_the_prepared_transaction_that_is_in_its_way(lab, wiki,
     lab.kill(primary := lab.nodes("west", "rows")[2].name)
     lab.start(primary)
     wait_for(lambda: lab.run("status")[1]["sites"]["west"]["ready"])
-    strand(lab, wiki, locked)
+    strand(lab, wiki, wait_for, locked)
     sql("BEGIN", "LOCK TABLE siteswitch.losses", "PREPARE TRANSACTION 'forgotten'")
     code, failover = lab.run("failover", "--to", "west")
     assert (code, failover["counts"]) == (5, {"maybe_lost": 1}), failover["reason"]

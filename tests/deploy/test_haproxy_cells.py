@@ -81,7 +81,7 @@ async def test_a_hot_key_is_spread_over_every_server_of_the_site(routed):
     assert await goes_to("GET", "page", "Other") == ("east", *homes(("page", "Other"), CELLS, MEMBERS)[:2])
 
 
-async def test_held_pages_outlive_a_web_process_a_switch_and_every_database_and_content_store(haproxy, make_lab):
+async def test_held_pages_outlive_a_web_process_a_switch_and_every_database_and_content_store(haproxy, make_lab, capfd):
     lab = await asyncio.to_thread(make_lab, cells=True, shards=CELLS, web=CELLS * MEMBERS, pages=300, media=10)
     webs = {(site, *divmod(node.index, MEMBERS)): node for site in ("east", "west") for node in lab.nodes(site, "web")}
     balancer = haproxy("haproxy-cells.cfg", placed({name: node.address for name, node in webs.items()}))
@@ -94,8 +94,13 @@ async def test_held_pages_outlive_a_web_process_a_switch_and_every_database_and_
 
     async def until_down(*names):
         """Reads that come sooner go to any server, which would need the stores."""
+        capfd.readouterr()
         lab.kill(*names)
-        await asyncio.sleep(2)
+        dead, said = ["-".join(map(str, server)) for server, node in webs.items() if node.name in names], ""
+        async with asyncio.timeout(30):
+            while not all(f"readers/{server} is DOWN" in said for server in dead):
+                await asyncio.sleep(0.1)
+                said += capfd.readouterr().err
 
     async with aiohttp.ClientSession() as session:
         assert (await asyncio.to_thread(lab.run, "switch", "--to", "west"))[0] == 0
@@ -106,5 +111,5 @@ async def test_held_pages_outlive_a_web_process_a_switch_and_every_database_and_
         stores = [node.name for node in lab.nodes() if node.role in ("rows", "content")]
         await until_down(*stores, webs["east", 0, 1].name)
         await read_all("east")
-        await until_down(*(node.name for node in lab.nodes("east", "web")))
+        await until_down(*(node.name for node in lab.nodes("east", "web") if lab.pid(node.name)))
         await read_all("west")
