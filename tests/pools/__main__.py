@@ -16,8 +16,8 @@ from pytest import ExitCode
 from siteswitch_lab.plan import CORES_VARIABLE
 
 REPORTS = Path("build/tests")
-LABS_SHARE_OF_CORES = 3 / 4
-CORES_PER_LAB, BYTES_PER_LAB = 2, 5 << 30
+LABS_SHARE_OF_CORES = 13 / 16
+CORES_PER_LAB, BYTES_PER_LAB = 2.1, 5 << 30
 LEAST_CORES_TO_DIVIDE = 8
 
 
@@ -42,7 +42,7 @@ def divide(cores, free_bytes, labs_at_once=None):
     if len(cores) >= LEAST_CORES_TO_DIVIDE:
         border = int(len(cores) * LABS_SHARE_OF_CORES)
         ours, theirs = cores[:border], cores[border:]
-    fitting = min(int(len(cores) * LABS_SHARE_OF_CORES) // CORES_PER_LAB, free_bytes // BYTES_PER_LAB)
+    fitting = min(int(len(cores) * LABS_SHARE_OF_CORES / CORES_PER_LAB), free_bytes // BYTES_PER_LAB)
     labs = Pool("labs", "lab and not long", ours, labs_at_once or max(1, fitting))
     return labs, Pool("others", "not lab and not long", theirs, len(theirs))
 

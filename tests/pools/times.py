@@ -12,17 +12,20 @@ from xml.etree import ElementTree
 
 import pytest
 
-from pools.membership import group_of
+from pools.membership import LOADED, group_of
 
 RECORD = Path(__file__).with_name("times.json")
 """Seconds for each file's median test, and for each test that takes at least `SLOW_SECONDS`."""
 SLOW_SECONDS = 10
-NEW_LAB_TEST_SECONDS, NEW_OTHER_TEST_SECONDS = 60, 10
-"""These are high, since a quick test that starts early costs nothing, and a slow one that starts late does."""
+OWN_LAB_SECONDS, OTHER_SECONDS = 90, 20
+"""For a file with no record. These are high, since only a slow test that starts late costs time."""
+LOADS_AT_ONCE = 5
+"""A lab under load takes several times the cores of another, so those tests wait in this many queues."""
 
 
 def expected_seconds(item, recorded):
-    in_a_new_file = NEW_LAB_TEST_SECONDS if item.get_closest_marker("lab") else NEW_OTHER_TEST_SECONDS
+    has_its_own_lab = item.get_closest_marker("lab") and group_of(item) == item.nodeid
+    in_a_new_file = OWN_LAB_SECONDS if has_its_own_lab else OTHER_SECONDS
     return recorded.get(item.nodeid, recorded.get(_file_of(item.nodeid), in_a_new_file))
 
 
@@ -32,8 +35,25 @@ def pytest_collection_modifyitems(items):
     for item in items:
         item.user_properties.append(("id", item.nodeid))
         seconds[group_of(item)] += expected_seconds(item, recorded)
-    places = {group: place for place, (group, _) in enumerate(seconds.most_common())}
+    queues = queues_of(seconds, {group_of(item) for item in items if LOADED & {item.path.parent.name, item.path.stem}})
+    places = {group: (number, turn) for number, queue in enumerate(queues) for turn, group in enumerate(queue)}
     items.sort(key=lambda item: places[group_of(item)])
+    for item in items:
+        item.own_markers[:] = [mark for mark in item.own_markers if mark.name != "xdist_group"]
+        item.add_marker(pytest.mark.xdist_group(places[group_of(item)][0]))
+
+
+def queues_of(seconds, loaded):
+    """Lists of groups, the longest first. One worker runs each list."""
+
+    def length(queue):
+        return sum(seconds[group] for group in queue)
+
+    shared = [[] for _ in range(LOADS_AT_ONCE)]
+    for group, _ in seconds.most_common():
+        if group in loaded:
+            min(shared, key=length).append(group)
+    return sorted([*shared, *([group] for group in seconds if group not in loaded)], key=length, reverse=True)
 
 
 def refreshed(recorded, reports):

@@ -1,0 +1,46 @@
+# A steady CI
+
+## The problem
+
+CI refused three of five submissions, and took 30 minutes on 32 cores. Eight workers each took a whole file. They started about 120 labs, 106 of them with Cassandra.
+Meanwhile the seeds forked eight more processes, beside labs whose limits are under a second. A failure printed only its assertion.
+
+## What each change gains
+
+These come from parts of the suite, each run once on a machine that was doing other work. The whole suite had not yet been timed.
+
+| Change | By itself |
+| --- | --- |
+| Tests without labs have their own cores | 1,644 tests, with the 200 seeds and the models, passed in 558 s on 8 cores. They used 3,930 s of processor time, which no lab now competes with. They are given 6 cores, and the labs take those when they end. |
+| Each seed is a test, and any test that shares no fixture is scheduled alone | Those 8 cores were busy 88% of the time, with no recorded times yet. |
+| No Cassandra for most adoption tests | Such a lab started in 11 s, an adoption included. Labs with Cassandra took 18 to 21 s. |
+| No optimising compiler where there is no load | Not measured apart. The 18 to 21 s are without it. |
+| The tests that share the stores' lab run in one worker | One such lab, in place of one for each worker that met such a test. Each had stayed up to the end. |
+| Installed packages and old releases are compiled once | Where Python writes no bytecode, each process of the packaged demo had compiled all that it imports. A node's imports take 1.5 s of processor time with no bytecode at all, and 0.45 s with it. |
+| Everything is fetched first | 36 s, with the main servers already there. The packaged demos then passed with pip's index turned off. |
+| Twelve labs at once, not eight | Three adoption labs used 4.3 to 4.8 cores. The tests of the stores, the guard and the balancers used 2.4 cores, one at a time. |
+| The longest start first | Not measured. The longest file so far, `test_losses`, takes 570 s, so it must not start late. |
+
+## Choices
+
+**Two runs of pytest under `taskset`, not one with a scheduler of our own.** One run would have given one report, but needs xdist's private methods. The script that starts two only adds up their reports.
+
+**A lab is sized for the machine, not for its pool.** `plan.cores()` read the affinity, so pinning would have lowered some loads unseen. The runner now states the count in `SITESWITCH_LAB_CORES` before it pins anything.
+Fixed numbers in each test would have given a machine with two cores the load of one with 32.
+
+**A test in the wrong pool cannot find the servers.** Its cache is a path that cannot exist, and whose name says what to do. A patch of `Lab.up` would have missed the labs that a command or an old release starts.
+
+## A wrong guess
+
+We first gave every lab two cores. Two demos and `bench scale`, each sized for 32 cores, then had about 130 runnable threads on six. Drills of like length sort together, so twelve would have started at once.
+The tests that put a load on a lab now wait in five queues. Five is an estimate.
+
+## The checks that had been eased
+
+| Check | Now |
+| --- | --- |
+| `test_owners` | The record must be the old one with exactly the journal's new id. The second return to the backups runs with and without the writer's record. |
+| `test_restored_database` | Its first form needs outcomes that are safe before the answer, and came back with those. |
+| `test_moves` | The four old limits are strict expected failures. They conflict with [waiting for a quicker round](when-to-fence.md#waiting-for-a-quicker-round), which we chose. |
+| The starved drill | It [still fails at 12%](bugs/auditors-starve-a-weak-store.md), which was already an expected failure. |
+| `test_dumps` | The three tries stay, beside [a test with one](bugs/restore-races-auditors.md). |
