@@ -13,6 +13,7 @@ from typing import cast
 from msgspec import msgpack
 
 from siteswitch.config import ConfigError, Tls
+from siteswitch.runtime.keepalive import keep_alive
 
 WIRE = "siteswitch/2"
 MAX_FRAME_BYTES = 64 << 20
@@ -73,7 +74,7 @@ class Framed(asyncio.Protocol):
             return
         link = transport.get_extra_info("socket")
         link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        keep_alive(transport, {"keepalives_interval": "0", "keepalives_count": "0"})  # Each call has its own deadline.
         self._flush()
 
     def connection_lost(self, exc: Exception | None) -> None:

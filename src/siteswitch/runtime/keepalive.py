@@ -1,4 +1,4 @@
-"""Keeps a firewall from forgetting an idle connection to a store, and ends one whose far end has gone."""
+"""Keeps a firewall from forgetting an idle connection, and ends one whose far end has gone."""
 
 import asyncio
 import socket
