@@ -2,7 +2,7 @@
 
 Each page records one problem: how we knew of it, the options and their numbers, what we chose, and what we got wrong.
 Pages speak of the code as it was then, and the [manual](../README.md#manual) of how it is now. The
-[glossary](../docs/glossary.md) has the terms. The folders hold the scripts and patches behind the figures.
+[glossary](../docs/concepts.md#glossary) has the terms. The folders hold the scripts and patches behind the figures.
 
 To see why the system has its shape, read the first four. [bugs/](bugs/) has one page for each bug that the checks of 0.4.0 and its fixes found: who found it,
 how it showed, its cause, the fix, its cost and its test. Those checks numbered theirs K1 to K100, the console's C1 to C12, and failed runs L1 to L6.

@@ -43,7 +43,7 @@ Only the third was built, so the first two are argued and not measured.
 - Observed tables were known only to the writer, so the empty standby passed for a copy. [A new user's try](newcomer.md) found it.
 - An unfinished bucket was marked at both sites. After a failover in the middle, `adopt` asked for a switch back, and the switch asked for `adopt`.
 
-[The manual](../docs/adoption.md#speed) has the timings. The slowest case for its size is a bucket of small files, at about 120 a second
+[The manual](../docs/adoption.md#what-changes-for-the-tables) has the timings. The slowest case for its size is a bucket of small files, at about 120 a second
 on an overloaded machine: each is a write of its own, and is then copied to the standby.
 
 With the machine quieter, the same 5,000 small files took 16 s, or about 300 a second, with no change to the code. Most of that gap had been the load.

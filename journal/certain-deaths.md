@@ -42,7 +42,7 @@ When only PostgreSQL dies, Patroni already gives up its key at once. The 20 s ar
 | **A watcher beside the replica removes it, if the primary's machine refuses connections to both PostgreSQL and Patroni** | Chosen. |
 
 A rejecting firewall can forge that refusal. We accept it here, though not for guards, because a mistake loses nothing. The watcher acts only at the synchronous replica, so the old
-primary can finish no commit once that is promoted, and [a new incarnation](../docs/storage.md#a-database-that-restarts) takes no write until readers ignore the old one. We did not test with such a firewall.
+primary can finish no commit once that is promoted, and [a new incarnation](../docs/development/internals.md#a-database-that-restarts) takes no write until readers ignore the old one. We did not test with such a firewall.
 
 ### The limit on lag
 

@@ -1,7 +1,7 @@
 # Does disk use level off?
 
 The data does, in every store, and so does the journal. Four kinds of bookkeeping outlast a run of 30 minutes. The
-[manual](../docs/storage.md#disk-use-under-steady-edits) has the figures of the last run.
+[manual](earlier-figures.md#disk-use-under-steady-edits) has the figures of the last run.
 
 In the first three runs, `storage/levelling.py` sent 700 writes a second to 2,000 pages and 100 files on a small lab: 90% edits, 5% files of 16 KB
 and 5% deletes, each with an idempotency key. Other work shared the 32 cores and the disk, at load averages of 40 to 120.

@@ -1,7 +1,7 @@
 # A fair opponent: the customary runbook
 
 **Problem.** The drills show that siteswitch keeps its promises, but not that a plain runbook would break them. The
-comparison is in [runbook/](runbook/), and its figures are in [docs/comparison.md](../docs/comparison.md).
+comparison is in [runbook/](runbook/), and its figures are in [docs/comparison.md](comparison.md).
 
 ## Choices
 

@@ -1,7 +1,7 @@
 # The rough and heavy loads
 
 The standard load has one size of page and of file, and no lag. Under it a switch and a repair were quick, and under real traffic neither finished. So the benchmarks and drills
-take `--load rough` and `--load heavy`, as [docs/drills.md](../docs/drills.md#benchmarks) defines them.
+take `--load rough` and `--load heavy`, as [docs/drills.md](../docs/development/drills.md#benchmarks) defines them.
 
 | Choice | Why |
 | --- | --- |

@@ -41,7 +41,7 @@ its abort, or a failover with two places running.
   seconds, so we made that an assumption instead of a rule.
 - At that bound it also finds a report that wrongly claims to be complete, after two failovers that both miss the keeper
   of a site that wrote alone. Requiring a failover to have its own place's promise should close it, at the price of
-  refusing one while that keeper is down. It is still open, and [the manual](../docs/model.md) describes it.
+  refusing one while that keeper is down. It is still open, and [the manual](../docs/development/model.md) describes it.
 
 With a fourth attempt and a site that writes alone, the search found one more trace: the lone site's own keeper goes
 silent, the operator fails over to that site and then away from it, and the last report claims to be complete. A failover

@@ -118,6 +118,6 @@ Besides its record, the readers checked 3 million bodies and found none wrong.
   a new epoch needs every shard. The switch aborted. Give each shard a replica, under Patroni.
 - **Then the auditors swamped Cassandra.** Three of its nodes were among the lost. Once they were back, the auditors' checks of 21,000 bodies
   timed out and began again. Under a tenth of the writes and about half of that site's reads succeeded. It lasted until
-  the read load was stopped, a minute later. This release's auditors [slow down and keep their progress](../docs/storage.md#when-a-store-is-slow).
+  the read load was stopped, a minute later. This release's auditors [slow down and keep their progress](../docs/development/internals.md#when-a-store-is-slow).
   **That is shown on one machine, and has not been run at this size.**
 - **The rejoin stalled.** The returning site's content stayed 7,683 keys behind for the last 50 s. The cause is not known, and may be the same.

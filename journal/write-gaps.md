@@ -1,7 +1,7 @@
 # What one failed node costs
 
 We ran the node drills on the `ha` lab and looked at every gap over its target. The figures of today are in
-[Drills](../docs/drills.md#write-gaps).
+[Drills](../docs/development/drills.md#write-gaps).
 
 ## The scribe: 3.2 s
 

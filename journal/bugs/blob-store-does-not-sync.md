@@ -6,4 +6,4 @@
 
 **What is detected.** After any failed call, the bodies since the store's last watermark are checked again. One that is gone is copied back from the other site, or listed as dangling and served as unavailable. The scrubber finds older ones.
 
-**What prevents it.** A store with replicas on separate power, as [storage](../../docs/storage.md#the-blob-store) asks.
+**What prevents it.** A store with replicas on separate power, as [storage](../../docs/stores.md#the-blob-store) asks.
