@@ -324,7 +324,7 @@ def test_a_writer_that_does_not_come_back_from_the_upgrade_loses_nothing_unliste
     lab.restart(*(name for name in names(lab, *HARNESS, "web") if not name.startswith("west")))
     eventually(lambda: new.run("status").get("writer") == "west")
     # The journal of 0.3.0 has no row's values, so its transactions can only be listed.
-    assert new.run("failover", "--to", "east")["writer"] == "east"
+    assert new.run("failover", "--to", "east", "--confirm-down", "west")["writer"] == "east"
     [lines] = [lines for lines in new.reports().values() if "Lost-0" in lines]
     listed = {key for key, line in lines.items() if line[-1] == "open"}
     assert listed == {*(path.removeprefix("/pages/") for path in paths), *"67" * old.loses_transactions}
