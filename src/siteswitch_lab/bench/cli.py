@@ -6,6 +6,8 @@ from siteswitch_lab.bench.adopt import adopt
 from siteswitch_lab.bench.away import away
 from siteswitch_lab.bench.behind import behind, crowded_link
 from siteswitch_lab.bench.blobs import blobs
+from siteswitch_lab.bench.cell import cell
+from siteswitch_lab.bench.centre import centre
 from siteswitch_lab.bench.commands import commands
 from siteswitch_lab.bench.death import death
 from siteswitch_lab.bench.emergency import emergency
@@ -26,6 +28,8 @@ _ALL = [
     away,
     behind,
     blobs,
+    cell,
+    centre,
     commands,
     crowded_link,
     death,

@@ -9,7 +9,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from siteswitch_lab.bench.base import Figures
-from siteswitch_lab.drills.base import NO_FAILOVER
+from siteswitch_lab.drills.base import NO_FAILOVER, NO_MOVE
 from siteswitch_lab.errors import UsageError
 from siteswitch_lab.judge import runs, words
 from siteswitch_lab.judge.trial import Trial
@@ -86,6 +86,8 @@ class Course:
 
     @property
     def untested(self) -> list[Promise]:
+        if not self.cuts_power and "switches" not in self.steps:
+            return [*NO_MOVE]
         return [*NO_FAILOVER] * ("emergency" not in self.steps) + [PLANNED] * ("switches" not in self.steps)
 
     def workload(self, plan: Plan) -> Workload:
