@@ -152,6 +152,14 @@ async def test_a_plain_site_is_adopted_with_its_rows_and_files(app, django_site,
     assert await browser.send("west", "/wiki/Old/?a=b", {}) == (307, f"{django_site.url('east')}/wiki/Old/?a=b")
 
 
+def test_only_the_writer_answers_a_read_that_a_balancer_has_marked_for_it(django_site):
+    code = """from django.test import Client
+paths = "/serving", "/writable?site", "/wiki/Old/"
+print(*(Client().get(path, headers={"Siteswitch-Site": "writer"}).status_code for path in paths))"""
+    answers = [django_site.shell(site, code).splitlines()[0] for site in ("east", "west")]
+    assert answers == ["200 200 200", "200 503 503"]
+
+
 async def test_commands_and_the_admin_write_through_the_guard_and_old_code_cannot(app, django_site, plain):
     login = """from django.test import Client
 User.objects.create_superuser("root", password="secret")
