@@ -10,6 +10,7 @@
 
 **Cost.** A request misses even its own entries if they depend on a table from which it has since deleted.
 
-**Still open.** A transaction that deletes a row and creates another with its primary key is carried as an edit, which changes no token at the writer. A fix would have the triggers and the journal carry a delete and an insert of one key. It was not built.
+**A second way.** A transaction that deleted a row and created another with its primary key was carried as an edit, which changed no token at the writer. We thought that the journal would have to carry both a delete and an insert.
+It need not, since every arrival changes the standby's token already. Any `DELETE` that matches a row now changes the writer's.
 
-**Test.** In `tests/adoption/test_django_answers.py`, `a_request_is_not_served_what_it_has_deleted`. `test_a_delete_voids_an_entry_though_its_transaction_uses_the_key_again` is expected to fail.
+**Tests.** In `tests/adoption/test_django_answers.py`, `a_request_is_not_served_what_it_has_deleted` and `a_delete_voids_an_entry_though_its_transaction_uses_the_key_again`.

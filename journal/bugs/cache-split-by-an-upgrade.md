@@ -1,4 +1,4 @@
-# Django processes of 0.3.0 and of this release keep separate caches
+# Django processes of 0.3.0 and of a later release kept separate caches
 
 **Found by.** A reading of the cache's keys, and then a lab.
 
@@ -7,7 +7,7 @@ Deleted rows void the entries of all releases alike, since the tokens are in the
 
 **Cause.** 0.4.0 added a field to each entry, and so gave the keys another prefix. It also changed how the era is worked out.
 
-**Fix.** None. These were weighed, and none was built:
+**Options.** These were weighed, and none was built:
 
 | Option | Verdict |
 | --- | --- |
@@ -15,6 +15,6 @@ Deleted rows void the entries of all releases alike, since the tokens are in the
 | Also delete the old key at each change | An eviction by the old process, whose stale entry outlasts the upgrade, would still miss. |
 | Keep a marker under the old key, and serve an entry only while that is there | It doubles every site's keys for good, since nothing tells a guard which releases hold leases. Locks and counters would stay apart. |
 
-The [upgrade steps](../../docs/deployment.md#upgrade) keep the two releases from running together at the writer. At the standby they may, since there every change voids the entries that had read its table.
+**Fix.** Releases no longer run side by side. A process of an earlier one gets no lease, and so can neither read nor evict an entry.
 
-**Test.** `tests/adoption/test_django_answers.py::test_an_earlier_release_s_eviction_reaches_this_one`, which is expected to fail for 0.3.0.
+**Test.** The expected failure went with the case. tests/packaging/test_upgrade.py covers the upgrade that stops the site.

@@ -6,10 +6,10 @@
 
 **Cause.** A thread's entries depended on every table only in a process that had served a request.
 
-**Fix.** They do in every process, from the start of the oldest `reading()` that is running.
+**First fix.** They did in every process, from the start of the oldest `reading()` that was running. But a thread may store a value after the request or job that read it has ended, and the row may have been deleted in between.
 
-**Cost.** In a worker with threads, any delete voids what was stored outside `reading()`.
+**Fix.** Nothing says where such a value came from. So what a thread stores outside a request or `reading()` is void. The main thread is exempt, and so is a request's own thread while it streams the body.
 
-**Still open.** A thread may store a value after the request or job that read it has ended. If the row was deleted in between, the entry is served. Nothing says where the value came from. Voiding all that such threads store would close this, and leave threaded workers with no cache, so it was not built.
+**Cost.** A worker with threads has no cache unless its jobs run in `reading()`. A lock that `add` made still holds.
 
-**Test.** In `tests/adoption/test_django_answers.py`, `a_delete_voids_what_a_command_s_thread_has_stored`. `test_a_delete_voids_what_a_thread_stores_after_its_request` is expected to fail.
+**Tests.** In `tests/adoption/test_django_answers.py`, `a_delete_voids_what_a_command_s_thread_has_stored` and `a_delete_voids_what_a_thread_stores_after_its_request`.

@@ -6,8 +6,8 @@
 
 **Cause.** The lock goes at the commit, before the key is written. So the second request noted the old version, and its conditional delete spared the new one. A stalled put asked only that the key be absent, which it is again after a delete. And only an adopted row can carry a note.
 
-**Fix.** A delete waits for a committed replacement, which it knows by its note or by [its bookmark](upload-lost-to-an-earlier-delete.md). After 10 s it finishes the replacement from the staged file, and deletes that. A replacement reads the key's head, makes sure that its staged file is still there, and puts on the condition that the head is unchanged. So one that wakes late does nothing.
+**Fix.** A delete waits for a committed replacement, which it knows by its note. After 2 s it finishes the replacement from the staged file, and deletes that. A replacement reads the key's head, makes sure that its staged file is still there, and puts on the condition that the head is unchanged. So one that wakes late does nothing.
 
-**Cost.** The first delete after a process's death takes 10 s. Until `adopt` has enforced the tables there is no note, so a replacement whose process dies, or stalls for over 10 s, is not finished for it.
+**Cost.** The first delete after a process's death can take 2 s. A replacement that no row can carry [is refused](../file-changes-as-notes.md).
 
-**Test.** `tests/adoption/test_django_answers.py`, `a_delete_waits_for_a_replacement_that_has_committed`, `a_stalled_replacement_undoes_no_later_change` and `a_delete_waits_for_a_replacement_that_has_no_note`.
+**Test.** `tests/adoption/test_django_answers.py`, `a_delete_waits_for_a_replacement_that_has_committed` and `a_stalled_replacement_undoes_no_later_change`.

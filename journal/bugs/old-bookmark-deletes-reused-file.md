@@ -10,4 +10,6 @@
 
 **Cost.** The file of a delete whose process died stays.
 
+**Since then** the bookmark has given way to [a note that both sites get](../file-changes-as-notes.md), so anyone may finish the delete.
+
 **Test.** `tests/adoption/test_django_answers.py`, `an_upload_is_not_lost_to_a_delete_that_has_committed`.

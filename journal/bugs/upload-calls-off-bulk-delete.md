@@ -6,8 +6,8 @@
 
 **Cause.** Time alone was taken for a sign that the process had stalled.
 
-**Fix.** A waiter calls a delete off only if its transaction has changed no file in 10 s. A model's field does not wait, since it takes another name.
+**Fix.** At first a waiter called a delete off only if its transaction had changed no file in 10 s. Now [a delete is a note in its transaction](../file-changes-as-notes.md), and is never called off.
 
-**Cost.** A request that asks for such a file waits until the long delete has reached it.
+**Cost.** An upload of such a name waits for up to 2 s, and then finishes that delete itself.
 
-**Test.** `tests/adoption/test_django_answers.py`, `a_long_delete_that_makes_progress_is_not_called_off`.
+**Test.** `tests/adoption/test_django_answers.py`, `nobody_finds_a_file_once_its_delete_has_committed` and `an_upload_is_not_lost_to_a_delete_that_has_committed`.

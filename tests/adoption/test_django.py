@@ -295,7 +295,7 @@ def test_a_worker_s_add_succeeds_once_and_its_next_job_can_cache_again(django_si
     assert django_site.shell("east", code).split() == ["True", "False", "True", "1", "None", "0", "0"]
 
 
-def test_a_store_that_dies_during_a_read_makes_it_unavailable_and_a_bug_does_not(django_site):
+def test_a_store_that_dies_during_a_request_makes_it_unavailable_and_a_bug_does_not(django_site):
     code = """if True:
         from django.core.handlers.exception import convert_exception_to_response
         from django.db import connection
@@ -313,7 +313,7 @@ def test_a_store_that_dies_during_a_read_makes_it_unavailable_and_a_bug_does_not
         for method, view in (("GET", database), ("GET", cache), ("GET", lambda _: 1 / 0), ("POST", database)):
             site = GuardMiddleware(convert_exception_to_response(view))
             print(site(RequestFactory().generic(method, "/")).status_code)"""
-    assert django_site.shell("east", code).split() == ["503", "503", "500", "500"]
+    assert django_site.shell("east", code).split() == ["503", "503", "500", "503"]
 
 
 async def test_a_failover_leaves_no_wrong_answer_and_a_rejoin_repairs_it(app, django_site, browser):
@@ -434,7 +434,7 @@ def test_a_compressed_file_is_served_with_its_headers_and_opened_as_before(app, 
     django_site.code = EXAMPLE
     assert django_site.shell(app.writer, code).split() == ["text/css", "gzip", "body{}", "body{}"]
     call_off_a_delete = """if True:
-        from siteswitch.django import storage
-        storage._store_again(key := ("media", "style"), [before := storage._version(key)])
-        assert storage._version(key) > before\n"""
+        from siteswitch.django import changes, uploads
+        uploads._store_again(key := ("media", "style"), [before := changes.version_of(key)])
+        assert changes.version_of(key) > before\n"""
     assert django_site.shell(app.writer, call_off_a_delete + code).split() == ["text/css", "gzip", "body{}", "body{}"]

@@ -60,7 +60,8 @@ class Files:
 
     async def lost_digests(self, file: File) -> list[bytes]:
         """For a file with no agreement on record: a failover may have lost its copy, and replayed the replacement."""
-        return [] if file.agreed else await self._tables(self._job.site.name, file.head.key).lost_digests(file.head.key)
+        key = file.head.key
+        return [] if file.agreed else list((await self._tables(self._job.site.name, key).lost_bodies(key)).values())
 
     async def is_in_doubt(self, file: File, *, finished: bool) -> bool:
         """After a give-up, its object may be wanted, or have been deleted. Once the first copy has finished, the guard

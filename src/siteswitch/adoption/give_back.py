@@ -1,18 +1,17 @@
 """Carries what was changed through the guard back to an adopted bucket, and leaves what was changed there."""
 
 import mimetypes
-from contextlib import suppress
 from functools import partial
 
 from siteswitch.adoption.files import File, Files, Troubles
 from siteswitch.adoption.first_copy import ARCHIVED, CLASH, GIVEN_UP
 from siteswitch.adoption.job import Job, patiently
-from siteswitch.guard.errors import ConditionFailed, NotFound, Overtaken
-from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
+from siteswitch.guard.file_changes import FileChanges
+from siteswitch.protocol.keys import Head
 from siteswitch.protocol.originals import Original, original_of
 from siteswitch.runtime.tasks import each
 from siteswitch.stores.adopted_bucket import Archived, is_regular
-from siteswitch.stores.postgres.replacements import replacements
+from siteswitch.stores.postgres.file_notes import keys_with_work
 from siteswitch.stores.wholeness import load_body
 
 _MISSING = "files of {kind} are missing, such as {names}. Run `audit`."
@@ -30,7 +29,7 @@ class GiveBack:
     async def run(self) -> bool:
         """False if it has added to the job's problems."""
         self._troubles, self._tally["objects"] = Troubles(self._files.kind), 0
-        await patiently(self._finish_replacements)
+        await patiently(self._finish_changes)
         async for page in self._files.pages():
             await each(page, lambda file: patiently(partial(self._give_back, file)), at_once=32)
             self._tally["objects"] += sum(bool(file.head.body) for file in page)
@@ -38,23 +37,12 @@ class GiveBack:
         self._job.problems += self._troubles.sentences()
         return not self._troubles.counts
 
-    async def _finish_replacements(self) -> None:
-        """Only Django's storage reads a staged file in place of the one that a transaction has replaced."""
-        stores, writer, seen = self._job.site.stores, self._job.writer, set[Key]()
-        for one in await replacements(self._job.here):
-            is_newest, staged = one.key not in seen, (one.key[0], one.staged)
-            seen.add(one.key)
-            head = (await stores.heads([staged])).get(staged)
-            if one.key[0] != self._files.kind or not (head and head.body):
-                continue
-            with suppress(ConditionFailed, NotFound, Overtaken):
-                if is_newest and one.stands_in:
-                    if not (payload := await load_body(stores, (staged, head.version), head.body)):
-                        self._troubles.note(_MISSING, one.key[1])
-                        continue
-                    put = Write(Revision(one.key, 0, body=head.body), Condition(below=one.version + 1))
-                    await writer.write(put, payload)
-                await writer.write(Write(Revision(staged, 0, deleted=True)))
+    async def _finish_changes(self) -> None:
+        """Only Django's storage follows the note of a file that a transaction has deleted or replaced."""
+        job, changes = self._job, FileChanges(self._job.site, self._job.writer)
+        for key in await keys_with_work(job.here.database) if await job.here.is_upgraded() else ():
+            if key[0] == self._files.kind and await changes.finish(key, head_start_s=0):
+                self._troubles.note(_MISSING, key[1])
 
     async def _give_back(self, file: File) -> None:
         name = file.head.key[1]

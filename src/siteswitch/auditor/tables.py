@@ -1,11 +1,21 @@
 """An auditor's duties for adopted tables. Each is apart, since a migration's lock can hold up any of them."""
 
+import asyncio
+import logging
 from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 
+from siteswitch.guard.errors import GuardError
+from siteswitch.guard.file_changes import HEAD_START_S, FileChanges
+from siteswitch.protocol.keys import Key
+from siteswitch.recovery.repair.means import repair_writer
 from siteswitch.replication import adoptions
+from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
+from siteswitch.stores.postgres import file_notes
 from siteswitch.stores.postgres.tables import Tables
+
+log = logging.getLogger(__name__)
 
 
 def duties(site: Site) -> Iterator[tuple[str, Callable[[], Awaitable[None]], float]]:
@@ -15,6 +25,7 @@ def duties(site: Site) -> Iterator[tuple[str, Callable[[], Awaitable[None]], flo
         yield "watching the tables' definitions", partial(_watch, site, tables), 0.5
         yield "catching up with adoptions", partial(adoptions.catch_up, site, tables), 0.5
         yield "following the other site's sequences", partial(adoptions.take_numbers, site), 2
+        yield "finishing the changes of files", partial(_finish_file_changes, site, tables), 1
 
 
 async def _mark_standby(site: Site, tables: Tables) -> None:
@@ -31,3 +42,22 @@ async def _watch(site: Site, tables: Tables) -> None:
         await adoptions.announce(site, tables)
         if changed := list(site.journal.state.adoptions.changed):
             await tables.call("note_changes_at", changed, site.journal.tip.last)
+
+
+async def _finish_file_changes(site: Site, tables: Tables) -> None:
+    """Those that their transactions' own processes have left. One that fails holds up no other."""
+    if not await tables.is_upgraded():
+        return
+    await file_notes.forget_finished(tables.database)
+    if site.journal.state.writer != site.name or not (seen := await file_notes.keys_with_work(tables.database)):
+        return
+    await asyncio.sleep(HEAD_START_S)
+    with repair_writer(site) as writer:
+
+        async def finish(key: Key) -> None:
+            try:
+                await FileChanges(site, writer).finish(key, head_start_s=0)
+            except GuardError as error:
+                log.warning("the change of the file %r is still unfinished: %s", key, error)
+
+        await each(sorted(set(seen).intersection(await file_notes.keys_with_work(tables.database))), finish, at_once=8)

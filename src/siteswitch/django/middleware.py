@@ -43,7 +43,7 @@ class GuardMiddleware:
 
     def __call__(self, request: HttpRequest) -> HttpResponseBase:
         before = current().outcome
-        whole = RequestTransaction(request, Outcome(before.committed, before.unknown))
+        whole = RequestTransaction(request, Outcome(before.committed, before.unknown), guard())
         try:
             if request.path_info in _PROBES:
                 guard().expect_read()

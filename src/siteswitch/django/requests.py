@@ -12,20 +12,20 @@ from typing import Any
 
 import redis
 from django.conf import settings
-from django.db import OperationalError, connections, transaction
+from django.db import InterfaceError, OperationalError, connections, transaction
 from django.http import HttpRequest
 
 from siteswitch.django.outcome import Outcome
-from siteswitch.django.postgresql.base import DatabaseWrapper
-from siteswitch.django.scope import guard
-from siteswitch.guard import GuardError, Key, Unavailable
+from siteswitch.django.postgresql.holding import HoldingWrapper
+from siteswitch.guard import GuardError, Key, OutcomeUnknown, SyncGuard, Unavailable
 
 _SAFE_METHODS = ("GET", "HEAD", "OPTIONS", "TRACE")
-_OUTAGES = (OperationalError, redis.ConnectionError, redis.TimeoutError)
+_OUTAGES = (OperationalError, InterfaceError, redis.ConnectionError, redis.TimeoutError)
 
 
 class RequestTransaction:
-    def __init__(self, request: HttpRequest, outcome: Outcome) -> None:
+    def __init__(self, request: HttpRequest, outcome: Outcome, guard: SyncGuard) -> None:
+        self._guard = guard
         self.outcome, self.is_safe = outcome, request.method in _SAFE_METHODS
         self.raised: GuardError | None = None
         """An error of the guard that the view, or a middleware, did not catch."""
@@ -36,15 +36,15 @@ class RequestTransaction:
         """Something raised after the view had returned."""
         self.dropped = False
         """That has undone writes which the view took for done."""
-        self.lent: list[DatabaseWrapper] = []
+        self.lent: list[HoldingWrapper] = []
         """The connections whose transactions other threads may add to, while they hold `lending`."""
         self.lending = threading.Lock()
-        self._returned = self._saves = False
+        self._returned = self._saves = self._autocommits = False
         self.is_open = True
         self._closing = threading.Lock()
         self.name = secrets.token_hex(8)
         self._connections = [
-            one for one in connections.all() if isinstance(one, DatabaseWrapper) and one.settings_dict["AUTOCOMMIT"]
+            one for one in connections.all() if isinstance(one, HoldingWrapper) and one.settings_dict["AUTOCOMMIT"]
         ]
         self._rollbacks = sum(one.rollbacks for one in self._connections)
 
@@ -64,6 +64,7 @@ class RequestTransaction:
                     blocks.callback(setattr, connection, "settings_dict", connection.settings_dict)
                     connection.settings_dict = connection.settings_dict | {"ATOMIC_REQUESTS": True}
             self.rolled_back = any(one.in_atomic_block for one in covered)  # Unless the view returns.
+            self._autocommits = not self.rolled_back
             self._lend([one for one in covered if one.in_atomic_block])
             try:
                 with self.outcome.in_view():
@@ -87,14 +88,16 @@ class RequestTransaction:
         self._lend([one for one in covered if one.held])
         return response
 
-    def _lend(self, lent: list[DatabaseWrapper]) -> None:
+    def _lend(self, lent: list[HoldingWrapper]) -> None:
         with self.lending:
             self.lent = lent
 
     def note_exception(self, error: BaseException) -> None:
         """Whichever middleware goes on to answer for it."""
-        if isinstance(error, _OUTAGES) and self.is_safe:  # After a write, the outcome stays unknown.
-            self.outcome.note(Unavailable("This site's database or cache does not answer."))
+        if isinstance(error, _OUTAGES):
+            # Outside a transaction, the statement that went unanswered may have committed.
+            failure = OutcomeUnknown if self._autocommits and not self.is_safe else Unavailable
+            self.outcome.note(failure("This site's database or cache does not answer."))
         if isinstance(error, GuardError):
             self.raised = error
             self.outcome.note(error)
@@ -129,9 +132,9 @@ class RequestTransaction:
             if not self.is_open or self.outcome.took_effect:
                 return
             if not self._saves:
-                guard().run(lambda opened: opened.transactions.begin_sequel(self.name))
+                self._guard.run(lambda opened: opened.transactions.begin_sequel(self.name))
                 self._saves = True
-            guard().run(lambda opened: opened.absence.note_unsettled(key, self.name))
+            self._guard.run(lambda opened: opened.absence.note_unsettled(key, self.name))
 
     def close(self) -> None:
         try:
@@ -142,6 +145,6 @@ class RequestTransaction:
             with self._closing:
                 self.is_open = False
             if self._saves:
-                guard().end_sequel(self.name)
+                self._guard.end_sequel(self.name)
                 with suppress(GuardError):  # Whoever finds its files then clears the notes away.
-                    guard().run(lambda opened: opened.absence.forget_unsettled(self.name))
+                    self._guard.run(lambda opened: opened.absence.forget_unsettled(self.name))

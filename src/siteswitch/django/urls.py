@@ -2,6 +2,6 @@
 
 from django.urls import path
 
-from siteswitch.django.storage import serve
+from siteswitch.django.views import serve
 
 urlpatterns = [path("<str:kind>/<path:name>", serve, name="siteswitch-file")]

@@ -1,9 +1,9 @@
 """Tells a key that does not exist from one that an adopted row may name, and that is lost or yet to arrive."""
 
 import asyncio
-from typing import TYPE_CHECKING
 
 from siteswitch.guard.errors import Missing, Overtaken, asking_the_database
+from siteswitch.guard.file_changes import FileChanges
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.reads import Reader
 from siteswitch.guard.writes import Writer
@@ -14,9 +14,6 @@ from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.site import Site
 
-if TYPE_CHECKING:
-    from siteswitch.stores.postgres.replacements import Replacement
-
 _ARRIVAL_S = 1.5
 _AGAIN_S = 0.05
 
@@ -25,12 +22,13 @@ class Absence:
     def __init__(self, site: Site, lease: Lease, reader: Reader, writer: Writer) -> None:
         self._site, self._stores, self._lease, self._reader = site, site.stores, lease, reader
         self._writer, self._lagging_until = writer, 0.0
+        self.changes = FileChanges(site, writer)
 
-    async def tenure(self) -> str | None:
-        """The operation that made this site the writer, or None if it is not. A lapse of the lease is no answer."""
+    async def is_writer(self) -> bool:
+        """Whether this site is. A lapse of the lease is no answer."""
         await self._lease.regain()
         state = self._lease.holder.state
-        return state.operation if state and state.writer == self._site.name and state.promoted else None
+        return bool(state and state.writer == self._site.name and state.promoted)
 
     async def is_lost(self, key: Key) -> bool:
         """Under the rules of a read: a site that is cut off, or has gone backwards, may not know of the loss."""
@@ -46,29 +44,22 @@ class Absence:
         with asking_the_database():
             return (tables := self._stores.tables(key)) is not None and await absence.stays_taken(tables, key)
 
-    async def lost_digests(self, key: Key) -> list[bytes]:
+    async def lost_bodies(self, key: Key) -> dict[Version, bytes]:
         with asking_the_database():
-            return await tables.lost_digests(key) if (tables := self._stores.tables(key)) else []
+            return await tables.lost_bodies(key) if (tables := self._stores.tables(key)) else {}
 
     async def head(self, key: Key) -> Head | None:
         """For a write's condition. It may be a tombstone."""
         with asking_the_database():
             return (await self._stores.heads([key])).get(key)
 
-    async def replacements(self, key: Key) -> "list[Replacement]":
-        from siteswitch.stores.postgres.replacements import replacements
-
-        with asking_the_database():
-            return await replacements(tables, key) if (tables := self._stores.tables(key)) else []
-
-    async def note_unsettled(self, key: Key, owner: str, *, change: bool = False) -> None:
-        """The owner may remove the key until it calls `forget_unsettled`. It is a request that is about to save the key
-        and may fail, or else a `change` that waits for its transaction's commit."""
+    async def note_unsettled(self, key: Key, owner: str) -> None:
+        """The owner is a request that is about to save the key. It may remove it until it calls `forget_unsettled`."""
         from siteswitch.stores.postgres import absence
 
         with asking_the_database():
             if tables := self._stores.tables():
-                await absence.note_unsettled(tables, key, owner, change=change)
+                await absence.note_unsettled(tables, key, owner)
 
     async def forget_unsettled(self, owner: str) -> None:
         from siteswitch.stores.postgres import absence
@@ -77,33 +68,26 @@ class Absence:
             if tables := self._stores.tables():
                 await absence.forget_unsettled(tables, owner)
 
-    async def owners(self, key: Key, *, change: bool = False) -> set[str]:
+    async def owners(self, key: Key) -> set[str]:
         from siteswitch.stores.postgres import absence
 
         with asking_the_database():
-            return await absence.owners(tables, key, change=change) if (tables := self._stores.tables()) else set()
+            return await absence.owners(tables, key) if (tables := self._stores.tables()) else set()
 
-    async def count_changes(self, beginning: str) -> int:
-        """Of any key, whose owners' names begin so."""
-        from siteswitch.stores.postgres import absence
-
-        with asking_the_database():
-            return await absence.count_changes(tables, beginning) if (tables := self._stores.tables()) else 0
-
-    async def condemn(self, key: Key, owner: str, version: Version, *, change: bool = False) -> bool:
+    async def condemn(self, key: Key, owner: str, version: Version) -> bool:
         """Whether the owner may remove that version, since nobody has called `spare`."""
         from siteswitch.stores.postgres import absence
 
         with asking_the_database():
             tables = self._stores.tables()
-            return tables is None or await absence.condemn(tables, key, owner, version, change=change)
+            return tables is None or await absence.condemn(tables, key, owner, version)
 
-    async def spare(self, key: Key, owner: str, *, change: bool = False) -> Version:
+    async def spare(self, key: Key, owner: str) -> Version:
         """Keeps the owner from removing the key. If it is too late for that, it returns the condemned version."""
         from siteswitch.stores.postgres import absence
 
         with asking_the_database():
-            return await absence.spare(tables, key, owner, change=change) if (tables := self._stores.tables()) else 0
+            return await absence.spare(tables, key, owner) if (tables := self._stores.tables()) else 0
 
     async def store_again(self, key: Key, version: Version, body: Payload | None) -> None:
         """Under a new version. Unlike `put`, it keeps the row's data, which has an adopted file's headers."""

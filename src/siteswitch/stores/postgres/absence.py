@@ -26,41 +26,36 @@ async def newest_transaction(tables: Tables, above: Version) -> Version:
     return int(await tables.database.value(sql, above) or 0)
 
 
-def _unsettled(key: Key, *, change: bool = False) -> str:
+def _unsettled(key: Key) -> str:
     """With its owner's name, that of a bookmark. Its value is a time, and then `|` and a version once that must go."""
-    return f"unsettled {'change ' * change}{hashlib.sha256(from_key(key)).hexdigest()} "
+    return f"unsettled {hashlib.sha256(from_key(key)).hexdigest()} "
 
 
-async def note_unsettled(tables: Tables, key: Key, owner: str, *, change: bool) -> None:
+async def note_unsettled(tables: Tables, key: Key, owner: str) -> None:
     """It also clears away the bookmarks of processes that died long ago."""
     sql = """WITH old AS (DELETE FROM bookmarks WHERE CASE WHEN starts_with(name, 'unsettled ')
                           THEN split_part(value, '|', 1)::timestamptz < now() - interval '7 days' END)
              INSERT INTO bookmarks VALUES ($1, now()::text) ON CONFLICT DO NOTHING"""
-    await tables.database.fetch(sql, _unsettled(key, change=change) + owner)
+    await tables.database.fetch(sql, _unsettled(key) + owner)
 
 
 async def forget_unsettled(tables: Tables, owner: str) -> None:
     await tables.database.fetch("DELETE FROM bookmarks WHERE name LIKE 'unsettled % ' || $1", owner)
 
 
-async def owners(tables: Tables, key: Key, *, change: bool) -> set[str]:
-    prefix = _unsettled(key, change=change)
+async def owners(tables: Tables, key: Key) -> set[str]:
+    prefix = _unsettled(key)
     rows = await tables.database.fetch("SELECT name FROM bookmarks WHERE starts_with(name, $1)", prefix)
     return {row[0].removeprefix(prefix) for row in rows}
 
 
-async def count_changes(tables: Tables, beginning: str) -> int:
-    sql = "SELECT count(*) FROM bookmarks WHERE name LIKE 'unsettled change % ' || $1 || '%'"
-    return int(await tables.database.value(sql, beginning))
-
-
-async def condemn(tables: Tables, key: Key, owner: str, version: Version, *, change: bool) -> bool:
+async def condemn(tables: Tables, key: Key, owner: str, version: Version) -> bool:
     sql = "UPDATE bookmarks SET value = now()::text || $2 WHERE name = $1 RETURNING true"
-    return bool(await tables.database.fetch(sql, _unsettled(key, change=change) + owner, f"|{version}"))
+    return bool(await tables.database.fetch(sql, _unsettled(key) + owner, f"|{version}"))
 
 
-async def spare(tables: Tables, key: Key, owner: str, *, change: bool) -> Version:
-    name = _unsettled(key, change=change) + owner
+async def spare(tables: Tables, key: Key, owner: str) -> Version:
+    name = _unsettled(key) + owner
     await tables.database.fetch("DELETE FROM bookmarks WHERE name = $1 AND strpos(value, '|') = 0", name)
     sql = "SELECT max(split_part(value, '|', 2)) FROM bookmarks WHERE name = $1"
     return int(await tables.database.value(sql, name) or 0)

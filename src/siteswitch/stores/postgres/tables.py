@@ -21,6 +21,7 @@ from siteswitch.runtime.batcher import batches
 from siteswitch.stores.base import Floors, StoreError
 from siteswitch.stores.postgres.columns import from_key
 from siteswitch.stores.postgres.database import TIMEOUT_S, Database
+from siteswitch.stores.postgres.file_notes import LEAVES_WORK
 from siteswitch.stores.postgres.schemas import script
 
 Step = Callable[[], Awaitable[Any]]
@@ -61,7 +62,6 @@ _KNOWN = f"ARRAY(SELECT kind FROM {_SCHEMA}.adopted WHERE enforced OR relation I
 _LIFE = f"life() || ' ' || to_regnamespace('{_SCHEMA}')::oid AS life, {_OUTDATED} AS outdated, {_UNINSTALLED}"
 _STANDING = f"SELECT *, {_LIFE}, {_STRAY.format(known=_KNOWN)} FROM floors, {_SCHEMA}.standing($1, $2)"
 _QUICK_STANDING = f"SELECT *, {_LIFE}, ARRAY[]::text[] AS stray FROM floors, {_SCHEMA}.standing($1, $2)"
-_IS_STAGED = f"EXISTS (SELECT FROM heads h WHERE h.key = {_SCHEMA}.staged_key(n.key, n.body) AND NOT h.deleted)"
 _KEEPALIVES = "set_config('tcp_keepalives_idle', '5', false), set_config('tcp_keepalives_interval', '2', false)"
 """So that a machine which loses its power does not keep a session's lock."""
 _TURN_S = 60.0
@@ -178,9 +178,9 @@ class Tables:
             yield
 
     async def uninstall(self) -> None:
-        """Unless a note says that a staged file stands in for another, whose process died before replacing it."""
+        """Unless it has the note of a file's change that is unfinished."""
         if await self.is_upgraded() and await self.database.value(
-            f"SELECT EXISTS (SELECT FROM {_SCHEMA}.true_notes n WHERE {_IS_STAGED})"
+            f"SELECT EXISTS (SELECT FROM {_SCHEMA}.true_notes n WHERE {LEAVES_WORK})"
         ):
             return
         await self.database.fetch(
@@ -290,10 +290,10 @@ class Tables:
                                 AND version + 0 > coalesce((SELECT version FROM heads WHERE key = $1), 0))"""
         return bool(await self.database.value(sql, from_key(key)))
 
-    async def lost_digests(self, key: Key) -> list[bytes]:
-        """Of the bodies of all the key's writes that were ever lost."""
-        sql = "SELECT digest FROM losses WHERE key = $1 AND digest IS NOT NULL"
-        return [row[0] for row in await self.database.fetch(sql, from_key(key))]
+    async def lost_bodies(self, key: Key) -> dict[Version, bytes]:
+        """The digests of the bodies of all the key's writes that were ever lost."""
+        sql = "SELECT version, digest FROM losses WHERE key = $1 AND digest IS NOT NULL"
+        return {row[0]: row[1] for row in await self.database.fetch(sql, from_key(key))}
 
     async def survey(self) -> dict[str, Table]:
         rows = await self.database.fetch(_script("survey"), timeout_s=6 * TIMEOUT_S)
@@ -394,7 +394,8 @@ class Tables:
             numbers = await other.call("all_numbers", timeout_s=6 * TIMEOUT_S)
             await self.call("take_numbers", numbers, timeout_s=6 * TIMEOUT_S)
             sql = f"""SELECT key, version, body::text FROM {_SCHEMA}.true_notes n
-                      WHERE body ? 'columns' OR version <= $1 AND (body ? 'backwards' OR {_IS_STAGED})"""
+                      WHERE body ? 'columns' OR version <= $1 AND NOT body ? 'epoch'
+                        AND (body ? 'backwards' OR {LEAVES_WORK})"""
             if notes := await other.database.fetch(sql, (await self.standing()).floors.rows):
                 sql = f"""INSERT INTO {_SCHEMA}.notes SELECT k, v, b::jsonb, true
                           FROM unnest($1::bytea[], $2::bigint[], $3::text[]) n (k, v, b) ON CONFLICT DO NOTHING"""

@@ -1,11 +1,12 @@
 -- One site's sequences hand out odd numbers and the other's even ones, each above all that the site has seen.
 -- Anyone may set a sequence, and a restore or a migration may too, so none is assumed to be as it was left.
+-- No session may keep a cache of numbers, since nothing could see those or put them right.
 
 CREATE VIEW sequences AS
 SELECT d.refobjid::regclass AS relation, c.name, s.seqrelid::regclass AS sequence, s.seqincrement AS increment,
        EXISTS (SELECT FROM pg_constraint WHERE conrelid = d.refobjid AND contype = 'p' AND conkey = ARRAY[c.number] OFFSET 0)
            AS is_key,
-       s.seqmax AS most
+       s.seqmax AS most, s.seqcache AS cached
 FROM pg_depend d JOIN pg_sequence s ON s.seqrelid = d.objid
 JOIN columns c ON (c.relation, c.number) = (d.refobjid, d.refobjsubid)
 WHERE d.classid = 'pg_class'::regclass AND d.refclassid = 'pg_class'::regclass AND d.deptype IN ('a', 'i');
@@ -53,7 +54,7 @@ BEGIN
     target := target + abs(target - parity) % 2;
     IF target = upcoming OR target > s.seqmax THEN
         RETURN;
-    ELSIF target - upcoming <= 10000 AND (target - upcoming) % s.seqincrement = 0 THEN
+    ELSIF s.seqcache = 1 AND target - upcoming <= 10000 AND (target - upcoming) % s.seqincrement = 0 THEN
         PERFORM nextval(sequence) FROM generate_series(1, (target - upcoming) / s.seqincrement);
     ELSE
         PERFORM pg_advisory_xact_lock(21335, -22);
@@ -92,10 +93,10 @@ DECLARE
     seen bigint;
 BEGIN
     FOR s IN SELECT * FROM sequences WHERE relation = a.relation LOOP
-        IF s.increment <> 2 THEN
+        IF (s.increment, s.cached) <> (2, 1) THEN
             -- `adopt --remove` may just have set it back.
             CONTINUE WHEN (s.sequence = ANY (lockable)) IS NOT TRUE OR relation_of(a.kind) IS NULL;
-            EXECUTE format('ALTER SEQUENCE %s INCREMENT BY 2', s.sequence);
+            EXECUTE format('ALTER SEQUENCE %s INCREMENT BY 2 CACHE 1', s.sequence);
         END IF;
         highest := highest_drawn(s.sequence);
         upcoming := next_number(s.sequence);

@@ -128,6 +128,3 @@ BEGIN
     WHERE relation = ANY (written || altered) AND changed;
     PERFORM note_lead(ARRAY[key]) FROM jsonb_each(unverified::jsonb), fence WHERE value = 'true' AND writable;
 END $$;
-
--- Guards of 0.4.0 call this until they are upgraded.
-CREATE FUNCTION before_commit() RETURNS text LANGUAGE sql RETURN (vet_commit()).refusal;

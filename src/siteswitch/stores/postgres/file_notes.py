@@ -1,0 +1,58 @@
+"""A database's notes of deleted and replaced files. See protocol/file_notes.py."""
+
+import msgspec
+
+from siteswitch.protocol.file_notes import FileChange, FileNote
+from siteswitch.protocol.keys import Key
+from siteswitch.stores.postgres.columns import from_key, to_key
+from siteswitch.stores.postgres.database import Database
+
+_IS_STAGED = """EXISTS (
+    SELECT FROM jsonb_array_elements(coalesce(body->'earlier', '[]') || jsonb_build_array(body->'staged')) name
+    WHERE (SELECT NOT deleted FROM heads
+           WHERE key = siteswitch_tables.staged_key(n.key, jsonb_build_object('staged', name))))"""
+_IS_UNDELETED = """(
+    EXISTS (SELECT FROM heads WHERE key = n.key AND NOT deleted AND version <= (body->>'over')::bigint)
+    OR (SELECT NOT released AND version <= (body->>'over')::bigint
+               AND version > coalesce((SELECT version FROM heads WHERE key = n.key), 0)
+        FROM losses WHERE key = n.key AND digest IS NOT NULL ORDER BY version + 0 DESC LIMIT 1) IS TRUE)"""
+LEAVES_WORK = f"CASE WHEN body ? 'over' THEN {_IS_STAGED} OR NOT body ? 'staged' AND {_IS_UNDELETED} ELSE false END"
+"""SQL that is true of a note `n` while a key has yet to be written or deleted for it."""
+
+_NOTES = f"""
+    SELECT body::text,
+           CASE WHEN NOT body ? 'staged' THEN {LEAVES_WORK}
+           ELSE (h.deleted OR h.version <= (body->>'over')::bigint) IS NOT FALSE
+                OR (body->'old' ? encode(h.digest, 'hex') AND NOT discarded) IS TRUE END,
+           discarded
+    FROM siteswitch_tables.true_notes n LEFT JOIN heads h USING (key),
+         LATERAL (SELECT (SELECT deleted FROM heads WHERE key = siteswitch_tables.staged_key(n.key, body)) IS TRUE)
+             staged (discarded)
+    WHERE n.key = $1 ORDER BY n.version DESC"""
+
+# The write that finished a change must have a safe outcome, or a failover could undo it after its note has gone.
+_FORGET = f"""
+    DELETE FROM siteswitch_tables.notes WHERE (key, version) IN (
+        SELECT key, n.version FROM siteswitch_tables.notes n LEFT JOIN heads h USING (key), floors
+        WHERE body ? 'over' AND greatest(n.version, h.version) <= least(floors.rows, floors.tombstones)
+          AND NOT {LEAVES_WORK}
+          AND (NOT body ? 'staged' OR h.version > (body->>'over')::bigint
+               AND (SELECT deleted FROM heads WHERE key = siteswitch_tables.staged_key(n.key, body)))
+        FOR UPDATE OF n SKIP LOCKED)"""
+
+
+async def notes_of(database: Database, key: Key) -> list[FileNote]:
+    """The newest comes first."""
+    if not await database.value("SELECT to_regclass('siteswitch_tables.true_notes') IS NOT NULL"):
+        return []
+    rows = await database.fetch(_NOTES, from_key(key))
+    return [FileNote(key, msgspec.json.decode(body, type=FileChange), *rest) for body, *rest in rows]
+
+
+async def keys_with_work(database: Database) -> list[Key]:
+    rows = await database.fetch(f"SELECT DISTINCT key FROM siteswitch_tables.true_notes n WHERE {LEAVES_WORK}")
+    return [to_key(row[0]) for row in rows]
+
+
+async def forget_finished(database: Database) -> None:
+    await database.fetch(_FORGET)
