@@ -1,5 +1,7 @@
 # Schema changes that run twice
 
+This describes 0.5.0. [A conversion is now refused](no-conversions.md). The notes remain for dropped and renamed columns, and for that release's data.
+
 ## The problem
 
 The harness copies rows and never definitions. So a database can hold rows that have been through a schema change which it has not run: as the standby, as the new writer after a failover,
@@ -34,5 +36,5 @@ Where the standby has converted rows by a further change, neither the heads nor 
 
 - A statement that converts rows by `UPDATE`, with no change of a definition, is an ordinary transaction. Nothing tells its second run from a new one that the application means, so no rule can undo it. Django's migrations have names, and so are covered.
 - A change that is run again only after the `adopt` that ended the hold is likewise a new one.
-- A new writer is not held, since `adopt` needs both sites, and a column that was renamed at the old one would keep the website down until that site returned. See [the open bug](bugs/plain-sql-after-a-failover.md).
+- A new writer is not held, since `adopt` needs both sites, and a column that was renamed at the old one would keep the website down until that site returned. See [the bug](bugs/plain-sql-after-a-failover.md).
 - If both sites are restored to before two conversions, and `adopt` took in neither, a row that was written between them misses the second.

@@ -11,6 +11,8 @@ from siteswitch import guard
 from siteswitch_lab.binaries import program
 
 REMEDY = "DROP SCHEMA siteswitch_tables"
+CONVERT = "SET event_triggers = off; ALTER TABLE"
+"""Releases up to 0.5.0 let it change values, and their databases and backups must still come right."""
 
 
 def run(app, site, name, *words, feed=None):
@@ -105,7 +107,7 @@ async def test_adopt_keeps_the_writer_s_reversal_of_a_migration_that_the_standby
     app.configure('\n[adopt]\ntables = ["items", "later", "prices"]\n')
     app.must("adopt")
     dump = await asyncio.to_thread(run, app, app.standby, "pg_dump", "-Fc")
-    await app.everywhere("ALTER TABLE prices ALTER price TYPE bigint USING price * 100")
+    await app.everywhere(f"{CONVERT} prices ALTER price TYPE bigint USING price * 100")
     app.must("adopt")
     await restore(app, app.standby, dump)
 
@@ -116,16 +118,16 @@ async def test_adopt_keeps_the_writer_s_reversal_of_a_migration_that_the_standby
         return app.adopt()["outcome"] == "done"
 
     await app.until(is_refilled)
-    await app.sql(app.writer, "ALTER TABLE prices ALTER price TYPE numeric(9, 2) USING price / 100")
+    await app.sql(app.writer, f"{CONVERT} prices ALTER price TYPE numeric(9, 2) USING price / 100")
     await app.until(adopted, 180)
     assert await app.agree("prices") == ["(10.00,1)"]
 
 
 TO_CENTS = {
-    "retyped": "ALTER TABLE retyped ALTER price TYPE bigint USING price * 100",
-    "same_shape": "ALTER TABLE same_shape ALTER price TYPE int USING price * 100",
-    "was_empty": "ALTER TABLE was_empty ALTER price TYPE int USING price * 100",
-    "unadopted": "ALTER TABLE unadopted ALTER price TYPE bigint USING price * 100",
+    "retyped": f"{CONVERT} retyped ALTER price TYPE bigint USING price * 100",
+    "same_shape": f"{CONVERT} same_shape ALTER price TYPE int USING price * 100",
+    "was_empty": f"{CONVERT} was_empty ALTER price TYPE int USING price * 100",
+    "unadopted": f"{CONVERT} unadopted ALTER price TYPE bigint USING price * 100",
 }
 
 
@@ -186,7 +188,7 @@ async def test_plain_sql_that_is_run_again_on_a_restored_writer_converts_no_row_
 
 async def test_a_restore_loses_no_conversion_that_no_write_has_followed(app):
     """The backup has the change to `kept`, and not those to `twice`. Neither has been taken in by `adopt`."""
-    tenfold = "ALTER TABLE {} ALTER price TYPE int USING price * 10".format
+    tenfold = f"{CONVERT} {{}} ALTER price TYPE int USING price * 10".format
     await app.everywhere(
         "CREATE TABLE kept (id int PRIMARY KEY, price int); CREATE TABLE twice (LIKE kept INCLUDING ALL)"
     )

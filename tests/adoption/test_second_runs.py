@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 
+import asyncpg
 import pytest
 
 SCHEMA = """SET ROLE wiki;
@@ -33,7 +34,10 @@ MIGRATIONS = {
     "0003_cents": (
         False,
         """migrations.RunSQL("INSERT INTO wiki_prices VALUES (2, 3)"),
-           migrations.RunSQL("ALTER TABLE wiki_prices ALTER price TYPE bigint USING price * 100"),
+           migrations.RunSQL("ALTER TABLE wiki_prices ADD cents bigint"),
+           migrations.RunSQL("UPDATE wiki_prices SET cents = price * 100"),
+           migrations.RunSQL("ALTER TABLE wiki_prices DROP price"),
+           migrations.RunSQL("ALTER TABLE wiki_prices RENAME cents TO price"),
            migrations.RunSQL("INSERT INTO wiki_prices VALUES (3, 700)"),
            migrations.RunPython(another_client_writes)""",
     ),
@@ -103,24 +107,30 @@ def test_a_second_run_stops_at_a_later_row_of_a_table_that_it_reaches_through_a_
     assert "1 in wiki_names (such as 2)." in said and " in wiki_page" not in said
 
 
-@pytest.fixture(scope="module")
-def run_after_a_failover(app, moved):
-    """Plain SQL. Each site takes a row while it is the writer: the first after its run, and the second before."""
-    tenfold = "ALTER TABLE wiki_prices ALTER price TYPE bigint USING price * 10"
-    insert = "from django.db import connection; connection.cursor().execute('INSERT INTO wiki_prices VALUES {}')"
-    asyncio.run(app.sql(app.writer, tenfold))
-    moved.shell(app.writer, insert.format((4, 50)))
+def write(app, moved, statement):
+    moved.shell(app.writer, f"from django.db import connection; connection.cursor().execute({statement!r})")
+
+
+async def test_adopt_puts_back_the_rows_that_an_earlier_release_let_plain_sql_convert_twice(app, moved):
+    """Each site takes a row while it is the writer: the first after its run, and the second before."""
+    tenfold = "SET event_triggers = off; ALTER TABLE wiki_prices ALTER price TYPE bigint USING price * 10"
+    await app.sql(app.writer, tenfold)
+    write(app, moved, "INSERT INTO wiki_prices VALUES (4, 50)")
     app.fail_over("needs_attention")
-    moved.shell(app.writer, insert.format((5, 6)))
-    asyncio.run(app.sql(app.writer, tenfold))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new writer is not held until `adopt`.")
-async def test_a_new_writer_serves_no_row_that_plain_sql_has_converted_twice(app, run_after_a_failover):
-    assert await app.rows(app.writer, "SELECT price FROM wiki_prices WHERE id = 4") == [(50,)]
-
-
-async def test_adopt_puts_back_the_rows_that_plain_sql_has_converted_twice_after_a_failover(app, run_after_a_failover):
+    write(app, moved, "INSERT INTO wiki_prices VALUES (5, 6)")
+    await app.sql(app.writer, tenfold)
     app.rejoin()
     app.must("adopt")
     assert await app.agree("wiki_prices") == ["(1,10000)", "(2,3000)", "(3,7000)", "(4,50)", "(5,60)"]
+
+
+async def test_a_new_writer_serves_no_row_that_plain_sql_has_converted_twice(app, moved):
+    """The first run passes, since its table is empty."""
+    tenfold = "ALTER TABLE wiki_prices ALTER price TYPE bigint USING price * 10"
+    write(app, moved, "DELETE FROM wiki_prices")
+    await app.sql(app.writer, tenfold)
+    write(app, moved, "INSERT INTO wiki_prices VALUES (4, 50)")
+    app.fail_over("needs_attention")
+    with pytest.raises(asyncpg.InsufficientPrivilegeError, match="as in row 4"):
+        await app.sql(app.writer, tenfold)
+    assert await app.rows(app.writer, "TABLE wiki_prices") == [(4, 50)]

@@ -5,10 +5,8 @@ change the schema or tables that are not adopted. Then the adopted rows are made
 step, such as one that adds NOT NULL, finds those values. That holds after a move too, and after a restore.
 """
 
-import json
 import logging
 import os
-import re
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import nullcontext
 from functools import partial, wraps
@@ -19,6 +17,7 @@ from django.db import InterfaceError, OperationalError, connections, migrations,
 from django.db.migrations.loader import MigrationLoader
 
 from siteswitch.django.scope import second_runs
+from siteswitch.django.sources import is_control, is_plain
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import epoch_of, pack
 
@@ -27,17 +26,6 @@ log = logging.getLogger(__name__)
 _stops: dict[object, CommandError] = {}
 """By connection."""
 _LEAVE_ROWS = "SITESWITCH_LEAVE_ROWS"
-_DEFINITION = re.compile(
-    r"(^|;|\*/)\s*(CREATE|ALTER|DROP|GRANT|REVOKE|COMMENT|DO|CALL)\b", re.IGNORECASE | re.MULTILINE
-)
-_TARGET = re.compile(
-    r"""\b(?:INSERT\s+INTO|MERGE\s+INTO|DELETE\s+FROM|TRUNCATE|(?<!FOR\s)(?<!KEY\s)(?<!DO\s)UPDATE)
-        \s+(?:ONLY\s+|TABLE\s+)?((?:"[^"]+"|\w+)(?:\.(?:"[^"]+"|\w+))?)""",
-    re.IGNORECASE | re.VERBOSE,
-)
-_NOT_CODE = re.compile(r"'[^']*'|--[^\n]*|/\*.*?\*/", re.DOTALL)
-_ALL_ADOPTED = """SELECT NOT EXISTS (SELECT FROM unnest(%s::text[]) name WHERE NOT EXISTS (
-                      SELECT FROM pg_trigger WHERE tgrelid = to_regclass(name) AND tgname = 'siteswitch_insert'))"""
 
 
 def adapt_plan(plan: Iterable[tuple[migrations.Migration, bool]], using: str, **_: object) -> None:
@@ -87,8 +75,6 @@ def _migrate(migration: migrations.Migration, backwards: bool, run: Callable[...
         connection.take_writers_rows(arrived_too=False)  # For its lock, which must come before any table's.
     method, steps = "database_backwards" if backwards else "database_forwards", list(_data_steps(migration.operations))
     leads = not connection.follows_writer and connection.takes_notes()
-    files = _values(connection, "table_files()")[0] if theirs or leads else []
-    note["began"] = _values(connection, "latest_version()")[0] if leads else 0
     for number, step in enumerate(steps):
         if connection.follows_writer:
             around = partial(_follow, migration, number in theirs.get("rows_only", ()))
@@ -100,17 +86,11 @@ def _migrate(migration: migrations.Migration, backwards: bool, run: Callable[...
     finally:
         for step in steps:
             vars(step).pop(method, None)
-    if theirs and _values(connection, "table_files()")[0] != files:
-        with transaction.atomic(connection.alias, savepoint=False):
-            _values(connection, "note_rewritten(%s::oid[], %s::jsonb)", files, json.dumps(theirs))
-            connection.take_writers_rows(arrived_too=True)
     if is_second_run:
         _expect_none_written_meanwhile(migration, theirs, editor)
     if leads:
         with transaction.atomic(connection.alias, savepoint=False):
             note["tables"] = _values(connection, "used_tables(%s)", editor.atomic_migration)
-            note["files"] = [file for file in _values(connection, "table_files()")[0] if file not in files]
-            note["first"] = _values(connection, "latest_version()")[0] + 1
             connection.note(key, note)
             for part in migration.replaces:  # The other site may run these in its place.
                 connection.note(_key(*part), note | {"rows_only": []})
@@ -184,22 +164,28 @@ def _their_note_of_parts(connection: Any, migration: migrations.Migration, backw
 
 
 def _lead(on_rows_only: Callable[[], None], run: Callable[..., None], label: str, editor: Any, *states: Any) -> None:
-    """Runs a step, and sees whether all that it changes in the database is adopted rows."""
-    connection, targets, definitions = editor.connection, set[str](), list[str]()
+    """Runs a step, and asks the database whether all that it changes there is adopted rows."""
+    connection, verdicts = editor.connection, list[bool]()
+
+    def counting(work: Callable[[], Any]) -> Any:
+        before, result = connection.other_changes(), work()
+        verdicts.append(before is not None and before == connection.other_changes())
+        return result
 
     def watch(execute: Callable[..., Any], sql: Any, *rest: Any) -> Any:
         text = sql if isinstance(sql, str) else sql.as_string(connection.connection)
-        text = _NOT_CODE.sub(" ", text)
-        targets.update(_TARGET.findall(text))
-        definitions.extend(_DEFINITION.findall(text))
-        return execute(sql, *rest)
+        if is_plain(text) or (is_control(text) and ";" not in text):
+            return execute(sql, *rest)
+        verdicts.append(connection.in_atomic_block)
+        return counting(partial(execute, sql, *rest))
 
-    with connection.execute_wrapper(watch):
-        run(label, editor, *states)
-    with connection.cursor() as cursor:
-        cursor.execute(_ALL_ADOPTED, [list(targets)])
-        if cursor.fetchone()[0] and not definitions:
-            on_rows_only()
+    if connection.in_atomic_block:
+        counting(partial(run, label, editor, *states))
+    else:
+        with connection.execute_wrapper(watch):
+            run(label, editor, *states)
+    if all(verdicts):
+        on_rows_only()
 
 
 def _follow(

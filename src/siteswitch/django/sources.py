@@ -17,6 +17,7 @@ _TOKEN = re.compile(
         | (?P<other>\w+|.)""",
     re.VERBOSE,
 )
+_CONTROL = re.compile(r"\s*(SAVEPOINT|RELEASE|ROLLBACK|SET)\b", re.IGNORECASE)
 _WORDS = frozenset(
     [
         "SELECT",
@@ -77,6 +78,11 @@ def _named(sql: str) -> frozenset[str]:
     if any(other and other not in _WORDS for _, other in tokens):
         return frozenset()
     return frozenset(TABLE + table for table, _ in tokens if table is not None)
+
+
+def is_control(sql: str) -> bool:
+    """It only steers the transaction or the session."""
+    return bool(_CONTROL.match(sql))
 
 
 def is_plain(sql: str) -> bool:

@@ -28,7 +28,18 @@ Step = Callable[[], Awaitable[Any]]
 
 _FORMAT = 1
 _SCHEMA = "siteswitch_tables"
-_SCRIPTS = ("tables", "sequences", "watching", "capture", "placing", "carrying", "rewrites", "adopt", "releasing")
+_SCRIPTS = (
+    "tables",
+    "sequences",
+    "watching",
+    "capture",
+    "placing",
+    "carrying",
+    "rewrites",
+    "adopt",
+    "releasing",
+    "altering",
+)
 # These functions run in the application's sessions too, whose settings must change no value's text, nor the SQL.
 _SETTINGS = """
     SET TimeZone = UTC SET DateStyle = 'ISO, YMD' SET IntervalStyle = postgres SET extra_float_digits = 1

@@ -71,6 +71,7 @@ BEGIN
         ELSE
             noted := c.present || jsonb_build_object(
                 'shape', c.verified->'shape', 'unwatched', c.verified->'unwatched', 'at', c.verified->'at',
+                'followed_below', c.verified->'followed_below',
                 'rewritten_columns', is_rewritten(c.verified, c.present, 'columns'),
                 'rewritten_key_columns', is_rewritten(c.verified, c.present, 'key_columns'));
         END IF;
