@@ -10,8 +10,10 @@
 
 **Cost.** A write to both databases for each file that is given back.
 
-**What stays open.** A bucket that an earlier release gave back has no such records. Its uploads are named, but a file that was made through the guard, or copied by 0.3.0, is still served though it was deleted from the bucket since.
-Those releases left no trace of the removal. So such a file looks exactly like one that was uploaded through the guard ahead of a first copy, which the manual's steps ask for and which the bucket lacks too. Following the bucket would delete those uploads, and naming them would stop every first copy.
-`test_a_file_that_was_deleted_since_the_release_gave_it_back_is_not_served`, in tests/adoption/test_upgraded_buckets.py, is expected to fail.
+**Removals by 0.3.0 and 0.4.0** left no such records. A file that was deleted from the bucket since looks exactly like one that was uploaded through the guard ahead of a first copy. Following the bucket would delete those uploads.
+We had thought that naming them would stop every first copy. But only a key from before the upgrade can be in doubt, and the journal now records where that was. While no first copy or removal is on record, such a key answers 503 if the bucket lacks it, and `adopt` names it.
 
-**Test.** `test_a_second_adoption_follows_what_was_done_in_the_bucket_since_the_first` in tests/adoption/test_bucket_changes.py.
+A bookmark in each database would have been lost with the database. A new option to keep the files was not needed, since `adopt --remove` writes them back.
+The cost falls on a site that upgrades in the middle of a first copy: its uploads so far are unavailable until it has done that. Finish the first copy before the upgrade.
+
+**Tests.** `test_a_second_adoption_follows_what_was_done_in_the_bucket_since_the_first` in tests/adoption/test_bucket_changes.py, and tests/adoption/test_upgraded_buckets.py.

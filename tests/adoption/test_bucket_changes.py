@@ -177,6 +177,24 @@ async def test_a_second_adoption_follows_what_was_done_in_the_bucket_since_the_f
         assert [await served(app, name, site) for name in ("upload", "logo")] == [None, b"second logo"]
 
 
+async def test_a_guard_that_has_run_through_a_removal_follows_the_bucket_again(app, old):
+    for name in ("edited", "erased"):
+        old.put(name, b"first")
+    app.must("adopt")
+    async with app.guard() as opened:
+        for name in ("edited", "erased"):
+            assert (await opened.get("media", name)).body.read() == b"first"
+        await asyncio.to_thread(app.must, "adopt", "--remove")
+        old.put("edited", b"second")
+        old.delete("erased")
+        assert (await opened.get("media", "edited")).body.read() == b"second"
+        with pytest.raises(guard.NotFound):
+            await opened.get("media", "erased")
+        await asyncio.to_thread(app.must, "adopt")
+        old.delete("untouched")  # The bucket may be emptied now.
+        assert (await opened.get("media", "untouched")).body.read() == b"stays"
+
+
 async def test_a_blob_store_from_before_the_removal_brings_no_deleted_file_back(app, old):
     old.put("passport", b"private")
     app.must("adopt")

@@ -1,6 +1,5 @@
 """A bucket that 0.4.0 gave back, under today's nodes."""
 
-import contextlib
 import runpy
 import shutil
 import subprocess
@@ -21,7 +20,8 @@ import pathlib, sys
 from siteswitch import guard
 with guard.connect_sync(guard.load_config(pathlib.Path(sys.argv[1])), "east") as opened:
     opened.wait_readable(60)
-    opened.put("media", "passport", body=guard.Payload(b"private"))
+    for name in ("passport", "wanted"):
+        opened.put("media", name, body=guard.Payload(name.encode()))
 """
 
 
@@ -39,11 +39,6 @@ def module_lab(releases, tmp_path_factory):
             shutil.rmtree(lab.folder.path / part, ignore_errors=True)
 
 
-class Served(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=Served, strict=True, reason="That release left no trace of its removal.")
 async def test_a_file_that_was_deleted_since_the_release_gave_it_back_is_not_served(app, releases):
     app.configure('\n[adopt]\nbuckets.media = { site = "east", bucket = "uploads" }\n')
     config = replace(app.lab.config().places["east"].blobs, bucket="uploads")
@@ -52,14 +47,30 @@ async def test_a_file_that_was_deleted_since_the_release_gave_it_back_is_not_ser
     for command in (app.command(), [sys.executable, "-c", UPLOAD, app.path_of("east")], app.command("--remove")):
         subprocess.run(command, env=releases("0.4.0"), check=True)
     await obstore.head_async(bucket, "passport")
-    await obstore.delete_async(bucket, "passport")
-    for role in ("keeper", "auditor", "scribe", "controller", "web"):
-        app.lab.restart(*(node.name for node in app.lab.nodes(role=role)))
+    await obstore.delete_async(bucket, ["passport", "wanted"])
+    roles = ("keeper", "auditor", "scribe", "controller", "web")
+    app.lab.restart(*(node.name for role in roles for node in app.lab.nodes(role=role)))
 
-    async def adopted():
-        return app.adopt()["outcome"] == "done"
+    async def named():
+        answer = app.adopt()
+        assert answer["outcome"] != "done"
+        return "such as 'passport', 'wanted'." in " ".join(answer["problems"])
 
-    await app.until(adopted, 180)
+    async def is_withheld():
+        async with app.guard() as opened:
+            with pytest.raises(guard.Unavailable) as refusal:
+                await opened.get("media", "passport")
+        return "from before an upgrade" in str(refusal.value)
+
+    for probe in (is_withheld, named, is_withheld):
+        await app.until(probe, 180)
     async with app.guard() as opened:
-        with contextlib.suppress(guard.NotFound):
-            raise Served(await opened.get("media", "passport"))
+        await opened.put("media", "later", body=guard.Payload(b"later"))
+        assert [(await opened.get("media", name)).body.read() for name in ("logo", "later")] == [b"stays", b"later"]
+        await opened.delete("media", "passport")
+    app.must("adopt", "--remove", "media")
+    app.must("adopt")
+    async with app.guard() as opened:
+        assert (await opened.get("media", "wanted")).body.read() == b"wanted"
+        with pytest.raises(guard.NotFound):
+            await opened.get("media", "passport")

@@ -80,6 +80,10 @@ class Files:
                 return True
         return max(await self._beacons(FINISHED)) > max(await self._beacons(GIVEN_BACK))
 
+    async def has_no_past(self) -> bool:
+        """Whether no first copy and no removal is on record. Releases up to 0.4.0 kept none of either."""
+        return not any([*await self._beacons(FINISHED), *await self._beacons(GIVEN_BACK)])
+
     async def was_another(self) -> bool:
         """Whether the copy that was finished last was of another bucket or prefix."""
         return any(source not in (0, self.bucket.source) for source in await self._beacons(SOURCE))

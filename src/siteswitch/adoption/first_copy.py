@@ -11,6 +11,7 @@ from functools import partial
 from siteswitch.adoption.files import File, Files, Troubles
 from siteswitch.adoption.job import Job, patiently
 from siteswitch.guard.errors import ConditionFailed, NotFound, Overtaken
+from siteswitch.guard.originals import predates_records
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Condition, Head, Revision, Write
 from siteswitch.protocol.originals import Original
@@ -26,6 +27,11 @@ _EMPTIED = (
     "were meant to go, delete those files through the guard."
 )
 _CHANGING = "files of {kind} changed in the bucket during the last listing, such as {names}. Make the bucket read-only."
+_UNEXPLAINED = (
+    "files of {kind} are from before an upgrade and are not in the bucket, such as {names}. They may have been deleted "
+    "there after an `adopt --remove`, so they are not served. Delete those that you do not want through the guard. "
+    "Then `adopt --remove {kind}` writes any others to the bucket, and `adopt` copies them."
+)
 ARCHIVED = (
     "objects in {kind}'s bucket are archived, such as {names}. All the others are copied. Restore them, or move them "
     "out of the bucket, and run it again."
@@ -57,6 +63,8 @@ class FirstCopy:
                 await self._follow_deletes(listed)
             if _CHANGING not in self._troubles.counts:
                 break
+        if not self._finished and await self._files.has_no_past():
+            await self._name_unexplained()
         self._job.problems += self._troubles.sentences()
         return not self._troubles.counts
 
@@ -142,6 +150,17 @@ class FirstCopy:
                 receipt = await self._job.writer.write(delete)
                 await self._files.agree(head.key, receipt.version, Original.absent(self._bucket.source))
                 self._troubles.note(_CHANGING, head.key[1])
+
+    async def _name_unexplained(self) -> None:
+        """Nothing tells an upload that is awaiting its first copy from one that was given back and then deleted."""
+
+        async def look(name: str) -> None:
+            if not await patiently(partial(self._bucket.find, name)):
+                self._troubles.note(_UNEXPLAINED, name)
+
+        state = self._job.site.journal.state
+        async for page in self._files.pages():
+            await each([f.head.key[1] for f in page if f.changed and predates_records(f.head, state)], look, at_once=32)
 
     async def _held(self) -> AsyncIterator[list[Head]]:
         async for page in self._files.pages():

@@ -85,6 +85,12 @@ class Job:
         await self.site.journal.survey()
         await await_marks(self.site, self.site.journal.tip.last, _RETRY_S)
 
+    async def await_readers(self) -> None:
+        """Until every guard has heard what the journal says now, or has lost its lease."""
+        journal = self.site.journal
+        await journal.survey()
+        await journal.await_cleared(journal.tip.last, journal.state.voters, _RETRY_S)
+
     async def await_writer(self) -> Version:
         """Until its own database is seen to hold every write so far. Returns the version that it waited for."""
         await self.site.journal.survey()

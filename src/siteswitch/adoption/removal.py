@@ -43,6 +43,7 @@ async def let_go(job: Job, kinds: list[str]) -> None:
     for at in sites.values():
         await patiently(partial(at.note_releases, releases))
     await job.publish(raised=bool(releases))
+    await job.await_readers()  # A guard that is running must stop taking its copies of a bucket's files on trust.
     for at in sites.values():  # The writer last, so that it never looks as if a stopped removal had ended.
         await _forget(job, at, kinds)
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from siteswitch.guard.errors import (
     ConditionFailed,
@@ -14,16 +15,30 @@ from siteswitch.guard.errors import (
     WrongSite,
     asking_the_database,
 )
-from siteswitch.guard.writes import Writer
+from siteswitch.guard.writes import FENCED_S, Writer
 from siteswitch.payload import Payload
+from siteswitch.protocol.journal import State
 from siteswitch.protocol.keys import Body, Condition, Head, Key, Revision, Write
 from siteswitch.protocol.originals import FINISHED, GIVEN_BACK, Original, beacon_of
 from siteswitch.protocol.requests import giving_up
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.adopted_bucket import AdoptedBucket, Archived
 from siteswitch.stores.base import StoreError
+
+
+def predates_records(head: Head, state: State) -> bool:
+    """Whether an earlier release may have written this file back to its bucket, which would have left no record."""
+    return not head.deleted and head.version < (state.adoptions.recorded_from or NEWER_THAN_ANY)
+
+
+class _Beacons(NamedTuple):
+    generation: Version
+    """Of the journal's adoptions, when the beacons were read. `adopt --remove` raises it after it has set them."""
+    finished: Version
+    given_back: Version
+    """0 if a first copy has been finished since."""
 
 
 class Originals:
@@ -32,28 +47,30 @@ class Originals:
     def __init__(self, site: Site, writer: Writer) -> None:
         self._site, self._writer = site, writer
         self.buckets = {kind: AdoptedBucket(site.config, kind) for kind in site.config.adopt.buckets}
-        self._unfinished = set(self.buckets)
-        self._given_back: dict[str, Version] = {}
+        self._finished: dict[str, Version] = {}
+        """By kind, the generation of adoptions in which its first copy was seen to be finished."""
+        self._beacons: dict[str, _Beacons] = {}
         site.tasks.spawn(self._close_with_the_site())
 
     async def bring(self, key: Key, *, to_write: bool) -> None:
         stores, kind = self._site.stores, key[0]
-        if kind not in self._unfinished:
+        if kind not in self.buckets:
             return
+        state = await self._state(to_write=to_write)
         with asking_the_database():
-            tables = stores.tables()
-            adopted = (await tables.adopted()).get(kind) if tables else None
-            if adopted and adopted.whole:
-                self._unfinished.discard(kind)
+            if await self._is_finished(kind, state.adoptions.generation):
                 return
+            beacons = await self._beacons_of(kind, state.adoptions.generation)
             head = (await stores.heads([key])).get(key)
-            etags = await self._etags_given_back(head) if head else []
+            etags = await self._etags(head) if head and head.version <= beacons.given_back else []
             copy_was_given_up = head and await self._was_copy_given_up(head)
         try:
             if not head or copy_was_given_up:
                 await self._fetch(key, head.version if head else 0)
             elif etags:
                 await self._follow(head, etags, to_write=to_write)
+            elif not (to_write or beacons.finished or beacons.given_back) and predates_records(head, state):
+                await self._expect_object(key)
         except Archived as error:
             raise Missing("The file is archived in its old bucket, and must be restored there.") from error
         except (StoreError, OutcomeUnknown, WrongSite) as error:
@@ -78,14 +95,40 @@ class Originals:
         entries = await originals_of(own.database, [key]) if (own := self._site.stores.tables(key)) else []
         return [(version, one) for _, version, one in entries if one.source == self.buckets[key[0]].source]
 
-    async def _etags_given_back(self, head: Head) -> list[str]:
-        """What the bucket had, if the key is as `adopt --remove` left it. The bucket has been in use since."""
-        if (kind := head.key[0]) not in self._given_back:
+    async def _state(self, *, to_write: bool) -> State:
+        """A read needs one that shows every `adopt --remove` that has ended."""
+        lease = self._writer.lease
+        if not (lease.valid or (to_write and await lease.changed.until(lambda: lease.holder.state, FENCED_S))):
+            await lease.regain()
+        assert lease.holder.state
+        return lease.holder.state
+
+    async def _is_finished(self, kind: str, generation: Version) -> bool:
+        """`adopt --remove` raises the journal's generation, so no answer is kept from one generation to the next."""
+        if self._finished.get(kind) == generation:
+            return True
+        tables = self._site.stores.tables()
+        if not (tables and (adopted := (await tables.adopted()).get(kind)) and adopted.whole and adopted.enforced):
+            return False
+        if await tables.generation() < generation and (await self._beacons_of(kind, generation)).given_back:
+            return False
+        self._finished[kind] = generation
+        return True
+
+    async def _beacons_of(self, kind: str, generation: Version) -> _Beacons:
+        if not (known := self._beacons.get(kind)) or known.generation != generation:
             blobs = self._site.stores.cells[0].bodies["blobs"]
             finished, given_back = await together(blobs.beacon(beacon_of(kind, end)) for end in (FINISHED, GIVEN_BACK))
-            self._given_back[kind] = given_back if given_back > finished else 0
-        records = await self._records(head.key) if head.version <= self._given_back[kind] else []
-        return [one.etag for version, one in records if version == head.version]
+            known = self._beacons[kind] = _Beacons(generation, finished, given_back if given_back > finished else 0)
+        return known
+
+    async def _etags(self, head: Head) -> list[str]:
+        """What the bucket had when `adopt --remove` left the key so. The bucket has been in use since."""
+        return [one.etag for version, one in await self._records(head.key) if version == head.version]
+
+    async def _expect_object(self, key: Key) -> None:
+        if not await self.buckets[key[0]].find(key[1]):
+            raise Missing("The file is from before an upgrade, and its old bucket lacks it. Run `siteswitch adopt`.")
 
     async def _follow(self, head: Head, etags: list[str], *, to_write: bool) -> None:
         """A read deletes nothing: only `adopt` can tell a deleted object from a bucket that was emptied by mistake."""

@@ -3,18 +3,25 @@
 from collections.abc import Collection, Mapping
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from siteswitch.protocol.versions import Version
 
 
 class Adoptions(Struct, frozen=True, omit_defaults=True):
     generation: Version = 0
-    """Rises whenever a table is adopted or let go. A database that has a lower one was restored to before that, so it
-    may lack a table's triggers, or keep rows whose deletes have been forgotten. It serves and commits nothing of the
-    tables until it has caught up with the other site's."""
+    """Rises whenever a table is adopted, or a table or a bucket is let go. A database that has a lower one was
+    restored to before that, so it may lack a table's triggers, or keep rows whose deletes have been forgotten. It
+    serves and commits nothing of the tables until it has caught up with the other site's."""
     changed: dict[str, bool] = field(default_factory=dict)
     """The kinds whose tables have changed at the writer since `adopt` compared them. Each says whether its rows may
     have other names by now, so that a delete could miss its row at the standby."""
+    recorded_from: Version = 0
+    """Where the first release after 0.5.0 took the journal over. Before that, a bucket may have been given back with
+    no record, so its older files may have been deleted there since. It is 0 in an earlier release's state."""
+
+    def recording_from(self, version: Version) -> "Adoptions":
+        return replace(self, recorded_from=self.recorded_from or version)
 
     def news(self, changed: Mapping[str, bool]) -> dict[str, bool]:
         """What it does not say yet."""
@@ -22,4 +29,4 @@ class Adoptions(Struct, frozen=True, omit_defaults=True):
 
     def amended(self, generation: Version, changed: Mapping[str, bool], verified: Collection[str]) -> "Adoptions":
         left = {kind: rekeyed for kind, rekeyed in self.changed.items() if kind not in verified}
-        return Adoptions(max(self.generation, generation), left | self.news(changed))
+        return Adoptions(max(self.generation, generation), left | self.news(changed), self.recorded_from)
