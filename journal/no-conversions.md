@@ -26,6 +26,16 @@ The error says to add a column, fill it and drop the old one. We took that for s
 
 ## What it costs
 
+The comparison runs while the table is locked. These are two runs at the writer, on 100,000 rows of about 130 bytes, at a load of 50 to 70 on 32 threads.
+
+| Statement | Table that is not adopted | Adopted |
+| --- | --- | --- |
+| `int` to `bigint` | 0.17 s, 0.21 s | 1.5 s, 1.9 s |
+| The same, of the primary key | 0.19 s, 0.22 s | 1.4 s, 1.7 s |
+| `date` to `timestamp`, which changes every text | 0.17 s, 0.18 s | 5.3 s, 5.0 s |
+
+A transaction that first updated 20,000 of those rows took 80 s, since `NOT EXISTS` searched its changes again for each row. With `EXCEPT` it takes 4.9 s.
+
 - Some harmless statements are refused: `'007'` to `7`, a boolean to a number, or a column that was added with a default and retyped after another was dropped. The hint says to run `adopt` in between.
 - A migration that passed on the writer's empty table can be refused at the standby, once rows have arrived. Run it there without `USING`.
 - A superuser can turn event triggers off. `adopt` then still sees the rewrite, as before.
