@@ -2,27 +2,44 @@
 
 ## Problem
 
-A put's outcome is known only in its own site when it is acknowledged. If that site's keeper and database are [both put back from a snapshot](bugs/keeper-and-database-go-back.md), nothing anywhere knows of it, and `rejoin` closes its line as never acknowledged.
+Up to 0.5.0, a put's outcome was known only in its own site when it was acknowledged. If that site's keeper and database were [both put back from a snapshot](bugs/keeper-and-database-go-back.md), nothing anywhere knew of it, and `rejoin` closed its line as never acknowledged.
 
-## What was tried
+## Options
 
-`Writer._leave_trace` sent `Confirm` for every put, beside its receipt, where it now does so only if the receipt fails. That is three lines. The put is then answered once two places hold its outcome.
+| Option | Result |
+| --- | --- |
+| [Receipts](receipts.md) with the site's own keepers | What 0.5.0 did. They are on the same site's disks as the row, so one snapshot takes both. |
+| One `Confirm` to the scribe for each put | Three lines, tried for 0.5.0 and dropped. The median of 100 puts in a row went from 107 to 185 ms at 80 ms between the sites. Every guard called the scribe for every put, past the relays. |
+| Send outcomes back in the leases, as those of deletes are | Not built. Every reader at both sites would hear of every put. |
+| `Confirm` in batches, through the relays | Taken. It replaces the batch that reported commits, and the one that left receipts, so a put makes fewer calls than before. |
 
-| Measure | Today | With the change |
-| --- | --- | --- |
-| The old site goes back (the first test in test_old_disks.py) | Acknowledged, and then closed | Never acknowledged, so closing it is right |
-| The new site goes back (the second test) | The report omits the write | The same |
-| Median of 100 puts of 2 KB, one after another, on a small lab at 80 ms | 107 ms | 185 ms |
-| A put that commits as its site is cut off | Acknowledged | Unknown (504) |
-| Seeds 0 to 29 | | None failed |
-| The simulator's scripted tests | All pass | 21 of the 615 that ran failed. The run was stopped before the last 35. |
+We had judged the second round trip too dear, because it could not help when the *new* site's keeper goes back. That was the wrong test: that case has a fix of its own.
 
-Each latency is from one run, on a machine with 32 cores and a load of 50 to 60.
+## How it works
 
-Of the 21, one is a real cost: each guard calls the scribe for each put, past the relays, which is what relays are there to prevent. Most of the others set up a put that is acknowledged with no safe outcome, which the change rules out. Three (in test_rejoins.py, test_repair_by_cell.py and test_reports.py) were not traced. We saw no broken promise.
+The scribe's reply says, for each write, whether that very call recorded the outcome, and comes once the record is safe. For any other write the guard reads the journal, and acknowledges only if the outcome there is its database's verdict. So a switch, a spare scribe or a failover may decide first without failing the write, and a restore that makes the scribe decide otherwise gives "unknown". Deletes go the same way, which replaced their second look at the database.
 
-## Why it was not kept
+We considered having the scribe remember recent outcomes instead. A spare has no such memory, so the journal would have had to be read anyway.
 
-It cannot help the second case. There the intent and the outcome are both held by two places, of which one is lost and the other has forgotten them. Only waiting for all three places would help, and then losing the witness would stop writes. So a keeper must not be put back from a snapshot either way.
+A resend that meets its first try confirms the commit that the database remembers, which may be a replay. It skips that if the database had already followed the journal past that commit.
 
-For the first case it looks sound, and this is a judgement about risk, not a proof that no fix exists. It changes the path of every put. It was not run through the drills or any lab test, among them those that bound the pause of a switch and the time to an answer under overload. To keep it, batch `Confirm` through the relays, rewrite those tests, and run the drills. Receipts could then go, once no guard of an earlier release is left.
+A refused put does not wait for its refusal to be safe, since no failover applies a put. `Confirm` carries any outcome, so that can change.
+
+The scribe's early look for unreported commits is gone too. It only narrowed the time in which an acknowledged put had no outcome.
+
+## When a missing outcome still proves nothing
+
+| Case | Rule |
+| --- | --- |
+| An earlier release took the put | The journal's state has the first opening by this release. No put below it is closed as unacknowledged. Receipts in old keepers' files are ignored, since 0.3.0 and 0.4.0 left none. |
+| An incomplete failover voided a safe outcome | The rejoin reads the entries that the keepers dropped, and marks such a loss as certain. If those keepers have lost their disks since, the line stays open. |
+
+For the second, it would have been one line to treat every incomplete failover like an upgrade. But every failover without a witness is incomplete, and each one under load would then have ended in `--give-up-on`.
+
+## Cost
+
+A put takes a second round trip, and one that commits as its site is cut off gets 504. While a site's only scribe restarts, puts that have committed wait for it.
+
+## Tests
+
+tests/simulation/test_outcomes.py, and the first test of test_old_disks.py.

@@ -38,8 +38,8 @@ noon, they deleted until one, and then died" are the same history. So the choice
 
 1. **Go on, and say so in the report.** That was the first release. A warning keeps no promise.
 2. **Always refuse without a further flag.** Safe, but it asks the operator to accept a risk even where there is none, and
-   a flag that is always needed is always given.
-3. **Refuse unless the site can show that it missed nothing.** Chosen. A delete without this site needs both other places.
+   a flag that is always needed is always given. Chosen in the end, since the next [proved wrong](bugs/lone-site-trusts-a-refusal.md).
+3. **Refuse unless the site can show that it missed nothing.** Releases up to 0.5.0 did. A delete without this site needs both other places.
    So it is enough that one of them began to turn connections down while this site's keeper was still in step, and has
    ever since. Silence proves nothing.
 

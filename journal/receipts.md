@@ -1,5 +1,7 @@
 # Receipts: proof that a put was never acknowledged
 
+Release 0.5.0 had these. They were deleted once a put [waited for its outcome](acknowledging-later.md).
+
 ## Problem
 
 A put is acknowledged before its outcome has left the site. After a failover, a put whose outcome is unknown and which the old site's database lacks was closed as never committed.

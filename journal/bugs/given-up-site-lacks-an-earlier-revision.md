@@ -1,7 +1,5 @@
 # A site that took over after it was given up on lacked a key for good
 
-**Partly open.** The loss is fixed. Until the rejoin, that site still says "not found".
-
 **Found by** the simulator, in seed 410323 with `--lose-data` at `2be51c3`. It has not been shown on real stores.
 
 **How it showed.** Both sites had verified an edit, so east collected the revision beneath it. West was restored to before the edit, and took over. `--give-up-on east` left the key at that earlier revision.
@@ -14,9 +12,9 @@ It takes as many lost edits of one key as `retention.revisions` keeps.
 
 **Cost.** Such a rejoin reads the heads of every key that has a loss, at both sites.
 
-**What stays open.** Between the failover and the rejoin the key reads as absent, and no open line says so. Only the fenced site has the revision. Two ways were considered, and neither was built:
+**Until the rejoin,** the key still read as absent in 0.5.0, with no open line. Only the fenced site has the revision, but "unavailable" needs no revision. Such a site now answers 503 for a key that looks absent beneath a loss, and so do its listings and conditional writes. It believes no absence that it holds in memory, and its report is incomplete. That costs a query for each miss, and a read of the shard's losses for each page of a listing. Two other ways were considered:
 
 - Refusing a failover to such a site. Every forced failover marks the old site in the same way, and the refusal would leave no way on when the other site is gone.
 - Having the give-up write the earlier revision again, so that the next failover lists it. That changes the key's version, and with it the answers to conditional writes and resends.
 
-**Test.** tests/simulation/test_given_up_sites.py. Its first test fails without the fix, and its second is expected to fail.
+**Test.** The first in tests/simulation/test_given_up_sites.py.

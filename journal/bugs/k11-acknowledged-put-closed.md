@@ -6,8 +6,8 @@
 
 **Cause.** That nothing showed a restore was taken for proof that there had been none.
 
-**Fix.** The site's own keepers take a receipt before a put is acknowledged, and only their word closes the line. See [receipts](../receipts.md).
+**Fix.** A put is [acknowledged only once its outcome is safe](../acknowledging-later.md). Release 0.5.0 used [receipts](../receipts.md) instead, which a snapshot of the keeper's disk defeated.
 
-**Cost.** Each put waits for a local keeper's disk. After a site's keepers have lost their disks, its puts in flight need `--give-up-on`.
+**Cost.** A second round trip for each put.
 
-**Test.** `test_an_acknowledged_put_is_not_taken_for_one_that_never_committed` in tests/simulation/test_custody.py, and tests/protocol/test_receipts.py.
+**Test.** `test_no_put_is_acknowledged_that_could_be_taken_for_one_that_never_committed` in tests/simulation/test_custody.py.

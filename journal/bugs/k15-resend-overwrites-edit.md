@@ -2,16 +2,18 @@
 
 **Found by** an independent check of faults that the project's records had only reasoned.
 
-**How it showed.** The resend got 200, and the edit was gone with no line.
+**How it showed.** The resend got 200, and the edit was gone. In 0.5.0 the rejoin then listed it as a conflict.
 
-**Cause.** The new site had never heard of the request, and the old site's voided loss did not keep it.
+**Cause.** The new site had never heard of the request. The only record of the first try was at a site that was down.
 
-**Fix.** It cannot be prevented: the only record of the first try is at a site that is down. But a voided loss now keeps its request. Its replay meets the resend as a duplicate, and the edit between the two becomes a conflict.
+**A wrong guess.** We wrote that no rule could prevent this, since a first try and a resend look the same, and a first try must be accepted. It need not be: "unknown" is a right answer to both.
 
-No rule at the new site can do better. Take two histories. In one, the lone site took the put and the client resends it. In the other, the lone site died first and the client sends the same put for the first time. The new site holds the same data and gets the same request in both, and in the second it must accept it. To refuse in the first, it would have to refuse every put with an idempotency key over a changed key, for two hours.
+**Fix.** Until the other site has rejoined, a write with an idempotency key commits only if its key is unchanged since the histories forked. The database checks that in the commit. Otherwise the answer is 504. A write that names the version to replace is exempt, and so is one whose first try this site knows as a loss.
 
-**Cost.** The resend is served until an operator chooses. Requests are remembered for two hours of a database's running time, so after that the first try is an ordinary conflict and the edit is not listed.
+Two siblings went with it. A keyed delete could remove a later edit. And a resend whose condition named a version that only the other site had got 412, though the rejoin then replayed it.
 
-**Test.** `test_an_edit_that_a_resend_overwrote_unawares_becomes_a_conflict` in tests/simulation/test_custody.py, and `test_a_voided_write_keeps_its_request` in the contract suite.
+The guard decides after the intent, by a state of the intent's own epoch, since a write can wait in its guard through the whole failover.
 
-What stays open is shown by `test_a_resend_after_an_incomplete_report_overwrites_no_later_edit` in tests/simulation/test_misjudged_writes.py, which is expected to fail.
+**Cost.** A second keyed write to a key needs `If-Match` until the rejoin, and each keyed write takes one more query. The rule ends if the other site is given up, or it would hold for good. A resend after that, or one that an earlier release took, still becomes a conflict if that site returns.
+
+**Tests.** tests/simulation/test_unseen_tries.py. tests/simulation/test_voided_requests.py has the conflicts.

@@ -1,26 +1,23 @@
 # A keeper that went back with its database was believed
 
-**Found by** reasoning about [receipts](../receipts.md) and [old disks](../one-chain.md#an-old-disk), and then shown in the simulator.
+**Found by** reasoning about [receipts](../receipts.md) and [old disks](../one-chain.md#an-old-disk), and then shown in the simulator. The model found the third case.
 
-**How it showed.** A keeper's disk and its site's database both came back as they were just after the other places last heard from them.
+**How it showed.** A keeper's disk and its site's database both came back from a snapshot, as they were just after the other places last heard from them.
 
 - At the old site, `rejoin` closed an acknowledged put's line as `removed`, and said that the put was never acknowledged.
 - At the new site, with the witness cut off when the write was made, a failover said "complete, 0 keys" without an acknowledged write.
+- At the writer, with the standby cut off when the write was made and the witness down afterwards, the scribe took over by itself, and the write was gone with no line.
 
-**Cause.** A keeper learnt that its disk was old only from what its peers had last heard of it, or from a database that was ahead of it.
+**Cause.** A snapshot leaves every disk exactly as a power cut would have. We took that to mean that no rule could be right in both histories. But a cautious answer is right in both.
 
-**Fix.** A keeper records when its file was born, which no copying program can set. One that finds itself in another file vouches for no earlier receipt. It votes only once its peers could make up for anything that it has forgotten, or on the operator's `--confirm-down`, which marks the report incomplete.
+**Fix.** A put is [acknowledged only once its outcome is safe](../acknowledging-later.md), which ends the first case. And a keeper that restarted while a place was silent opens no epoch until that place answers, unless the operator confirms that it is down. The report is then incomplete.
 
-**Cost.** A keeper whose folder is copied to another disk while a place is away waits for that place, or for `--confirm-down`. Its site's puts that were in flight before then need `--give-up-on`.
+A keeper also records when its file was born, and one that finds itself in a copy does not vote at all until its peers can make up for it.
 
-**What stays open.** A snapshot of the whole disk keeps the file's birth, and so do bytes that are written over the file itself. Every disk in all three places is then exactly as a power cut at that moment would have left it, so no rule can treat the two differently. Each rule that is right for the snapshot has a price when there is none:
+**A wrong guess.** Our first rule was content if both sites answered. With the fault `SNAPSHOT`, Spin refuted it in 15,247 states: the other site's keeper may have missed the same entries. That rule is now the model's `BOTH_SITES_VOUCH`.
 
-| Rule | What it breaks |
-| --- | --- |
-| A keeper that has restarted vouches for no receipt | Every power cut under load ends in `--give-up-on`, for puts that nobody was promised. |
-| Every keeper that restarts waits for a place that is away | A failover after the standby's keeper has restarted needs `--confirm-down`, and its report is incomplete, though there is a witness. |
-| Acknowledge a put only once its outcome is safe | No promise that we could find. It closes the first case and does nothing for the second. It was [tried and not kept](../acknowledging-later.md). |
+**Cost.** With one keeper in a place, a reboot of the writer's keeper and scribe while the standby or the witness is down stops writes until that place is back, or until `failover --confirm-down`. Three keepers in a place vouch for each other.
 
-So never put a keeper's disk back from a snapshot: start it empty.
+**What stays open.** Such a keeper still takes entries from a scribe that is in office. If it has forgotten a promise, the witness is down, and the old writer was only cut off, that writer goes on as if there had been no failover. The only fix is for the keeper to count for nothing until the silent place is back. Any restart of either site's keeper during the witness's outage would then stop reads and writes at both sites until an operator acted. That was not built, so still start a restored keeper empty.
 
-**Tests.** tests/simulation/test_old_disks.py has both cases, from a copy of the files and, expected to fail, from a snapshot. `test_a_journal_that_was_put_back_is_a_copy_but_one_that_was_moved_or_mended_is_not` in tests/journal/test_damage.py uses real files.
+**Tests.** tests/simulation/test_old_disks.py has the three cases. `test_a_keeper_that_has_forgotten_its_promise_does_not_revive_the_old_writer` is expected to fail. `test_a_journal_that_was_put_back_is_a_copy_but_one_that_was_moved_or_mended_is_not` in tests/journal/test_damage.py uses real files.

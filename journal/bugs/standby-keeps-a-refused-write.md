@@ -1,18 +1,22 @@
-# The standby keeps the row of an unanswered write that the writer has refused
+# The standby kept the row of an unanswered write that the writer had refused
 
-**Found by** an independent check of the core, as a lead from reading the code. The simulator shows it. **It is open.**
+**Found by** an independent check of the core, as a lead from reading the code. The simulator shows it.
 
-**How it shows.** A write commits, its row reaches the standby, and its guard gets no answer. The writer's database is restored to the moment before the commit, which leaves no sign of a restore. The standby is cut off when the scribe asks it. The writer then serves the older revision, while the standby answers "unavailable" after a put, and "not found" after a delete. No line names the key. Nothing that was acknowledged is lost.
+**How it showed.** A write committed, its row reached the standby, and its guard got no answer. The writer's database was restored to the moment before the commit, which leaves no sign of a restore. The standby was cut off when the scribe asked it. The writer then served the older revision, while the standby answered "unavailable" after a put, and "not found" after a delete. No line named the key.
 
-**Cause.** The scribe refuses a write that nobody acknowledged unless the standby says that it has the row. A refusal discards the body at both sites, and takes out no row.
+**Cause.** The scribe refused the write, and a refusal took no row out. Even a standby that answers may get the row a moment later.
 
-**What was tried,** both for puts only.
+**Fix.** A refusal that is decided across a restart of the database is also recorded as a loss that needs no finding. The other site takes the row out, or bars it if it comes later. No guard can acknowledge that write, since its outcome [is not a commit](../acknowledging-later.md).
 
-| Attempt | Result |
+| Other attempt | Result |
 | --- | --- |
-| Refuse the put, and record it as a loss that needs no line, so that the standby sets it aside | The sites agreed. But it drops the last copy of a committed write with nobody's word, which the simulator's rule `custody` forbids. |
-| List the put as `maybe_lost` if the standby is silent | The test passed. But every crash of the writer's database while the standby is away, or a second late, would then list its unanswered puts as `damage`. That is far more common, and by the judge's code it is a false finding. No drill was run with it. |
+| List the put as `maybe_lost` if the standby is silent | Every crash of the writer's database while the standby is away would list its unanswered puts as `damage`. |
+| Have the standby look for the rows of refused writes | Not built. It misses a row that arrives after the look. |
+| Apply the loss at both sites, always | It brings back a deleted key. A site that goes on by itself applies every open delete, and may acknowledge a resend of it. If that site's history wins, the rejoin finds a delete that the loser calls lost, and sets it aside. If it loses, it follows the journal to the loss, and does the same. |
+| The same, but not for a delete while the journal has a void range | That covers only a refusal that comes after the fork is known. |
 
-A fix should go by evidence: a standby that finds the row of a refused write should record it as a loss. That costs a query for each batch of refusals, and was not built.
+So the site that refused records nothing, since it has no row. And a site does not undo a delete that was open when it went on by itself.
 
-**Test.** `test_the_standby_does_not_keep_an_unanswered_write_that_the_writer_has_refused` in tests/simulation/test_replaced_databases.py is expected to fail.
+**Cost.** The standby keeps a released loss for each such write. If it later becomes the writer, a replay beneath that loss may end as a conflict. A standby that catches up by a full copy, past that part of the journal, does not hear of the loss.
+
+**Tests.** The last two in tests/simulation/test_replaced_databases.py.

@@ -17,4 +17,4 @@ In the simulator the test below then passed, and so did 27 tests near it. With 2
 
 It was not kept. It only shortens the wrong answer, since the watermark still covers the body until the second look, a second or two later. It was never run on real stores, and the auditors' reads already starve a writer whose Cassandra is short of processor.
 
-**Test.** `test_a_store_that_goes_back_just_as_its_watermark_is_written_is_refilled` in tests/simulation/test_store_states.py. Only its restored case fails without the fix. `test_no_watermark_covers_a_body_that_a_restore_took_within_a_second_of_its_snapshot` shows what stays open, and is expected to fail. In it, the scrubber has the body back by the end of the next switch.
+**Test.** `test_a_store_that_goes_back_just_as_its_watermark_is_written_is_refilled` in tests/simulation/test_store_states.py. Only its restored case fails without the fix. A store can drop a body after any check, so the rest is a limit and no bug. `test_a_body_that_a_restore_took_within_a_second_of_its_snapshot_is_found_missing_and_copied_back` shows that reads stay right, and that a read or a switch brings the body back.

@@ -14,4 +14,4 @@ Going back would be safe only if the new epoch had no intent at all. The guards 
 
 **Cost.** Writes to that shard are down until the database is back or the operator fails over.
 
-**Test.** `lose_a_database`, in tests/simulation/test_first_writes.py, holds the command to 60 s and to naming the failover. `test_a_switch_does_not_go_back_without_a_write_that_only_its_new_site_has` plays the two choices. `test_writes_are_back_within_a_minute_when_a_switch_s_new_site_loses_its_database` is expected to fail.
+**Test.** `lose_a_database`, in tests/simulation/test_first_writes.py, holds the command to 60 s and to naming the failover. `test_a_switch_does_not_go_back_without_a_write_that_only_its_new_site_has` plays the two choices. Waiting is the right one, so this is a limit and no bug: `test_writes_wait_for_the_operator_when_a_switch_s_new_site_loses_its_database` holds the system to it.

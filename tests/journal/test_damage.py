@@ -107,6 +107,14 @@ def test_a_released_journal_opens_whole_and_is_protected_from_then_on(tmp_path, 
         held(path)
 
 
+def test_a_journal_with_the_receipts_of_0_5_0_opens_whole(tmp_path, releases):
+    path, receipts = tmp_path / "journal", "f = log.facts(); f.receipts.take([ORIGIN + 9, 8 << 43], 7); log.sync(f)"
+    subprocess.run([sys.executable, "-c", RELEASED_KEEPER + receipts, path], env=releases("0.5.0"), check=True)
+    facts, entries = held(path)
+    assert b"receipts" in path.read_bytes()
+    assert (facts, len(entries)) == (Facts(promised=7, amnesiac=False), 11_995)
+
+
 async def test_two_damaged_keepers_mend_each_other_with_the_third_place_gone(tmp_path):
     places = {place: (place,) for place in ("east", "west", "witness")}
     config = SimpleNamespace(keepers=lambda: places, find=lambda name: (name,))

@@ -6,7 +6,7 @@ from functools import partial
 from unittest.mock import patch
 
 import pytest
-from steps import holds, lines, refuse, until, write
+from steps import lines, refuse, until, write
 
 from siteswitch.protocol.messages.moves import Yield
 from siteswitch.protocol.messages.readiness import Probe
@@ -98,13 +98,16 @@ async def write_a_minute_after_a_database_was_lost(world, clients, faults, opera
     await asyncio.sleep(5)
     with once_open(world, faults.hung(world.storage.sites["west"].servers["rows"])):
         ended, _ = await asyncio.gather(operator.order(Switch("west"), 70), asyncio.sleep(65))
-        assert (ended.outcome, ended.writer) in {("needs_attention", "west"), ("aborted", "east")}
-        return (await clients.write(clients.new_put(PAGES[0]), operator.writer)).outcome == "acknowledged"
+        assert (ended.outcome, ended.writer, world.state().writer) == ("needs_attention", "west", "west")
+        assert "failover --to east" in ended.reason
+        assert (await clients.write(clients.new_put(PAGES[0]), "west")).outcome != "acknowledged"
+        assert (await operator.order(Failover("east"))).complete
+        assert (await clients.write(clients.new_put(PAGES[0]), "east")).outcome == "acknowledged"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Going back could lose what the new site has committed.")
-def test_writes_are_back_within_a_minute_when_a_switch_s_new_site_loses_its_database():
-    assert holds(write_a_minute_after_a_database_was_lost, Layout())
+def test_writes_wait_for_the_operator_when_a_switch_s_new_site_loses_its_database():
+    """A silent database may hold an acknowledged write, so only a failover may go back without it."""
+    assert run_script(write_a_minute_after_a_database_was_lost, Layout()).offences == []
 
 
 async def lose_a_database_after_one_write(go_back, world, clients, faults, operator):

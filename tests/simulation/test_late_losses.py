@@ -43,9 +43,6 @@ async def send_a_loss_again_as_the_rejoin_begins(is_sent, world, clients, faults
     return all(line.operation != DAMAGE for line in east.findings(each=True))
 
 
-LATE = pytest.mark.xfail(raises=AssertionError, strict=True, reason="A loss does not say in which epoch it was judged.")
-
-
-@pytest.mark.parametrize("is_sent", [False, pytest.param(True, marks=LATE)])
+@pytest.mark.parametrize("is_sent", [False, True])
 def test_a_write_that_a_failover_has_listed_is_not_listed_again_on_the_old_writer_s_late_word(is_sent):
     assert holds(partial(send_a_loss_again_as_the_rejoin_begins, is_sent), Layout())

@@ -114,6 +114,32 @@ def test_both_sites_cannot_vouch_for_a_keeper_that_restarted_while_the_witness_w
     assert holds(restart_the_writer_on_a_snapshot_without_the_witness, Layout())
 
 
+async def put_the_new_writer_back_to_before_its_failover(world, clients, faults, operator):
+    """East was only cut off, and its scribe is still in office. Only the witness remembers the seal."""
+    stage, keeper = Stage(world, clients, faults, operator), "west-keeper-0"
+    await asyncio.sleep(2)
+    with contextlib.ExitStack() as disaster:
+        with faults.isolated("east"):
+            await asyncio.sleep(1)
+            await until(world.disks[keeper].backup)
+            restore, disk = stage.back_up("west"), world.disks[keeper].backup()
+            await stage.fail_over("west")
+            assert (await stage.put(FILE, "west")).outcome == "acknowledged"
+            disaster.enter_context(faults.stopped("witness"))
+            with faults.stopped("west"):
+                await asyncio.sleep(1)
+                world.links._held.clear()
+                await restore()
+                put_back(world, keeper, disk, WAYS_BACK[1])
+        await asyncio.sleep(8)
+        return (await clients.read(FILE, "east")).outcome != "absent"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="It looks like a restart while the witness is down.")
+def test_a_keeper_that_has_forgotten_its_promise_does_not_revive_the_old_writer():
+    assert holds(put_the_new_writer_back_to_before_its_failover, Layout())
+
+
 async def fail_over_after_a_forced_election_broke_off(restarted, world, clients, faults, operator):
     async with west_gone_back_and_east_stopped(WAYS_BACK[0], world, clients, faults, operator):
         keeper = world.services["west-keeper-0"]

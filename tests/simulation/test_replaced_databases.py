@@ -1,6 +1,7 @@
 """A replica takes over without a write that was seen, or a database is replaced by another's copy."""
 
 import asyncio
+import contextlib
 import copy
 from dataclasses import replace
 from functools import partial
@@ -246,12 +247,11 @@ def test_a_restored_standby_retires_no_revision_beneath_a_write_that_it_has_yet_
     assert run_script(restore_a_backup_with_writes_that_were_lost, Layout(revisions=1)).offences == []
 
 
-async def restore_beneath_a_write_that_has_crossed(deleted, world, clients, faults, operator):
-    """The write got no answer. The backup is from just before it, and the standby cannot be asked."""
-    faults.loses_data, [rows], [west] = True, world.storage.sites["east"].rows, world.storage.sites["west"].rows
-    first = await write(clients)
-    await asyncio.sleep(2)
-    commit, backups, down = rows.commit, [], ("settle", "holds", "advance", "sizes")
+async def commit_with_no_answer(change, world, clients, faults):
+    """Returns its revision, and what restores the database to just before it."""
+    faults.loses_data, east = True, world.storage.sites["east"]
+    [rows], backups, down = east.rows, [], ("settle", "holds", "advance", "sizes")
+    commit = rows.commit
 
     async def unanswered(writes, floors):
         if writes[0].revision.key != FILE:
@@ -261,19 +261,81 @@ async def restore_beneath_a_write_that_has_crossed(deleted, world, clients, faul
         await commit(writes, floors)
         raise StoreError("its answer was lost")
 
-    rows.commit = unanswered
-    assert (await clients.write(replace(clients.new_put(FILE), deleted=deleted), "east")).outcome == "unknown"
-    await until(lambda: west.head(FILE).version > first)
-    with faults.cut([("east", "west"), ("west", "east")]):
+    async def restore():
         for name in (*down, "commit"):
             delattr(rows, name)
-        await faults.restore(world.storage.sites["east"].servers["rows"][0], backups[0])
-        await asyncio.sleep(10)
+        await faults.restore(east.servers["rows"][0], backups[0])
+
+    rows.commit = unanswered
+    assert (await clients.write(change, "east")).outcome == "unknown"
+    return rows.tables.revisions[rows.head(FILE).version], restore
+
+
+async def versions_served(clients):
+    reads = [await clients.read(FILE, site) for site in ("east", "west")]
+    return [read.found.version if read.found else read.outcome for read in reads]
+
+
+async def restore_beneath_a_write_that_has_left(deleted, late, world, clients, faults, operator):
+    """The standby has its row and cannot be asked, or gets its row only after the refusal."""
+    [west], first = world.storage.sites["west"].rows, await write(clients)
+    change = replace(clients.new_put(FILE), deleted=deleted, idempotent=True)
+    await asyncio.sleep(2)
+    with faults.lagging("rows", 60 if late else 0):
+        revision, restore = await commit_with_no_answer(change, world, clients, faults)
+        await until(lambda: late or west.head(FILE).version > first)
+        with faults.cut([] if late else [("east", "west"), ("west", "east")]):
+            await restore()
+            await asyncio.sleep(10)
+    if late:
+        await west.copy_in([revision])
     await asyncio.sleep(10)
-    return len({(await clients.read(FILE, site)).outcome for site in ("east", "west")}) == 1
+    if await versions_served(clients) != [first, first] or world.storage.sites["east"].findings():
+        return False
+    assert (await operator.order(Switch("west"))).outcome == "done"
+    resend = await clients.write(change, "west", resend=True)
+    await asyncio.sleep(2)
+    return await versions_served(clients) == ["absent" if deleted else resend.version] * 2
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="A refusal takes no row out of the standby.")
+@pytest.mark.parametrize("late", [False, True])
 @pytest.mark.parametrize("deleted", [False, True])
-def test_the_standby_does_not_keep_an_unanswered_write_that_the_writer_has_refused(deleted):
-    assert holds(partial(restore_beneath_a_write_that_has_crossed, deleted), Layout())
+def test_the_standby_does_not_keep_an_unanswered_write_that_the_writer_has_refused(deleted, late):
+    assert holds(partial(restore_beneath_a_write_that_has_left, deleted, late), Layout())
+
+
+async def refuse_a_delete_that_a_rival_history_applies(winner, world, clients, faults, operator):
+    """West has only the delete's intent. East refuses it after a restore, and west then goes on without east."""
+    await write(clients)
+    delete = replace(clients.new_put(FILE), deleted=True, idempotent=True)
+    await asyncio.sleep(2)
+    revision, restore = await commit_with_no_answer(delete, world, clients, faults)
+    with contextlib.ExitStack() as west_is_down, contextlib.ExitStack() as east_is_down:
+        with faults.stopped("west"):
+            await restore()
+            await until(lambda: world.state().settled > revision.version)
+            await asyncio.sleep(3)
+            east_is_down.enter_context(faults.stopped("east", "witness"))
+        await asyncio.sleep(2)
+        await operator.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
+        await asyncio.sleep(5)
+        assert (await clients.read(FILE, "west")).outcome == "absent"
+        if winner == "east":
+            west_is_down.enter_context(faults.stopped("west"))
+            east_is_down.close()
+            await asyncio.sleep(5)
+            await operator.order(Failover("east", confirm_down=("west",)))
+    await asyncio.sleep(10)
+    assert world.state().writer == winner
+    rejoin = asyncio.create_task(operator.order(Rejoin(world.config.peer_of(winner))))
+    while not rejoin.done():
+        if (await clients.read(FILE, "west")).found:
+            return False
+        await asyncio.sleep(0.05)
+    await asyncio.sleep(2)
+    return await versions_served(clients) == ["absent"] * 2
+
+
+@pytest.mark.parametrize("winner", ["east", "west"])
+def test_such_a_refusal_brings_back_no_key_that_a_rival_history_has_deleted(winner):
+    assert holds(partial(refuse_a_delete_that_a_rival_history_applies, winner), Layout())

@@ -5,7 +5,7 @@ import copy
 from functools import partial
 
 import pytest
-from steps import holds, until
+from steps import until
 
 from siteswitch.protocol.operations import Failover, Switch
 from siteswitch.stores.base import StoreError
@@ -145,7 +145,7 @@ def test_a_store_that_goes_back_just_as_its_watermark_is_written_is_refilled(emp
     assert run_script(partial(go_back_under_the_watermarks_write, emptied), Layout(), 0).offences == []
 
 
-async def go_back_for_an_instant(world, clients, faults, operator):
+async def go_back_for_an_instant(is_read, world, clients, faults, operator):
     faults.loses_data = True
     [rows], blobs = world.storage.sites["west"].rows, world.storage.sites["west"].bodies["blobs"]
     await asyncio.sleep(3)
@@ -156,12 +156,17 @@ async def go_back_for_an_instant(world, clients, faults, operator):
     await until(lambda: min(rows.tables.marks["blobs"]) >= object_[1])
     restore()
     await asyncio.sleep(10)
-    is_true = object_ in blobs.objects or min(rows.tables.marks["blobs"]) < object_[1]
-    assert (await operator.order(Switch("west"))).outcome == "done"
-    await until(lambda: object_ in blobs.objects)  # The scrubber finds it.
-    return is_true
+    # Only the bodies themselves show such a restore, so the watermark still covers this one.
+    assert object_ not in blobs.objects
+    if is_read:
+        read = await clients.read(object_[0], "west")
+        assert read.outcome == "unavailable" or read.found.version == object_[1]
+    else:
+        assert (await operator.order(Switch("west"))).outcome == "done"
+    await until(lambda: object_ in blobs.objects)
+    assert (await clients.read(object_[0], "west")).found.version == object_[1]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Only the bodies themselves show such a restore.")
-def test_no_watermark_covers_a_body_that_a_restore_took_within_a_second_of_its_snapshot():
-    assert holds(go_back_for_an_instant, Layout())
+@pytest.mark.parametrize("is_read", [False, True], ids=["by a move", "by a read"])
+def test_a_body_that_a_restore_took_within_a_second_of_its_snapshot_is_found_missing_and_copied_back(is_read):
+    assert run_script(partial(go_back_for_an_instant, is_read), Layout()).offences == []

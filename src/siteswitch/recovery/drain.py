@@ -225,7 +225,7 @@ class Drain:
 
     async def _rows_and_cache(self, batch: Batch) -> None:
         stores, deletes = self._site.stores, Batch(self._above("tombstones", batch), losses=batch.losses)
-        tombstones = self._wait_for("tombstones", partial(apply_tombstones, stores, deletes))
+        tombstones = self._wait_for("tombstones", partial(apply_tombstones, self._site, deletes))
         await together([tombstones, self._wait_for("rows", partial(self._ensure, "rows", batch))])
         stale = objects_of(self._above("cache", batch)) + evictions_of(batch)
         await self._wait_for("cache", partial(stores.evict, stale, self._failed_caches))

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from siteswitch.protocol.cases import DAMAGE, Finding
+from siteswitch.protocol.election import rival_voids
 from siteswitch.protocol.findings import End, Ending, end
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Revision
@@ -16,9 +17,12 @@ from siteswitch.protocol.lost_writes import REPLACED
 from siteswitch.protocol.messages.scribes import Lose
 from siteswitch.protocol.transactions import LEFT_OUT, is_left_out, transaction_of
 from siteswitch.protocol.versions import NEWER_THAN_ANY, show
+from siteswitch.runtime.faults import Fault
 from siteswitch.site import Site
 from siteswitch.stores.base import Rows
 from siteswitch.stores.sharded import Stores
+
+_REFUSED = "it was never acknowledged, and its database came back without it"
 
 
 def loss_of(committed: Revision) -> Loss:
@@ -41,12 +45,14 @@ async def list_then_lose(site: Site, losses: list[Loss], findings: Sequence[Find
     await lose_then_list(site, losses)
 
 
-async def lose_then_list(site: Site, losses: list[Loss], findings: Sequence[Finding] = ()) -> None:
+async def lose_then_list(
+    site: Site, losses: list[Loss], findings: Sequence[Finding] = (), judged_under: str | None = None
+) -> None:
     """For a row that is missing. It may yet arrive until the journal calls it lost, so its finding comes second.
 
     A loss that is left with no finding is listed by `recovery/losses/accounts.py`.
     """
-    await site.journal.amend(Lose(site.name, losses))
+    await _record(site, losses, judged_under)
     await set_aside(site.stores, losses)
     await site.stores.evict([(loss.intent.key, NEWER_THAN_ANY) for loss in losses], failed=set())
     await record_findings(site.stores, findings)
@@ -54,19 +60,40 @@ async def lose_then_list(site: Site, losses: list[Loss], findings: Sequence[Find
 
 async def declare_moot(site: Site, losses: Sequence[Loss]) -> None:
     """Tells both sites that later writes have replaced these recorded losses, so that neither need keep them."""
-    await site.journal.amend(Lose(site.name, [replace(loss, moot=True) for loss in losses]))
+    await _record(site, [replace(loss, moot=True) for loss in losses])
+
+
+async def _record(site: Site, losses: list[Loss], judged_under: str | None = None) -> None:
+    move = site.journal.state.operation if judged_under is None else judged_under
+    if not await site.journal.amend(Lose(site.name, losses, move)):
+        raise Fault("the writes have moved since these rows were judged")
+
+
+async def applicable(site: Site, losses: list[Loss]) -> list[Loss]:
+    """Those of the journal's losses that this site must set aside. See `Loss.refused_by`.
+
+    A site that went on by itself may have applied a delete that was open then, and acknowledged its resend. Its rejoin
+    carries that delete over, so the other history's refusal must not bring the key back.
+    """
+
+    async def applies(loss: Loss) -> bool:
+        if loss.refused_by in ("", site.name) or not loss.intent.deleted:
+            return loss.refused_by != site.name
+        rivals = rival_voids(await site.stores.shard(loss.intent.key).voids(), site.journal.state)
+        return not any(loss.intent.version <= fork for fork, _ in rivals)
+
+    return [loss for loss in losses if await applies(loss)]
 
 
 async def set_aside(stores: Stores, losses: Sequence[Loss]) -> None:
     """Makes one site's records of losses that the journal has, by name or by a void range."""
     await list_damage(stores, losses)
     await stores.by_shard(losses, lambda loss: loss.intent.key, lambda rows, part: rows.strand(part))
-    moot = [loss.intent for loss in losses if loss.moot]
-    await stores.by_shard(moot, lambda intent: intent.key, _release_moot)
+    await stores.by_shard([loss for loss in losses if loss.moot], lambda loss: loss.intent.key, _release_moot)
 
 
-async def _release_moot(rows: Rows, intents: list[Intent]) -> None:
-    await rows.release([End(intent.version, "removed", REPLACED) for intent in intents])
+async def _release_moot(rows: Rows, losses: list[Loss]) -> None:
+    await rows.release([End(one.intent.version, "removed", _REFUSED if one.refused_by else REPLACED) for one in losses])
 
 
 async def list_damage(stores: Stores, losses: Sequence[Loss]) -> None:

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 
 from siteswitch.protocol import operations
+from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
@@ -30,6 +31,8 @@ class Custody:
             one.outcome == "acknowledged" and write in one.revisions for one in self._world.transactions
         ):
             return True  # An unanswered transaction is undone.
+        if self._was_refused(write):
+            return True
         for one in self._world.transactions:
             if one.built_on.get(write.key, 0) >= write.version and any(
                 row.key == write.key and row.version in self._storage.committed for row in one.revisions
@@ -42,6 +45,12 @@ class Custody:
             or any(self._replaces(write, other) and self._is_safe(other) for other in later)
             or self._was_let_go(write)
         )
+
+    def _was_refused(self, write: Revision) -> bool:
+        """Its database went back to before it, the journal says that it never happened, and nobody was told it had."""
+        entries = (entry for disk in self._world.disks.values() for entry in disk.entries(write.version))
+        told = any(one.outcome == "acknowledged" and one.version == write.version for one in self._record.attempts)
+        return not told and any((write.version, Fate.REFUSED) in entry.records().fates for entry in entries)
 
     def _replaces(self, write: Revision, later: Revision) -> bool:
         """It is the same write again, or was made on top of it, or its site made it with no other site's write between
