@@ -8,11 +8,17 @@
  *   WIPE   a keeper loses its disk, once
  *   ALONE  two places stop, and the operator tells the site that is left to go on without them
  *   SNAPSHOT  every scribe ends, and a keeper comes back on an old disk that nothing tells from its own, once
- * IN_TURN narrows the search instead: an election begins only once every earlier scribe has ended.
+ * ALONE_AT=N narrows the search to the runs in which attempt N is such an order, so that it can be split into parts.
  */
 
 #ifndef TERMS
 #define TERMS 3 /* the first, and later attempts to open one: 3 or 4 */
+#endif
+
+#ifdef ALONE_AT
+#define MAY_BEGIN (terms < TERMS && terms != ALONE_AT)
+#else
+#define MAY_BEGIN (terms < TERMS)
 #endif
 
 #define EAST 0
@@ -92,9 +98,6 @@ inline build_on(entry) {
 
 /* The epoch's number comes from an earlier look at some keepers, which may be out of date in any way. */
 inline stand(at, k) {
-#ifdef IN_TURN
-  end_all();
-#endif
   if
   :: begin(at, NEXT_EPOCH(promised[k]))
 #ifdef ALONE
@@ -222,7 +225,7 @@ inline term_steps() {
        length[t] = FINAL; backers[t] = 0
 
   /* Its one heir drains, and opens the next epoch with no promises. */
-  :: length[t] == FINAL && !IN(t, inherited) && terms < TERMS ->
+  :: length[t] == FINAL && !IN(t, inherited) && MAY_BEGIN ->
        inherited = inherited | BIT(t); u = t;
        begin(1 - site[u], epoch[u] + 1); build_on(ENTRY(u, FINAL));
 #ifndef NO_DRAIN
@@ -293,7 +296,7 @@ active proctype world() {
   :: atomic {
        if
        :: terms > 0 -> t = 0; do :: t < terms - 1 -> t++ :: break od; term_steps()
-       :: terms < TERMS -> if :: u = 0 :: u = 1 :: u = 2 fi; if :: stand(EAST, u) :: stand(WEST, u) fi
+       :: MAY_BEGIN -> if :: u = 0 :: u = 1 :: u = 2 fi; if :: stand(EAST, u) :: stand(WEST, u) fi
 #ifdef WIPE
        :: !wiped -> if :: wipe(0) :: wipe(1) :: wipe(2) fi
 #endif
