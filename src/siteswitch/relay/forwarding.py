@@ -28,7 +28,7 @@ class Forwarder:
             site.tasks, self._intend, at_once=500, apart_s=_INTENTS_APART_S, weigh=len, max_bytes=2_000
         )
         self._fates = Batcher(site.tasks, self._settle, at_once=500, apart_s=_FATES_APART_S)
-        self._confirmations = Batcher(site.tasks, self._confirm, at_once=500, apart_s=_INTENTS_APART_S)
+        self._confirmations = Batcher(site.tasks, self._confirm, at_once=500, apart_s=_FATES_APART_S)
 
     async def intend(self, call: Intend) -> Admitted:
         return await self._intents.submit(call.intents)
