@@ -136,13 +136,15 @@ inline stand(at, k) {
 #endif
 /* Some keeper has promised a blind epoch, in which a site may be writing alone. */
 #define LEAPS (epoch[t] / 10 > epoch[PARENT] / 10 && !BOTH_SITES)
+/* The writer has run throughout, and the chain has every write that its database has. */
+#define UNBROKEN (!MOVES && BOTH_SITES && IN(site[t], attentive & ~unvouched) && !(stored[site[t]] & ~CHAIN(base[t])))
 /* A keeper may have forgotten an entry that only the silent place holds. */
 #ifdef RESTARTED_KEEPER_TRUSTED
 #define FORGETFUL false
 #elif defined(BOTH_SITES_VOUCH)
 #define FORGETFUL (unsure[t] && !BOTH_SITES)
 #else
-#define FORGETFUL (unsure[t] && backers[t] != 7)
+#define FORGETFUL (unsure[t] && backers[t] != 7 && !UNBROKEN)
 #endif
 #define IN_DOUBT (UNWATCHED || LEAPS || FORGETFUL)
 
@@ -260,6 +262,10 @@ inline wipe(k) {
 
 /* It goes back to the first epoch, before or after that epoch's write. */
 inline put_back(k) {
+#ifndef MOVE_FORGOTTEN
+  /* The rules assume that the other site's keeper has heard of every epoch that this one forgets. */
+  k == 2 || TERM(tip[(k + 1) % 2]) == TERM(tip[k]) || VERSION(tip[(k + 1) % 2]) > VERSION(tip[k]);
+#endif
   wiped = true;
   end_all(); attentive = attentive & ~BIT(k); unvouched = BIT(k); promised[k] = 1;
   if

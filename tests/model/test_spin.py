@@ -25,6 +25,7 @@ BROKEN = [
     ("epochs", "ALONE", "BLIND_WITHOUT_OWN_KEEPER"),
     ("epochs", "SNAPSHOT", "RESTARTED_KEEPER_TRUSTED"),
     ("epochs", "SNAPSHOT", "BOTH_SITES_VOUCH"),
+    ("epochs", "SNAPSHOT", "MOVE_FORGOTTEN"),
     ("leases", "NO_WAIT_FOR_READERS"),
     ("leases", "ONE_PLACE_LEASES"),
     ("leases", "LEASE_COUNTED_FROM_REPLY"),

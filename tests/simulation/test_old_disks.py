@@ -8,7 +8,8 @@ import pytest
 from steps import holds, until
 
 from siteswitch.protocol.messages.keepers import Promise
-from siteswitch.protocol.operations import Failover, Rejoin
+from siteswitch.protocol.operations import Failover, Rejoin, Switch
+from siteswitch.protocol.readiness import of_journal
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.sequences import FILE, Stage
@@ -105,6 +106,10 @@ async def restart_the_writer_on_a_snapshot_without_the_witness(world, clients, f
         await asyncio.sleep(8)
         if (await stage.put(FILE, "east")).outcome != "refused":
             return False
+        journal = world.services["east-controller-0"]._site.journal
+        tips = await world.ask("east-controller-0", journal.survey(), 5)
+        [problem] = of_journal("east", world.state(), journal.places, tips)
+        assert "failover --to east --confirm-down witness" in problem.fix
         assert "--confirm-down witness" in (await operator.order(Failover("east"))).reason
         reopened = await operator.order(Failover("east", confirm_down=("witness",)))
         return reopened.complete is False and (await stage.put(FILE, "east")).outcome == "acknowledged"
@@ -112,6 +117,26 @@ async def restart_the_writer_on_a_snapshot_without_the_witness(world, clients, f
 
 def test_both_sites_cannot_vouch_for_a_keeper_that_restarted_while_the_witness_was_silent():
     assert holds(restart_the_writer_on_a_snapshot_without_the_witness, Layout())
+
+
+async def crash_a_switch_s_new_site_without_the_witness(world, clients, faults, operator):
+    crashed = ("west-keeper-0", "west-scribe-0")
+    await asyncio.sleep(4)
+    with faults.stopped("witness"):
+        switch = asyncio.create_task(operator.order(Switch("west")))
+        await until(lambda: world.services["east-scribe-0"]._yielding)
+        for name in crashed:
+            world.kill(name)
+        await asyncio.sleep(1)
+        for name in crashed:
+            world.start(name)
+        await asyncio.sleep(5)
+        assert (await clients.write(clients.new_put(FILE), "east")).outcome == "acknowledged"
+        assert (await switch).outcome == "aborted"
+
+
+def test_a_switch_goes_back_by_itself_though_the_new_site_s_keeper_restarted_while_the_witness_was_silent():
+    assert run_script(crash_a_switch_s_new_site_without_the_witness, Layout()).offences == []
 
 
 async def put_the_new_writer_back_to_before_its_failover(world, clients, faults, operator):

@@ -16,7 +16,7 @@ from siteswitch.protocol import quorum
 from siteswitch.protocol.cases import Problem, Writes
 from siteswitch.protocol.journal import State, Store
 from siteswitch.protocol.messages.readiness import Process
-from siteswitch.protocol.tips import Tips, decisive
+from siteswitch.protocol.tips import Tips, decisive, unvouched
 from siteswitch.protocol.trust import RolledBack, Trust, Verified
 from siteswitch.protocol.versions import Version
 
@@ -132,6 +132,16 @@ def of_keepers(names: Iterable[str], tips: Tips) -> Iterator[Problem]:
             yield Problem(name, "The keeper's disk is full.", "Make room on it.")
 
 
+def to_seat_a_scribe(writer: str, places: quorum.Places, tips: Tips) -> str:
+    silent = sorted(places.keys() - set(quorum.holding(places, tips)))
+    if not (silent and (restarted := unvouched(places, tips))):
+        return "Start one of its scribes."
+    return (
+        f"{restarted[0]} has restarted, and may have an old disk, which only {silent[0]} could show. Start its "
+        f"keepers, or make sure that it is stopped and run `failover --to {writer} --confirm-down {silent[0]}`."
+    )
+
+
 def of_journal(site: str, state: State | None, places: quorum.Places, tips: Tips) -> Iterator[Problem]:
     """`tips` are those of the keepers that have answered lately."""
 
@@ -147,7 +157,7 @@ def of_journal(site: str, state: State | None, places: quorum.Places, tips: Tips
         full = ", ".join(name for name, tip in tips.items() if tip.full)
         yield outage(f"It refuses writes, for want of disk space at {full}.", "Make room there.")
     elif site == state.writer and min(tip.silent_s for tip in tips.values()) > NO_SCRIBE_S:
-        yield outage("No scribe is in office, so it takes no writes.", "Start one of its scribes.")
+        yield outage("No scribe is in office, so it takes no writes.", to_seat_a_scribe(site, places, tips))
     if site == state.writer and not state.promoted:
         yield outage("It has not finished taking over, so it takes no writes.", "Start its stores.")
     if site == state.writer and state.alone:

@@ -27,3 +27,9 @@ def decisive(places: quorum.Places, tips: Tips) -> bool:
     voters = voting(tips)
     state = newest(voters).state if voters else None
     return quorum.is_quorum(places, state.voters if state else tuple(places), voters)
+
+
+def unvouched(places: quorum.Places, tips: Tips) -> list[str]:
+    """The keepers that have restarted, and may have forgotten a safe entry which only silent ones hold."""
+    witnesses = remembering(tips)
+    return sorted(name for name, tip in tips.items() if tip.unvouched and not quorum.vouch_for(places, name, witnesses))
