@@ -96,6 +96,8 @@ Only the loading rests on these measurements. The fills are the climb's, and the
 `tests/lab/test_fleet.py` makes run C with two cells on 22 loopback addresses, of which a primary's never comes, and gives `steady` too little time. It took 337 s. Every promise held over 41,117 recorded requests,
 each figure of the table came out, the five planted losses were found, and Patroni rewound the primary that had lost power. `tests/lab/test_lost_machines.py` loads a lab without its first controller, Cassandra node and Garage node.
 
+`bench fleet rehearse --missing west-web-0` passed too. With only two cells, its last step then took west's one remaining front, so it gave no figure for the other cells. The layouts of A, B and D are only checked, and have not been started.
+
 Loopback cannot show these, so watch for them in run A or B:
 
 - **The stall and the lags.** They need nftables between machines. Their code ran in the climb, but the order of the emergency's steps has changed since.
