@@ -1,9 +1,9 @@
-"""Two rules that hold whatever the stores have lost. They go by what truly committed, not by the harness's records."""
+"""Rules that hold whatever the stores have lost. They go by what truly committed, not by the harness's records."""
 
 from collections.abc import Iterator, Sequence
 
 from siteswitch.protocol import operations
-from siteswitch.protocol.journal import Fate
+from siteswitch.protocol.journal import UNCONFIRMED, Fate
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
@@ -19,6 +19,9 @@ class Custody:
     def __init__(self, world: World, record: Record, commands: Sequence[Command]) -> None:
         self._world, self._storage, self._record, self._commands = world, world.storage, record, commands
         self._storage.on_release = self._judge_release
+        self._lost_at: dict[Version, Version] = {}
+        """Where the journal ended when a site first set each write aside."""
+        self._storage.on_loss = lambda version: self._lost_at.setdefault(version, world.journal_end())
 
     def _judge_release(self, site: str, version: Version) -> None:
         """A site is about to drop its stranded copy of this write."""
@@ -57,10 +60,17 @@ class Custody:
         and had not lost it."""
         if self._storage.made_over.get(later.version) == write.version:
             return True
+        if self._first_version(later.version) < write.version and later.data != write.data:
+            return False
         sites = self._storage.committed_at
         between = (site for version, site in sites.items() if write.version < version <= later.version)
         unseen = write.version in self._storage.made_without.get(later.version, ())
         return later.data == write.data or (not unseen and all(site == sites[write.version] for site in between))
+
+    def _first_version(self, version: Version) -> Version:
+        """A replay's author saw nothing above the write that it repeats."""
+        origin = self._storage.committed[version].origin
+        return origin if origin > UNCONFIRMED else version
 
     def _is_safe(self, later: Revision) -> bool:
         """A replay counts once each site that is kept has held it. A write that was lost is judged in its own turn."""
@@ -79,6 +89,26 @@ class Custody:
         return (chosen and bool(states & {"discarded", "restored"})) or (given_up and "given_up" in states)
 
     def offences(self) -> Iterator[tuple[str, str]]:
+        yield from self._replays_cross_nothing()
+        yield from self._guesses_cross_nothing()
+        yield from self._all_are_accounted_for()
+
+    def _replays_cross_nothing(self) -> Iterator[tuple[str, str]]:
+        for version, beneath in self._storage.made_over.items():
+            if (first := self._first_version(version)) < beneath < version:
+                yield _RULE, f"{show(version)} replayed {show(first)} over the later write {show(beneath)}"
+
+    def _guesses_cross_nothing(self) -> Iterator[tuple[str, str]]:
+        """A conditional delete that never committed removes no put that it did not expect, unless that was lost."""
+        guessed = [one for v, one in self._storage.applied_deletes.items() if v not in self._storage.committed]
+        for delete in (delete for delete in guessed if delete.expected):
+            for put in self._record.attempts:
+                crossed = put.change.key == delete.key and delete.expected < put.version < delete.version
+                was_lost = self._lost_at.get(put.version, delete.version) < delete.version
+                if crossed and not put.change.deleted and not was_lost:
+                    yield _RULE, f"the delete {show(delete.version)} never committed, yet removed {show(put.version)}"
+
+    def _all_are_accounted_for(self) -> Iterator[tuple[str, str]]:
         """At the end, each acknowledged put is served, was replaced or deleted, or has a line that says what became of
         it. A shard that serves nothing has yet to give its account."""
         if not (state := self._world.state()) or state.failover:
@@ -102,7 +132,7 @@ class Custody:
         own = {write.version for write in writes if write.data == data}
         if (head := rows.head(key)) and head.version in own:
             return True
-        later = [write.version for write in writes if write.version not in own]
+        later = [self._first_version(write.version) for write in writes if write.version not in own]
         if any(version > attempt.version for version in (*later, *(v for k, v in storage.tombstones if k == key))):
             return True
         lines = [line for line in storage.sites[writer].findings(each=True) if line.version in own]

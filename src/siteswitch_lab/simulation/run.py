@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from siteswitch.protocol.journal import LANES
+from siteswitch.protocol.operations import Rejoin
 from siteswitch.protocol.versions import ORIGIN
 from siteswitch.runtime import clock
 from siteswitch_lab.simulation import paths
@@ -30,6 +31,7 @@ from siteswitch_lab.simulation.operator import Operator
 from siteswitch_lab.simulation.pauses import PauseWatch
 from siteswitch_lab.simulation.promises import Promises
 from siteswitch_lab.simulation.recovery import Stuck, recover
+from siteswitch_lab.simulation.second_faults import strike_a_repair
 from siteswitch_lab.simulation.sequences import SEQUENCES, Stage
 from siteswitch_lab.simulation.servers import at_once
 from siteswitch_lab.simulation.world import World
@@ -67,6 +69,9 @@ async def storm(world: World, clients: Clients, faults: Faults, operator: Operat
         world.events.reach(f"sequence: {sequence.__name__}")
         await sequence(Stage(world, clients, faults, operator))
     await operator.work_until(end)
+    if world.dice("second faults").random() < 0.25:
+        await operator.order(Rejoin(operator.standby), 15)
+        await strike_a_repair(Stage(world, clients, faults, operator))
     for task in background:
         task.cancel()
 
