@@ -26,8 +26,7 @@ HOMES = {
     "setting a row aside": (lambda call: is_call_of(call, "strand"), "replication/losses.py"),
     "making up a lost write's intent": (
         lambda call: is_call_of(call, "Loss") and any(is_call_of(argument, "Intent") for argument in call.args),
-        "replication/losses.py",
-        "stores/postgres/columns.py",  # It only reads a stored one back.
+        "stores/postgres/columns.py",  # It only reads a stored one back. Everyone else calls `loss_of`.
     ),
 }
 

@@ -5,6 +5,7 @@ import pytest
 from siteswitch.protocol.findings import End
 from siteswitch.protocol.journal import LANES, Intent, Loss
 from siteswitch.protocol.keys import Body, Condition, Head, Link, Result, Revision, Verdict, Write
+from siteswitch.protocol.requests import replaying
 from siteswitch.protocol.trust import RolledBack, Verified
 from siteswitch.protocol.versions import pack
 from siteswitch.stores.base import Extent, Floors, Garbage
@@ -34,8 +35,8 @@ def body_of(key, sequence):
     return Garbage("content", (key, v(sequence)))
 
 
-async def commit(rows, what, condition=None, request=None, origin=0):
-    [verdict] = await rows.commit([Write(what, condition, request, origin)], NO_FLOORS)
+async def commit(rows, what, condition=None, request=None, origin=0, **fields):
+    [verdict] = await rows.commit([Write(what, condition, request, origin, **fields)], NO_FLOORS)
     return verdict
 
 
@@ -184,7 +185,7 @@ async def test_a_lost_request_may_be_resent_only_while_nothing_has_followed_it(w
     assert (await commit(writer, revision(A, 6), request=b"a")).result == Result.CREATED
     assert (await commit(writer, revision(B, 7), request=b"b")).result == Result.CONDITION_FAILED
     assert (await commit(writer, revision(C, 8), request=b"c")).result == Result.CONDITION_FAILED
-    assert (await commit(writer, revision(C, 9), request=b"c", origin=v(3))).committed
+    assert (await commit(writer, revision(C, 9), request=b"c", origin=v(3), basis=v(3), waived=(v(4),))).committed
 
 
 async def test_a_request_that_was_lost_twice_is_judged_from_its_first_try(writer):
@@ -194,6 +195,78 @@ async def test_a_request_that_was_lost_twice_is_judged_from_its_first_try(writer
     assert (await commit(writer, revision(A, 10), request=b"a")).result == Result.CREATED
     assert (await commit(writer, revision(B, 11), request=b"b")).result == Result.CONDITION_FAILED
     assert (await commit(writer, revision(C, 12), request=b"c")).result == Result.CONDITION_FAILED
+
+
+LATER_WRITES = {
+    "an edit": lambda rows: rows.copy_in([revision(A, 4)]),
+    "a delete": lambda rows: rows.copy_in([tombstone(A, 4)]),
+    "a lost edit": lambda rows: rows.strand([loss(A, 4)]),
+    "an edit that may be lost": lambda rows: rows.strand([Loss(Intent(A, v(4), request=b"other"), certain=False)]),
+}
+
+
+@pytest.mark.parametrize("later", LATER_WRITES)
+@pytest.mark.parametrize("request_", [None, b"own"])
+@pytest.mark.parametrize("what", [revision, tombstone])
+async def test_a_write_crosses_nothing_above_its_basis_that_it_has_not_waived(writer, later, request_, what):
+    await writer.copy_in([revision(A, 2), revision(A, 5)])
+    await LATER_WRITES[later](writer)
+    refused = await commit(writer, what(A, 8), request=request_, basis=v(2), waived=(v(5),))
+    assert refused == Verdict(Result.CONDITION_FAILED, v(5))
+    assert (await commit(writer, what(A, 9), request=request_, basis=v(2), waived=(v(4), v(5)))).committed
+
+
+@pytest.mark.parametrize("sent", [None, b"sent"])
+async def test_a_replay_passes_its_own_write_and_that_ones_lost_replays(writer, sent):
+    request = sent or replaying(v(3))
+    await writer.strand([loss(A, 3, sent), loss(A, 5, request)])
+    assert (await commit(writer, revision(A, 7), request=request, origin=v(3), basis=v(1))).committed
+
+
+async def test_no_write_slips_in_beneath_one_that_has_a_basis(writer):
+    await commit(writer, revision(A, 7), basis=v(1))
+    assert (await commit(writer, revision(A, 6))).result == Result.OVERTAKEN
+
+
+@pytest.mark.parametrize("how", ["by name", "by a void range", "as it arrives"])
+async def test_a_loss_keeps_the_request_and_the_basis_of_its_revision(writer, how):
+    lineage = {"request": b"sent", "origin": v(3), "basis": v(2)}
+    stored = revision(A, 5, conditional=True, **lineage)
+    if how != "as it arrives":
+        await commit(writer, revision(A, 5), **lineage)
+        assert await writer.history(A) == await writer.revisions([v(5)]) == [stored]
+    await (writer.strand([loss(A, 5)]) if how == "by name" else writer.void(v(4), v(6)))
+    await writer.copy_in([stored])
+    assert await writer.lost([v(5)]) == [Loss(Intent(A, v(5), body=BODY, **lineage), certain=True)]
+    assert await writer.stranded([A]) == [stored]
+
+
+async def test_copies_keep_their_requests_and_bases(rows):
+    copies = [revision(A, n, request=b"%d" % n, origin=v(2), basis=v(1)) for n in range(12, 2, -1)]
+    await rows.copy_in(copies)
+    assert await rows.history(A) == copies
+
+
+async def test_a_loss_whose_revision_has_no_request_gets_the_one_that_is_remembered(rows):
+    await rows.copy_in([revision(A, 2)])
+    await rows.apply([Intent(A, v(2), request=b"sent")])
+    await rows.strand([loss(A, 2)])
+    assert await rows.lost([v(2)]) == [loss(A, 2, b"sent")]
+
+
+async def test_a_resend_is_stored_with_its_first_try_as_its_basis(writer):
+    await writer.strand([loss(A, 2, b"sent")])
+    await commit(writer, revision(A, 5), request=b"sent")
+    assert [one.basis for one in await writer.history(A, data=False)] == [v(2)]
+
+
+@pytest.mark.parametrize("later", LATER_WRITES)
+async def test_only_a_commit_between_its_basis_and_its_version_rules_a_delete_out(rows, later):
+    await LATER_WRITES[later](rows)
+    deletes = [Intent(A, v(n), deleted=True, basis=v(basis)) for basis, n in [(1, 3), (1, 5), (4, 6)]]
+    assert await rows.ruled_out(deletes) == (set() if "may be" in later else {v(5)})
+    await rows.void(v(3), v(5))
+    assert await rows.ruled_out(deletes) == await rows.ruled_out([]) == set()
 
 
 async def test_copies_arrive_in_any_order_and_any_number_of_times_past_the_fence(rows):
@@ -298,7 +371,9 @@ async def test_a_keys_newest_lost_put_is_known_until_it_is_released(rows):
 async def test_a_keys_losses_are_known_even_once_they_are_released(rows):
     await rows.strand([loss(A, 1), loss(A, 3, b"sent"), loss(A, 2), loss(B, 4)])
     await rows.release([End(v(2), "removed")])
-    assert await rows.losses_above(A, v(1)) == [loss(A, 2), loss(A, 3, b"sent")]
+    assert await rows.losses_above([(A, v(1))]) == [loss(A, 2), loss(A, 3, b"sent")]
+    assert await rows.losses_above([(B, 0), (A, v(2))]) == [loss(A, 3, b"sent"), loss(B, 4)]
+    assert await rows.losses_above([]) == []
 
 
 async def test_a_void_range_spares_deletes(rows):

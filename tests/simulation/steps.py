@@ -10,6 +10,7 @@ import msgspec
 
 from siteswitch.guard import unseen
 from siteswitch.guard.admission import Admission
+from siteswitch.guard.guard import _request
 from siteswitch.protocol.election import Ballot
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES
@@ -38,7 +39,14 @@ def open_as_an_earlier_release(*arguments):
 
 
 async def resend_unawares(clients, change, site="west"):
-    """As releases up to 0.5.0 took it, whose data a repair may still meet."""
+    """As releases up to 0.5.0 took it, whose data a repair may still meet. Their rows came with no request."""
+    losses, request = (
+        clients._world.storage.sites[site].shard(change.key).tables.losses,
+        _request("put", change.key, str(change.number)),
+    )
+    for version, loss in losses.items():
+        if loss.intent.request == request:
+            losses[version] = msgspec.structs.replace(loss, intent=msgspec.structs.replace(loss.intent, request=None))
     with mock.patch.object(unseen, "fork_for", return_value=0):
         resend = await clients.write(change, site, resend=True)
     assert resend.outcome == "acknowledged"

@@ -35,7 +35,7 @@ async def lose_a_put_and_its_resend(between, world, clients, faults, operator):
                 if other.deleted:
                     assert (await clients.write(other, "west", resend=True)).outcome == "acknowledged"
                 resent = await clients.write(put, "west", resend=True)
-                assert resent.outcome == ("refused" if between else "acknowledged")
+                assert resent.outcome == {"delete": "refused", "put": "unknown", None: "acknowledged"}[between]
                 assert (await clients.read(PAGE, "west")).outcome == ("absent" if between else "found")
 
 

@@ -149,7 +149,8 @@ async def dispute_a_write_whose_predecessor_is_collected(world, clients, faults,
         rows.outbox = []
     assert older not in rows.tables.revisions
     rejoin = asyncio.create_task(operator.order(Rejoin("west")))
-    await until(lambda: older in rows.tables.revisions or rejoin.done())
+    await until(lambda: older in rows.tables.revisions or not rows.head(OWN[3]) or rejoin.done())
+    assert rows.head(OWN[3]), "the key reads as not found"
     assert not rejoin.done()
     await rejoin
 

@@ -73,6 +73,24 @@ def test_a_delete_that_a_resend_undid_unawares_becomes_a_conflict(keep):
     assert holds(partial(resend_over_a_delete, keep), Layout(witness=False))
 
 
+async def resend_an_edit_that_was_set_aside(deleted, *cast):
+    stage = Stage(*cast)
+    clients, (change, last) = stage.clients, await lose_a_put_and_write_again(stage, deleted=False)
+    edit = replace(clients.new_put(PAGE), idempotent=True)
+    for one in (edit, change):
+        await resend_unawares(clients, one)
+    assert (await stage.order(Rejoin("east"))).counts == {"conflict": 1}
+    assert (await stage.order(Resolve(PAGE, "current"))).outcome == "done"
+    last = await clients.write(replace(clients.new_put(PAGE), deleted=deleted), "west")
+    await clients.write(edit, "west", resend=True)
+    return head(stage).version == last.version
+
+
+@pytest.mark.parametrize("deleted", [False, True])
+def test_an_edit_that_is_set_aside_from_its_row_keeps_its_idempotency_key(deleted):
+    assert holds(partial(resend_an_edit_that_was_set_aside, deleted), Layout(witness=False))
+
+
 async def edit_after_the_resend(*cast):
     stage = Stage(*cast)
     change, _ = await lose_a_put_and_write_again(stage, deleted=True)

@@ -1,4 +1,4 @@
-"""A database that an earlier release made and still writes to is upgraded in place."""
+"""A database that an earlier release made is upgraded in place."""
 
 import asyncio
 import subprocess
@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from siteswitch.protocol.keys import Revision, Write
 from siteswitch.protocol.versions import pack
+from siteswitch.replication.losses import loss_of
 from siteswitch.stores.base import Floors
 from siteswitch.stores.postgres import PostgresCasebook, PostgresRows, schemas
 from siteswitch.stores.postgres.database import Database
@@ -35,7 +36,8 @@ async def main():
     await casebook.record([Finding(operation="f", key=("page", "lost"), version=pack(1, 1), finding="lost",
                                    stores=("rows",), state="open")])
     for n in itertools.count(2):
-        [verdict] = await rows.commit([Write(Revision(("page", str(n)), pack(1, n), data=b"%d" % n))], Floors(0, 0))
+        write = Write(Revision(("page", str(n)), pack(1, n), data=b"%d" % n), request=b"request %d" % n)
+        [verdict] = await rows.commit([write], Floors(0, 0))
         assert verdict.committed
         if n == 2:
             print("writing", flush=True)
@@ -108,11 +110,10 @@ async def shape(config):
     return found
 
 
-async def test_released_data_opens_whole_while_the_released_code_writes(empty, old_process):
+async def test_released_data_opens_whole(empty, old_process):
+    last = int(old_process.communicate(b"stop\n")[0])
     rows, casebook = PostgresRows(empty), PostgresCasebook(empty)
     await asyncio.gather(rows.install(2), rows.install(2), casebook.install())
-    await asyncio.sleep(0.5)
-    last = int(old_process.communicate(b"stop\n")[0])
 
     stored = await rows.revisions([pack(1, n) for n in range(2, last + 1)])
     assert [(r.key[1], r.data) for r in stored] == [(str(n), b"%d" % n) for n in range(2, last + 1)]
@@ -121,6 +122,8 @@ async def test_released_data_opens_whole_while_the_released_code_writes(empty, o
     assert await casebook.counts() == {("lost", "open"): 1}
     [verdict] = await rows.commit([Write(Revision(("page", "2"), pack(1, last + 1), data=b"new"))], Floors(0, 0))
     assert verdict.committed
+    await rows.strand([loss_of(stored[1])])
+    assert [loss.intent.request for loss in await rows.lost([pack(1, 1), pack(1, 3)])] == [None, b"request 3"]
 
     upgraded = await shape(empty)
     database = Database(empty.primary, empty.password, "public")

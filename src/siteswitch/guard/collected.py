@@ -15,7 +15,7 @@ _ONLY_THE_PEER = "Only the other site can say whether {} has an earlier revision
 
 async def expect_absent(rows: Rows, key: Key, tombstone: Version) -> None:
     """For a key that has no live head here. `tombstone` is 0 if it has no head at all."""
-    if await rows.losses_above(key, tombstone):
+    if await rows.losses_above([(key, tombstone)]):
         raise Missing(_ONLY_THE_PEER.format("the key"))
 
 

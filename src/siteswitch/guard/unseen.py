@@ -27,7 +27,7 @@ async def if_unchanged(stores: Stores, write: Write, state: State | None) -> Wri
     condition, key = write.condition or Condition(), write.revision.key
     if not (state and (fork := fork_for(write, state))) or condition.one_of is not None:
         return write  # One that names the version to replace can overwrite no other.
-    losses = [loss.intent for loss in await stores.shard(key).losses_above(key, 0)]
+    losses = [loss.intent for loss in await stores.shard(key).losses_above([(key, 0)])]
     opened = min(below for _, below in state.voids)
     if any(lost.request == write.request and lost.version < opened for lost in losses):
         return write  # Its first try is known, and the database judges it by that.

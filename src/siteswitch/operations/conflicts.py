@@ -12,14 +12,15 @@ from siteswitch.operations import claims
 from siteswitch.operations.run import Ended, Run
 from siteswitch.payload import Payload
 from siteswitch.protocol import operations
+from siteswitch.protocol.basis import Lineage
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.findings import choose, was_kept
-from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
-from siteswitch.protocol.requests import request_for
+from siteswitch.protocol.keys import Head, Key, Revision, Write
+from siteswitch.protocol.requests import choosing
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.losses.accounts import expect_whole
-from siteswitch.recovery.repair.means import Means, repair_writer
+from siteswitch.recovery.repair.means import Means, over, repair_writer
 from siteswitch.recovery.repair.rows import keep_row
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.site import Site
@@ -154,7 +155,7 @@ async def _settle(run: Run, order: operations.Resolve, conflicts: list[Finding],
 
 async def _kept_already(site: Site, conflicts: Sequence[Finding]) -> Version:
     """The conflict whose write an earlier order made before it was cut short, or 0."""
-    key, requests = conflicts[0].key, {request_for("resolve", c.version): c.version for c in conflicts}
+    key, requests = conflicts[0].key, {choosing(c.version): c.version for c in conflicts}
     if made := await site.stores.shard(key).remembered(list(requests)):
         return max(requests[request] for request in made)
     for conflict in (conflict for conflict in conflicts if conflict.claim and is_row(key)):  # A row has no request.
@@ -178,11 +179,12 @@ async def _keep_stranded(site: Site, order: operations.Resolve) -> Version:
         kept, revision, body = await _stranded(site, key, order.version)
     except LookupError as error:
         raise Ended("refused", str(error)) from error
-    head, request = (await site.stores.heads([key])).get(key), request_for("resolve", kept)
+    head, request = (await site.stores.heads([key])).get(key), choosing(kept)
     if await site.stores.shard(key).remembered([request]):
         return kept  # An earlier try wrote it, and ended before it could say so.
     _require_expected(order, head)
-    if head and (head.deleted or head.last_delete > revision.version):
+    lineage = Lineage(await site.stores.shard(key).losses_above([(key, 0)]), {revision.version: revision}, head)
+    if head and (head.deleted or head.last_delete > lineage.first_written(revision.version)):
         if revision.deleted:
             next_step = "Close the conflict with `conflicts resolve --keep current`."
             raise Ended("refused", "That write is a delete, and the key has been deleted again since.", next_step)
@@ -195,14 +197,14 @@ async def _keep_stranded(site: Site, order: operations.Resolve) -> Version:
             "The table has been rewritten since that write, whose values have not been converted with the others."
         )
         raise Ended("refused", happened, "Take them from `conflicts show`, write them anew, and use `--keep current`.")
-    unchanged = Condition.unchanged(head)
     try:
         with repair_writer(site) as writer:
             if is_row(key) and not order.dry_run:
                 await keep_row(site, writer, revision, head.version if head else 0)
             elif not order.dry_run:
                 # It is a new write, so it lists keys as they are now. The versions that it saw may be given up.
-                await writer.write(Write(revision, unchanged, request), body, [link.key for link in revision.links])
+                write = await over(site.stores, head, Write(revision, request=request))
+                await writer.write(write, body, [link.key for link in revision.links])
     except GuardError as error:
         outcome: operations.Outcome = "unknown" if isinstance(error, OutcomeUnknown) else "refused"
         advice = _MAKE_IT_FIT if is_row(key) and isinstance(error, ConditionFailed) else "Run the same command again."

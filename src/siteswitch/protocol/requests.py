@@ -9,6 +9,16 @@ def request_for(action: str, version: Version) -> bytes:
     return hashlib.sha256(f"{action} {version}".encode()).digest()[:16]
 
 
+def replaying(version: Version) -> bytes:
+    """Of the replay of a write that had no request. `request_of`, in sql/commits.sql, gives the same bytes."""
+    return request_for("replay", version)
+
+
+def choosing(conflict: Version) -> bytes:
+    """Of the write that keeps a conflict's stranded side."""
+    return request_for("resolve", conflict)
+
+
 def giving_up(version: Version) -> bytes:
     """Of the write that rolls a key back or removes it, because no site has that version's body."""
     return request_for("give up", version)

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from siteswitch.protocol.basis import intent_of
 from siteswitch.protocol.cases import DAMAGE, Finding
 from siteswitch.protocol.election import rival_voids
 from siteswitch.protocol.findings import End, Ending, end
@@ -26,8 +27,8 @@ _REFUSED = "it was never acknowledged, and its database came back without it"
 
 
 def loss_of(committed: Revision) -> Loss:
-    """The loss of a write whose intent is not at hand."""
-    return Loss(Intent(committed.key, committed.version, committed.deleted, committed.body), certain=True)
+    """The loss of a write whose intent is not at hand. It keeps the write's idempotency key and its basis."""
+    return Loss(intent_of(committed), certain=True)
 
 
 def finding_of(loss: Loss, operation: str) -> Finding:

@@ -69,8 +69,8 @@ class Custody:
 
     def _first_version(self, version: Version) -> Version:
         """A replay's author saw nothing above the write that it repeats."""
-        origin = self._storage.committed[version].origin
-        return origin if origin > UNCONFIRMED else version
+        write = self._storage.committed.get(version)
+        return write.origin if write and write.origin > UNCONFIRMED else version
 
     def _is_safe(self, later: Revision) -> bool:
         """A replay counts once each site that is kept has held it. A write that was lost is judged in its own turn."""
@@ -81,12 +81,14 @@ class Custody:
         return all(site.shard(later.key).newest_held.get(later.key, 0) >= later.version for site in kept)
 
     def _was_let_go(self, write: Revision) -> bool:
-        """By an operator, whose choice a finding of that write records."""
+        """By an operator, whose choice a finding of that write or of a copy records."""
         orders = [command.order for command in self._commands if not command.order.dry_run]
         chosen = any(isinstance(order, operations.Resolve) and order.key == write.key for order in orders)
         given_up = any(isinstance(order, operations.Reconcile) and order.give_up_on for order in orders)
         states = self._storage.states_of.get(write.version, set())
-        return (chosen and bool(states & {"discarded", "restored"})) or (given_up and "given_up" in states)
+        copies = () if write.deleted or is_row(write.key) else self._storage.carriers[write.key, write.data]
+        discarded = any("discarded" in self._storage.states_of.get(copy, ()) for copy in (write.version, *copies))
+        return (chosen and (discarded or "restored" in states)) or (given_up and "given_up" in states)
 
     def offences(self) -> Iterator[tuple[str, str]]:
         yield from self._replays_cross_nothing()
@@ -99,13 +101,18 @@ class Custody:
                 yield _RULE, f"{show(version)} replayed {show(first)} over the later write {show(beneath)}"
 
     def _guesses_cross_nothing(self) -> Iterator[tuple[str, str]]:
-        """A conditional delete that never committed removes no put that it did not expect, unless that was lost."""
+        """A conditional delete that never committed removes no put that it did not expect, unless that was lost.
+
+        A release up to 0.5.0 could acknowledge a put with no outcome in the journal. That one must become a conflict.
+        """
+        lines = [line for site in self._storage.sites.values() for line in site.findings(each=True)]
+        untold = {line.stranded for line in lines if line.finding == "maybe_lost"}
         guessed = [one for v, one in self._storage.applied_deletes.items() if v not in self._storage.committed]
         for delete in (delete for delete in guessed if delete.expected):
             for put in self._record.attempts:
                 crossed = put.change.key == delete.key and delete.expected < put.version < delete.version
                 was_lost = self._lost_at.get(put.version, delete.version) < delete.version
-                if crossed and not put.change.deleted and not was_lost:
+                if crossed and not put.change.deleted and not was_lost and put.version not in untold:
                     yield _RULE, f"the delete {show(delete.version)} never committed, yet removed {show(put.version)}"
 
     def _all_are_accounted_for(self) -> Iterator[tuple[str, str]]:

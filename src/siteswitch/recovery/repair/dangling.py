@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from siteswitch.guard.errors import ConditionFailed
 from siteswitch.protocol.cases import Finding, newest_by_key
 from siteswitch.protocol.findings import OPEN, Ending, by_key, end
-from siteswitch.protocol.keys import Condition, Head, Key, Link, Revision, Write
+from siteswitch.protocol.keys import Head, Key, Link, Revision, Write
 from siteswitch.protocol.requests import giving_up
 from siteswitch.protocol.versions import Version, show
-from siteswitch.recovery.repair.means import Means, runs_of_rows
+from siteswitch.recovery.repair.means import Means, over, runs_of_rows
 from siteswitch.replication.bodies import body_size, intents_of, missing_bodies
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.limiter import Priority
@@ -159,10 +159,11 @@ async def _awaits_a_replay(means: Means, head: Head, ours: list[Finding]) -> boo
 async def _last_resort(means: Means, revision: Revision, head: Head, ours: list[Finding]) -> Ending:
     """No site has the body. Write what the row renders to today; or, on the operator's word, go back or remove."""
     assert revision.body
-    unchanged, request = Condition.unchanged(head), giving_up(head.version)
+    write, request = await over(means.site.stores, head, Write(revision)), giving_up(head.version)
     if body := means.render(revision):
         again = replace(revision, body=replace(revision.body, size=body.size, digest=body.digest))
-        return Ending("restored", "rendered again") if await means.write(Write(again, unchanged), body) else OPEN
+        written = await means.write(replace(write, revision=again), body)
+        return Ending("restored", "rendered again") if written else OPEN
     if not means.give_up or await _awaits_a_replay(means, head, ours):
         return OPEN
     rows, report = means.site.stores.shard(head.key), max(ours, key=lambda finding: finding.version).operation
@@ -181,5 +182,5 @@ async def _last_resort(means: Means, revision: Revision, head: Head, ours: list[
             break
     # A resend of one of these must not be told that it has been stored. The intent says so if the findings are lost.
     await record_damage(means.site.stores, [end(finding, ending) for finding in passed_over])
-    write = Write(left, unchanged, request, passed_over=tuple(finding.version for finding in passed_over))
+    write = replace(write, revision=left, request=request, passed_over=tuple(one.version for one in passed_over))
     return ending if await means.write(write, body) else OPEN

@@ -1,13 +1,13 @@
-"""After giving up, writes again each row that still lists a lost key, so that the link is merely dead."""
+"""Writes again each row that lists a version which will never come back, so that it lists what exists now."""
 
 import contextlib
 from collections.abc import Sequence
 
 from siteswitch.guard.errors import ConditionFailed
 from siteswitch.protocol.cases import Finding, newest_by_key
-from siteswitch.protocol.keys import Condition, Head, Key, Link, Write
+from siteswitch.protocol.keys import Head, Key, Link, Write
 from siteswitch.protocol.requests import relinking
-from siteswitch.recovery.repair.means import Means
+from siteswitch.recovery.repair.means import Means, over
 from siteswitch.recovery.repair.page import Repaired, repair_keys
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import dead_links, unmet_links
@@ -25,7 +25,7 @@ async def unlink(means: Means, findings: Sequence[Finding]) -> Repaired:
     for revision in await stores.revisions((head.key, head.version) for head in stuck):
         with contextlib.suppress(ConditionFailed):
             if (body := await means.body_of(revision)) or not revision.body:
-                write = Write(revision, Condition.unchanged(heads[revision.key]), relinking(revision.version))
+                write = await over(stores, heads[revision.key], Write(revision, request=relinking(revision.version)))
                 await means.write(write, body, [link.key for link in revision.links])
     rewritten = {head.key for head in stuck}
     return Repaired(await repair_keys(means, [f for f in findings if means.give_up or f.key in rewritten]))
@@ -41,9 +41,9 @@ async def _beneath_a_replay(means: Means, heads: list[Head]) -> set[Key]:
 
 
 async def _awaited(stores: Stores, links: set[Link]) -> set[Link]:
-    """Less those that an earlier run gave up on, or that came to nothing. Their rows have yet to be written again."""
-    findings = await stores.findings_of(sorted({link.key for link in links}), "open", "given_up")
-    ended = newest_by_key(finding for finding in findings if finding.state == "given_up")
+    """The links that a repair may yet meet. Once a lost write has ended, in whatever way, none will bring it back."""
+    findings = await stores.findings_of(sorted({link.key for link in links}))
+    ended = newest_by_key(f for f in findings if f.state == "given_up" or (f.is_loss and f.state != "open"))
     unsettled = {finding.key for finding in findings if finding.state == "open"}
     awaited = [link for link in links if link.key in unsettled or link.version > ended.get(link.key, 0)]
     return set(awaited) - await dead_links(stores, awaited)

@@ -7,12 +7,14 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import TypeVar
 
+from msgspec import structs
+
 from siteswitch.guard.errors import ConditionFailed, GuardError, Overtaken, WrongSite
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.writes import Receipt, Writer
 from siteswitch.payload import Payload
-from siteswitch.protocol.journal import Intent
-from siteswitch.protocol.keys import Head, Key, Revision, Write
+from siteswitch.protocol.journal import UNCONFIRMED, Intent
+from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.downloads import Downloads
 from siteswitch.replication.rendering import render
@@ -36,6 +38,17 @@ def runs_of_rows(items: Iterable[T], writes_of: Callable[[T], Iterable[Intent | 
         return sum(write.body.size for write in writes_of(item) if write.body and write.body.store == "content")
 
     return runs_of(items, size, _RUN_BYTES)
+
+
+async def over(stores: Stores, head: Head | None, write: Write) -> Write:
+    """Gives one of the harness's own writes the head that was inspected as its basis.
+
+    It waives the losses above that head by name. None of them counts as replaced by it, so each keeps its finding.
+    """
+    basis = head.version if head else UNCONFIRMED
+    lost = await stores.shard(write.revision.key).losses_above([(write.revision.key, basis)])
+    unmoved = Condition(one_of=(basis,)) if head else None  # The head itself may be lost meanwhile.
+    return structs.replace(write, condition=unmoved, basis=basis, waived=tuple(loss.intent.version for loss in lost))
 
 
 @contextmanager

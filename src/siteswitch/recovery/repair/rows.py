@@ -17,8 +17,9 @@ from siteswitch.guard.writes import Writer
 from siteswitch.protocol.cases import Finding, newest_by_key
 from siteswitch.protocol.findings import OPEN, Ending, conflict_over, end
 from siteswitch.protocol.holes import is_hole
-from siteswitch.protocol.journal import Intent, Loss
+from siteswitch.protocol.journal import Loss
 from siteswitch.protocol.keys import Revision
+from siteswitch.protocol.repair import Plan
 from siteswitch.protocol.transactions import LEFT_OUT, is_left_out
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.repair.dangling import Mended
@@ -69,32 +70,32 @@ async def _settle(
     means: Means,
     unfilled: frozenset[str],
     voids: list[tuple[Version, Version]],
-    revision: Revision,
-    intent: Intent,
+    plan: Plan,
 ) -> Ending | None:
     """A row that `adopt` copied is no transaction. And a table that is still being filled has taken no writes here,
     while the stranded row may be the only form that the harness has of it."""
+    revision, intent = plan.write.revision, plan.intent
     if is_hole(intent):
-        return await _fill(means, revision, intent)
+        return await _fill(means, plan)
     voided = any(above < revision.version < below for above, below in voids)
     if revision.key[0] in unfilled or not (intent.part or voided):
-        return await replay_write(means, revision, intent)
+        return await replay_write(means, plan)
     if revision.deleted:  # A void range lets a tombstone in.
         await set_aside(means.site.stores, [Loss(replace(intent, deleted=True), certain=True)])
     await means.site.stores.copy_in([revision])
     return conflict_over(revision.version, "its transaction did not reach this site")
 
 
-async def _fill(means: Means, revision: Revision, intent: Intent) -> Ending | None:
+async def _fill(means: Means, plan: Plan) -> Ending | None:
     """The tables have taken no commit since the row was lost, so whatever is above it had seen it."""
-    stores, key = means.site.stores, revision.key
+    stores, key, revision = means.site.stores, plan.intent.key, plan.write.revision
     others = await stores.lost((key, line.version) for line in await stores.findings_of([key], "open"))
     head = (await stores.heads([key])).get(key)
     if (head and head.version > revision.version) or any(
         is_hole(other.intent) and other.intent.version > revision.version for other in others
     ):
         return Ending("restored", "its row is at this version or a later one")
-    return await replay_write(means, revision, intent)
+    return await replay_write(means, plan)
 
 
 async def _unplaced(means: Means, findings: Sequence[Finding], _at_peer: bool) -> Mended:

@@ -40,7 +40,8 @@ END $$;
 CREATE FUNCTION confirm_early(r revisions) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     IF r.deleted AND r.source <> 'early' THEN
-        UPDATE revisions SET source = r.source, conditional = r.conditional, data = r.data, checksum = r.checksum
+        UPDATE revisions SET source = r.source, conditional = r.conditional, data = r.data, checksum = r.checksum,
+                             request = r.request, origin = r.origin, basis = r.basis
         WHERE version = r.version AND source = 'early';
     END IF;
 END $$;
@@ -71,7 +72,7 @@ BEGIN
         PERFORM raise_head(r, seen.head);
         RETURN true;
     ELSIF seen.released IS NULL THEN
-        INSERT INTO losses VALUES (r.version, r.key, r.deleted, r.store, r.size, r.digest, NULL, 0, 0, true, false);
+        INSERT INTO losses SELECT * FROM loss_of(r);
     END IF;
     INSERT INTO stranded SELECT (r).* ON CONFLICT DO NOTHING;
     RETURN false;
@@ -98,7 +99,7 @@ BEGIN
     stored AS (
         INSERT INTO revisions
         SELECT version, key, false, (r).conditional, (r).store, (r).size, (r).digest, (r).links, (r).data, (r).source,
-               checksum(r)
+               checksum(r), (r).request, (r).origin, (r).basis
         FROM plain),
     queued AS (
         INSERT INTO retirements

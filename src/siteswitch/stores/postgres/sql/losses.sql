@@ -12,6 +12,25 @@ CREATE VIEW holes AS
 SELECT key FROM losses l
 WHERE origin = version AND NOT released AND coalesce((SELECT h.version FROM heads h WHERE h.key = l.key), 0) < l.version;
 
+CREATE FUNCTION loss_of(r revisions) RETURNS losses LANGUAGE sql IMMUTABLE AS $$
+    SELECT r.version, r.key, r.deleted, r.store, r.size, r.digest, r.request, 0::bigint, coalesce(r.origin, 0), true, false,
+           coalesce(r.basis, 0)
+$$;
+
+-- Without its request, a resend of a lost write would pass for a new write. The revisions of releases up to 0.5.0 have
+-- none, and a damaged revision may be gone, so it also looks among those that are remembered.
+CREATE FUNCTION recall_requests(versions bigint[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE losses l SET (request, origin, basis) = (sent.request, sent.origin, sent.basis)
+    FROM unnest(versions) v, LATERAL (
+        SELECT request, coalesce(origin, 0) AS origin, coalesce(basis, 0) AS basis
+        FROM stranded WHERE version = v AND request IS NOT NULL
+        UNION ALL
+        SELECT request, CASE WHEN answer < v THEN answer ELSE 0 END, 0 FROM requests WHERE version + 0 = v
+        LIMIT 1) sent
+    WHERE l.version = v AND l.request IS NULL;
+END $$;
+
 -- This and `set_aside` need the keys' locks.
 CREATE FUNCTION rebuild_heads(keys bytea[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -39,14 +58,15 @@ BEGIN
     INSERT INTO losses SELECT * FROM unnest(lost)
     ON CONFLICT (version) DO UPDATE
     SET certain = losses.certain OR excluded.certain, request = coalesce(losses.request, excluded.request),
-        origin = CASE WHEN losses.request IS NULL AND excluded.request IS NOT NULL THEN excluded.origin ELSE losses.origin END
+        origin = CASE WHEN losses.request IS NULL AND excluded.request IS NOT NULL THEN excluded.origin ELSE losses.origin END,
+        basis = coalesce(nullif(losses.basis, 0), excluded.basis)
     WHERE (excluded.certain AND NOT losses.certain) OR (excluded.request IS NOT NULL AND losses.request IS NULL);
     PERFORM set_aside(ARRAY(SELECT version FROM unnest(lost)));
+    PERFORM recall_requests(ARRAY(SELECT version FROM unnest(lost) WHERE request IS NULL));
 END $$;
 
 CREATE FUNCTION void_range(low bigint, high bigint) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    sent requests;
     lost bigint[];
 BEGIN
     IF EXISTS (SELECT FROM voids WHERE above = low AND below = high) THEN
@@ -60,16 +80,12 @@ BEGIN
     -- A lone delete stands. That of an adopted row goes with the rest of its transaction.
     WITH voided AS (
         INSERT INTO losses
-        SELECT version, key, deleted, store, size, digest, NULL, 0, 0, true, false FROM revisions
-        WHERE low < version AND version < high AND (NOT deleted OR substr(key, 1, 6) = 'table:')
+        SELECT l.* FROM revisions r, loss_of(r) l
+        WHERE low < r.version AND r.version < high AND (NOT r.deleted OR substr(r.key, 1, 6) = 'table:')
         RETURNING version)
     SELECT array_agg(version) INTO lost FROM voided;
-    -- With its request, a write's replay shows whether the other site has taken a resend of it.
-    FOR sent IN SELECT * FROM requests WHERE low < version AND version < high LOOP
-        UPDATE losses SET request = sent.request, origin = CASE WHEN sent.answer < version THEN sent.answer ELSE 0 END
-        WHERE version = sent.version AND request IS NULL;
-    END LOOP;
     PERFORM set_aside(lost);
+    PERFORM recall_requests(lost);
 END $$;
 
 CREATE FUNCTION end_losses(ends endings[]) RETURNS void LANGUAGE plpgsql AS $$

@@ -2,7 +2,7 @@
 DO $$
 DECLARE
     key bytea := 'siteswitch trial\000'::bytea || textsend(pg_backend_pid()::text);
-    r revisions := (-1, key, false, false, NULL, NULL, NULL, '', '', 'copy', 0);
+    r revisions := (-1, key, false, false, NULL, NULL, NULL, '', '', 'copy', 0, NULL, NULL, NULL);
 BEGIN
     BEGIN
         PERFORM expect_lasting_commits(), allow_changes();
