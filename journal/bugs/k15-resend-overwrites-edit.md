@@ -14,6 +14,6 @@ Two siblings went with it. A keyed delete could remove a later edit. And a resen
 
 The guard decides after the intent, by a state of the intent's own epoch, since a write can wait in its guard through the whole failover.
 
-**Cost.** A second keyed write to a key needs `If-Match` until the rejoin, and each keyed write takes one more query. The rule ends if the other site is given up, or it would hold for good. A resend after that, or one that an earlier release took, still becomes a conflict if that site returns.
+**Cost.** A second keyed write to a key needs `If-Match` until the rejoin, and each keyed write takes one more query. The rule ends if the other site is given up, or it would hold for good. At first it came back while that site was rebuilt, which an independent check found: 76 of 86 keyed edits got 504. The journal now remembers the giving up. A resend after that, or one that an earlier release took, still becomes a conflict if that site returns.
 
 **Tests.** tests/simulation/test_unseen_tries.py. tests/simulation/test_voided_requests.py has the conflicts.

@@ -6,10 +6,10 @@ from dataclasses import replace
 from functools import partial
 
 import pytest
-from steps import write
+from steps import until, write
 
 from siteswitch.protocol.keys import Condition
-from siteswitch.protocol.operations import Failover, Rejoin
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.sequences import PAGE, Stage
@@ -79,6 +79,25 @@ async def resend_an_edit_of_an_unseen_version(world, clients, *cast):
 
 def test_it_is_not_refused_if_the_rejoin_may_replay_it():
     assert run_script(resend_an_edit_of_an_unseen_version, Layout(witness=False)).offences == []
+
+
+async def write_with_keys_while_a_given_up_site_rejoins(world, clients, faults, operator):
+    async def write_during_the_rejoin():
+        await until(lambda: world.state().sites["east"].standing == "rejoining")
+        await write(clients, PAGE, "west", idempotent=True)
+        world.start("east-auditor-0")
+
+    async with west_unaware_of(partial(asyncio.sleep, 1), Stage(world, clients, faults, operator)):
+        await write(clients, PAGE, "west")
+        assert (await operator.order(Reconcile(give_up_on="east"))).outcome == "done"
+        await write(clients, PAGE, "west", idempotent=True)
+        world.kill("east-auditor-0")  # So the rejoin cannot end.
+        writing = asyncio.create_task(write_during_the_rejoin())
+    await writing
+
+
+def test_the_rule_ends_for_good_when_the_other_site_is_given_up():
+    assert run_script(write_with_keys_while_a_given_up_site_rejoins, Layout(witness=False)).offences == []
 
 
 async def delete_with_a_key_over_an_edit(world, clients, faults, operator):
