@@ -58,10 +58,11 @@ async def test_a_replica_takes_over_at_a_certain_death_though_it_lacks_much_log_
     os.kill(await query(lab, "SELECT pid FROM pg_stat_replication"), signal.SIGSTOP)
     await query(lab, "SELECT pg_logical_emit_message(false, 'unsent', repeat('x', 20000000), true)")
     await asyncio.sleep(3)  # The leader publishes its position every second.
-    assert b"patroni_watch" not in lab.log(new).read_bytes()
+    actions = "its key is removed", "named as candidate"
+    assert not any(words in lab.log(new).read_text() for words in (*actions, "cannot be read or changed"))
     lab.kill(old)
     assert await query(lab, "SELECT count(*) FROM kept") == 1
-    assert all(words in lab.log(new).read_text() for words in ("its key is removed", "named as candidate"))
+    assert all(words in lab.log(new).read_text() for words in actions)
 
 
 async def test_a_shard_outlives_the_loss_of_its_new_primary_while_the_old_one_is_copied_afresh(make_lab):
