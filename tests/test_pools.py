@@ -58,12 +58,12 @@ def test_a_test_that_wants_servers_in_the_wrong_pool_fails_and_is_told_why(run, 
 
 def test_a_large_machine_gives_each_pool_its_own_cores_and_starts_only_the_labs_that_fit():
     labs, others = divide(list(range(32)), 120 << 30)
-    assert (labs.cores, labs.workers, others.cores, others.workers) == ([*range(26)], 12, [*range(26, 32)], 6)
+    assert (labs.cores, labs.workers, others.cores, others.workers) == ([*range(26)], 8, [*range(26, 32)], 6)
     assert divide(list(range(32)), 16 << 30)[0].workers == 3
     assert [(pool.cores, pool.workers) for pool in divide([0, 1], 20 << 30)] == [([0, 1], 1), ([0, 1], 2)]
 
 
 def test_the_longest_start_first_and_only_a_few_labs_are_under_load_at_once():
-    drills = {f"drill {number}": 100 for number in range(20)}
+    drills = {f"drill {number}": 100 for number in range(12)}
     queues = times.queues_of(Counter({"quick": 1, **drills, "slow": 500}), set(drills))
-    assert (queues[0], [len(queue) for queue in queues[1:-1]], queues[-1]) == (["slow"], [4] * 5, ["quick"])
+    assert (queues[0], [len(queue) for queue in queues[1:-1]], queues[-1]) == (["slow"], [4] * 3, ["quick"])

@@ -17,7 +17,7 @@ from siteswitch_lab.plan import CORES_VARIABLE
 
 REPORTS = Path("build/tests")
 LABS_SHARE_OF_CORES = 13 / 16
-CORES_PER_LAB, BYTES_PER_LAB = 2.1, 5 << 30
+CORES_PER_LAB, BYTES_PER_LAB = 3.2, 5 << 30
 LEAST_CORES_TO_DIVIDE = 8
 
 

@@ -19,7 +19,7 @@ RECORD = Path(__file__).with_name("times.json")
 SLOW_SECONDS = 10
 OWN_LAB_SECONDS, OTHER_SECONDS = 90, 20
 """For a file with no record. These are high, since only a slow test that starts late costs time."""
-LOADS_AT_ONCE = 5
+LOADS_AT_ONCE = 3
 """A lab under load takes several times the cores of another, so those tests wait in this many queues."""
 
 
