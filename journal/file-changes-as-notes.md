@@ -13,7 +13,7 @@ All four run one function, `guard/file_changes.py`. There used to be two.
 
 | Question | Options | Choice |
 | --- | --- | --- |
-| What does a delete's note remove? | The file's bytes, known by their digest; or its versions up to a bound | The bound, which includes lost writes. A refill can bring an old note back, and by digest that would delete a later upload of the same bytes. |
+| What does a delete's note remove? | The file's bytes, known by their digest; or its versions up to a bound | The bound, which includes lost writes, and their replays until the key is deleted. A refill can bring an old note back, and by digest that would delete a later upload of the same bytes. |
 | Who acknowledges when an auditor deleted first? | Take "not found" for done; or send the same request | The same request. The guard then waits for the readers again, as for any resend. |
 | A replacement that no row can carry | Do it after the commit; or refuse | Refuse, with 503. Otherwise new rows can stand beside old bytes. |
 | A delete that no row can carry | Refuse; delete before the commit; or keep the note in this database | Keep it here. Refusing would break every site between `--observe` and `adopt`, and deleting early loses the file if the commit fails. |

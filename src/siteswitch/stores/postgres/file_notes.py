@@ -11,8 +11,10 @@ _IS_STAGED = """EXISTS (
     SELECT FROM jsonb_array_elements(coalesce(body->'earlier', '[]') || jsonb_build_array(body->'staged')) name
     WHERE (SELECT NOT deleted FROM heads
            WHERE key = siteswitch_tables.staged_key(n.key, jsonb_build_object('staged', name))))"""
+# A repair gives a lost write a new version. It is still the old file, unless the key has been deleted since.
 _IS_UNDELETED = """(
-    EXISTS (SELECT FROM heads WHERE key = n.key AND NOT deleted AND version <= (body->>'over')::bigint)
+    EXISTS (SELECT FROM heads live WHERE key = n.key AND NOT deleted AND (body->>'over')::bigint >= least(version, (
+        SELECT min(greatest(l.version, last_delete)) FROM losses l WHERE l.key = n.key AND l.digest = live.digest)))
     OR (SELECT NOT released AND version <= (body->>'over')::bigint
                AND version > coalesce((SELECT version FROM heads WHERE key = n.key), 0)
         FROM losses WHERE key = n.key AND digest IS NOT NULL ORDER BY version + 0 DESC LIMIT 1) IS TRUE)"""
