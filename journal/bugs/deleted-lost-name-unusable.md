@@ -11,6 +11,6 @@ The same query had the opposite fault. A file whose key had crossed without its 
 **Fix.** A give-up's tombstone has data, and an application's has none. A name is taken while its key has the first kind, and free once the second kind is newer than its lost put.
 A transaction that deletes a given-up file may save another under its name.
 
-**Cost.** None. A give-up's tombstone that a failover applied from the journal has no data, and so leaves the name free.
+**Cost.** None.
 
 **Test.** In `tests/adoption/test_django_answers.py`, the end of `test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_given_up`.

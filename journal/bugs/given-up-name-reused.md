@@ -8,6 +8,9 @@
 
 **Fix.** A name that was ever lost is not available again, unless the same transaction deletes it first.
 
-**Cost.** One query for each save.
+**A second way.** A file whose key had crossed without its body has no lost write, so only its tombstone's data says that it was given up. A failover made tombstones from the journal with no data, and so freed the name. So did a full copy, which is how a site that was given up on usually returns.
+The journal needed no new field, since the delete's intent has the give-up's request and its version. Tombstones from the journal now get their data from those, and copies take the source's own. A tombstone that 0.5.0 had already stripped stays so.
 
-**Test.** `tests/adoption/test_django_answers.py`, the last test.
+**Cost.** One query for each save, and one more for each page of a full copy that has a deleted key.
+
+**Test.** `tests/adoption/test_django_answers.py`, the last test, and tests/simulation/test_given_up_names.py.

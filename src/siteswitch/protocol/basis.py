@@ -22,9 +22,10 @@ def intent_of(revision: Revision) -> Intent:
 
 
 def tombstone_of(delete: Intent) -> Revision:
-    """The revision that the delete's own commit makes, but for its data."""
-    conditional, request = bool(delete.expected), delete.request
-    return Revision(delete.key, delete.version, True, conditional=conditional, request=request, basis=delete.expected)
+    """The revision that the delete's own commit makes. Only a give-up's has data, which tells it from a user's."""
+    key, version, basis, request = delete.key, delete.version, delete.expected, delete.request
+    data = request if request and request == giving_up(basis) else b""
+    return Revision(key, version, True, data, conditional=bool(basis), request=request, basis=basis)
 
 
 def basis_of_delete(delete: Intent, state: State) -> Version:

@@ -162,7 +162,7 @@ async def _take_rows(site: Site, cell: Cell, theirs: Record, tally: Tally) -> Ve
                 return
             await _expect_lasting(source, theirs.life)
             heads = [head for head in page if head.version <= mark or not is_row(head.key)]
-            await rows.copy_in([Revision(h.key, h.last_delete, deleted=True) for h in heads if h.last_delete])
+            await rows.copy_in(await _tombstones(source, heads))
             await rows.copy_in(await _decided(source, set(page).difference(heads), mark))
             live = [head for head in heads if not head.deleted]
             held = await rows.holds([(head.key, head.version) for head in live])  # The copy may have been cut short.
@@ -201,6 +201,12 @@ async def _expect_lasting(source: Rows, life: str) -> None:
     await source.holds([(("", ""), ORIGIN)])  # It answers only once all that is visible is durable.
     if (await source.record()).life != life:
         raise Unreachable("the other site's database has restarted, and may have lost rows that were being copied")
+
+
+async def _tombstones(source: Rows, heads: list[Head]) -> list[Revision]:
+    """One that is its key's head is copied as it is, since it may be a give-up's."""
+    own = {one.version: one for one in await source.revisions([head.version for head in heads if head.deleted])}
+    return [own.get(h.last_delete) or Revision(h.key, h.last_delete, deleted=True) for h in heads if h.last_delete]
 
 
 async def _decided(source: Rows, heads: set[Head], mark: Version) -> list[Revision]:
