@@ -40,6 +40,8 @@ For the second, it would have been one line to treat every incomplete failover l
 
 A put takes a second round trip, and one that commits as its site is cut off gets 504. While a site's only scribe restarts, puts that have committed wait for it.
 
+In one run of `bench steady --rate 300` on a small lab at 80 ms, a page write had a median of 262 ms and a delete 258 ms, and none of 9,739 writes failed. The machine's 32 cores had a load of over 44, so that shows only that a put now costs what a delete does. The scribe's load with 40 cells was not measured.
+
 ## Tests
 
 tests/simulation/test_outcomes.py, and the first test of test_old_disks.py.

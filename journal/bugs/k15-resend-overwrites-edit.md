@@ -10,7 +10,7 @@
 
 **Fix.** Until the other site has rejoined, a write with an idempotency key commits only if its key is unchanged since the histories forked. The database checks that in the commit. Otherwise the answer is 504. A write that names the version to replace is exempt, and so is one whose first try this site knows as a loss.
 
-Two siblings went with it. A keyed delete could remove a later edit. And a resend whose condition named a version that only the other site had got 412, though the rejoin then replayed it.
+Two siblings went with it. A keyed delete could remove a later edit. And a resend whose condition named a version that only the other site had got 412, though the rejoin then replayed it. That version may be a lost one from before the fork, which we missed at first.
 
 The guard decides after the intent, by a state of the intent's own epoch, since a write can wait in its guard through the whole failover.
 

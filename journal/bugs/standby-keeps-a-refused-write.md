@@ -17,6 +17,8 @@
 
 So the site that refused records nothing, since it has no row. And a site does not undo a delete that was open when it went on by itself.
 
+We first spared only deletes. An independent check showed that such a site can also acknowledge the resend of an open put, which the loss then destroyed. The rejoin now lists that put as lost and replays it, whichever history wins.
+
 **Cost.** The standby keeps a released loss for each such write. If it later becomes the writer, a replay beneath that loss may end as a conflict. A standby that catches up by a full copy, past that part of the journal, does not hear of the loss.
 
 **Tests.** The last two in tests/simulation/test_replaced_databases.py.

@@ -304,12 +304,13 @@ def test_the_standby_does_not_keep_an_unanswered_write_that_the_writer_has_refus
     assert holds(partial(restore_beneath_a_write_that_has_left, deleted, late), Layout())
 
 
-async def refuse_a_delete_that_a_rival_history_applies(winner, world, clients, faults, operator):
-    """West has only the delete's intent. East refuses it after a restore, and west then goes on without east."""
+async def refuse_a_write_that_a_rival_history_keeps(deleted, winner, world, clients, faults, operator):
+    """West lacks the write's outcome. East refuses it after a restore, and west then goes on without east."""
     await write(clients)
-    delete = replace(clients.new_put(FILE), deleted=True, idempotent=True)
+    change = replace(clients.new_put(FILE), deleted=deleted, idempotent=True)
     await asyncio.sleep(2)
-    revision, restore = await commit_with_no_answer(delete, world, clients, faults)
+    revision, restore = await commit_with_no_answer(change, world, clients, faults)
+    await until(lambda: deleted or revision.version in world.storage.sites["west"].shard(FILE).tables.revisions)
     with contextlib.ExitStack() as west_is_down, contextlib.ExitStack() as east_is_down:
         with faults.stopped("west"):
             await restore()
@@ -319,7 +320,10 @@ async def refuse_a_delete_that_a_rival_history_applies(winner, world, clients, f
         await asyncio.sleep(2)
         await operator.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
         await asyncio.sleep(5)
-        assert (await clients.read(FILE, "west")).outcome == "absent"
+        if deleted:
+            assert (await clients.read(FILE, "west")).outcome == "absent"
+        else:
+            assert (await clients.write(change, "west", resend=True)).outcome == "acknowledged"
         if winner == "east":
             west_is_down.enter_context(faults.stopped("west"))
             east_is_down.close()
@@ -329,13 +333,15 @@ async def refuse_a_delete_that_a_rival_history_applies(winner, world, clients, f
     assert world.state().writer == winner
     rejoin = asyncio.create_task(operator.order(Rejoin(world.config.peer_of(winner))))
     while not rejoin.done():
-        if (await clients.read(FILE, "west")).found:
+        if deleted and (await clients.read(FILE, "west")).found:
             return False
         await asyncio.sleep(0.05)
     await asyncio.sleep(2)
-    return await versions_served(clients) == ["absent"] * 2
+    reads = [await clients.read(FILE, site) for site in ("east", "west")]
+    return {read.found.data if read.found else read.outcome for read in reads} == {"absent" if deleted else change.data}
 
 
 @pytest.mark.parametrize("winner", ["east", "west"])
-def test_such_a_refusal_brings_back_no_key_that_a_rival_history_has_deleted(winner):
-    assert holds(partial(refuse_a_delete_that_a_rival_history_applies, winner), Layout())
+@pytest.mark.parametrize("deleted", [False, True])
+def test_such_a_refusal_undoes_no_write_that_a_rival_history_has_kept(deleted, winner):
+    assert holds(partial(refuse_a_write_that_a_rival_history_keeps, deleted, winner), Layout())

@@ -81,6 +81,25 @@ def test_it_is_not_refused_if_the_rejoin_may_replay_it():
     assert run_script(resend_an_edit_of_an_unseen_version, Layout(witness=False)).offences == []
 
 
+async def resend_an_edit_of_a_lost_version(world, clients, faults, operator):
+    async def edit():
+        lag.close()
+        world.storage.sites["east"].rows[0].outbox.clear()  # The first row never crosses.
+        return await clients.write(change, "east")
+
+    with contextlib.ExitStack() as lag:
+        lag.enter_context(faults.lagging("rows", 30))
+        condition = Condition(one_of=(await write(clients, PAGE),))
+        change = replace(clients.new_put(PAGE), idempotent=True, condition=condition)
+        async with west_unaware_of(edit, Stage(world, clients, faults, operator)):
+            assert (await clients.write(change, "west", resend=True)).outcome == "unknown"
+    assert (await served(clients)).data == change.data
+
+
+def test_nor_is_it_refused_for_naming_a_lost_version_from_before_the_fork():
+    assert run_script(resend_an_edit_of_a_lost_version, Layout(witness=False)).offences == []
+
+
 async def write_with_keys_while_a_given_up_site_rejoins(world, clients, faults, operator):
     async def write_during_the_rejoin():
         await until(lambda: world.state().sites["east"].standing == "rejoining")

@@ -45,7 +45,7 @@ def expect_no_unseen_try(write: Write, verdict: Verdict, state: State | None) ->
     """Before a client hears that its write was refused. An earlier try may have committed, and be replayed."""
     if verdict.result in (Result.CONDITION_FAILED, Result.OVERTAKEN) and (fork := fork_for(write, state)):
         named = write.condition.one_of if write.condition else None
-        if named is None or verdict.version <= fork < max(named, default=0):
+        if named is None or verdict.version < min(fork + 1, max(named, default=0)):
             raise OutcomeUnknown(
                 "The other site may have taken an earlier try of this write, and has not rejoined. "
                 "To write anyway, name the version to replace, or leave out the idempotency key."

@@ -73,17 +73,17 @@ async def _record(site: Site, losses: list[Loss], judged_under: str | None = Non
 async def applicable(site: Site, losses: list[Loss]) -> list[Loss]:
     """Those of the journal's losses that this site must set aside. See `Loss.refused_by`.
 
-    A site that went on by itself may have applied a delete that was open then, and acknowledged its resend. Its rejoin
-    carries that delete over, so the other history's refusal must not bring the key back.
+    A site that went on by itself may have taken a write that was open then for committed, and acknowledged its resend.
+    The other history's refusal must not undo that. So its rejoin carries such a delete over, and replays such a put.
     """
-
-    async def applies(loss: Loss) -> bool:
-        if loss.refused_by in ("", site.name) or not loss.intent.deleted:
-            return loss.refused_by != site.name
-        rivals = rival_voids(await site.stores.shard(loss.intent.key).voids(), site.journal.state)
-        return not any(loss.intent.version <= fork for fork, _ in rivals)
-
-    return [loss for loss in losses if await applies(loss)]
+    kept = [loss for loss in losses if not loss.refused_by]
+    for loss in (loss for loss in losses if loss.refused_by not in ("", site.name)):
+        intent, rows = loss.intent, site.stores.shard(loss.intent.key)
+        if not any(intent.version <= fork for fork, _ in rival_voids(await rows.voids(), site.journal.state)):
+            kept.append(loss)
+        elif not intent.deleted:
+            kept += [replace(loss_of(held), damage=True) for held in await rows.revisions([intent.version])]
+    return kept
 
 
 async def set_aside(stores: Stores, losses: Sequence[Loss]) -> None:
