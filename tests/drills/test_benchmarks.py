@@ -29,7 +29,7 @@ def test_commands_times_every_command(bench):
 def test_steady_times_each_kind_of_write_and_a_hot_page(bench):
     result = bench("steady", *SMALL_LOAD, "--seconds", "3", "--hot-rate", "20")
     assert set(result["standard"]["latency_ms"]) == {"page", "media", "delete"}
-    assert set(result["hot_page"]["stages_ms"]) == {"intent", "content", "rows", "cache"}
+    assert set(result["hot_page"]["stages_ms"]) == {"intent", "content", "rows", "cache", "outcome"}
     assert set(result["hot_page"]["latency_ms"]["page"]) == PERCENTILES
 
 
