@@ -1,6 +1,7 @@
 """Steps that many scripts share."""
 
 import asyncio
+from contextlib import contextmanager
 from dataclasses import replace
 from functools import partial
 from itertools import count
@@ -51,6 +52,17 @@ async def resend_unawares(clients, change, site="west"):
         resend = await clients.write(change, site, resend=True)
     assert resend.outcome == "acknowledged"
     return resend
+
+
+@contextmanager
+def away(faults, site, how):
+    """A site that was stopped comes back with a restarted keeper, and one that was cut off does not."""
+    if how == "stopped":
+        with faults.stopped(site):
+            yield
+    else:
+        with faults.isolated(site), faults.lagging("rows", 60):
+            yield
 
 
 async def until(condition):

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from steps import FILE, PAGE, until, write
 from test_false_alarms import abandon_a_put, restore_a_site_whose_failover_was_overruled, wipe
 from test_refills import rejoin_in_the_middle_of_a_refill
+from test_resent_bodies import resend_on_condition
 
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Intent, Loss
@@ -219,3 +220,17 @@ def test_a_damage_line_may_lie_beneath_a_write_that_the_restore_took_only_if_it_
     assert judged() == ""
     assert "had replaced it" in judged(partial(alter_the_lines, state="discarded"))
     assert "had replaced it" in judged(lambda world, _: world.storage.taken_when_listed.clear())
+
+
+@pytest.mark.parametrize("altered", ["the line's state", "the second write"])
+def test_a_condition_may_pass_over_only_its_own_first_try_and_only_if_that_was_given_up(offences, altered):
+    def alter(world, record):
+        if altered == "the second write":
+            [resend] = [attempt for attempt in record.attempts if attempt.resend]
+            resend.change = changed(resend.change, idempotent=False)
+            return
+        for site in world.storage.sites.values():
+            for book in site.casebooks:
+                book._findings.update({name: replace(line, state="restored") for name, line in book._findings.items()})
+
+    assert "was acknowledged too" in offences(resend_on_condition, alter)

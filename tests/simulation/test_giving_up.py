@@ -6,7 +6,7 @@ from functools import partial
 
 import pytest
 from msgspec import structs
-from steps import FILE, PAGE, write
+from steps import FILE, PAGE, away, write
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.messages.keepers import Peek
@@ -15,6 +15,7 @@ from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.sequences import Stage
 
 
 async def freeze_a_failover_to_a_site_that_was_given_up_on(world, clients, faults, operator):
@@ -36,16 +37,16 @@ def test_a_failover_checks_again_that_the_journal_still_reaches_back_to_its_stor
     assert run_script(freeze_a_failover_to_a_site_that_was_given_up_on, Layout(journal_records=150)).offences == []
 
 
-async def fail_over_to_a_site_that_was_given_up_on(world, clients, faults, operator):
+async def fail_over_to_a_site_that_was_given_up_on(how, world, clients, faults, operator):
     kept = await write(clients, FILES[0])
     await asyncio.sleep(2)
-    with faults.isolated("west"), faults.lagging("rows", 60):
+    with away(faults, "west", how):
         await operator.order(Reconcile(give_up_on="west"))
         await write(clients, FILES[0])
         await asyncio.sleep(8)  # With nobody to keep it for, the first revision is collected.
     with faults.stopped("east"):
         await asyncio.sleep(1)
-        await operator.order(Failover("west"))
+        assert (await Stage(world, clients, faults, operator).fail_over("west")).writer == "west"
     repairers = [world.process(name) for name in ("west-controller-0", "west-auditor-0")]
     world.events.tripwires["rows.stranded"] = lambda: [*map(world.loop.pause, repairers)]
     rejoin = asyncio.create_task(operator.order(Rejoin("east")))
@@ -56,8 +57,9 @@ async def fail_over_to_a_site_that_was_given_up_on(world, clients, faults, opera
     await rejoin
 
 
-def test_a_site_gets_back_the_revision_beneath_its_lost_write_before_it_serves():
-    assert run_script(fail_over_to_a_site_that_was_given_up_on, Layout(revisions=1)).offences == []
+@pytest.mark.parametrize("how", ["stopped", "cut off"])
+def test_a_site_gets_back_the_revision_beneath_its_lost_write_before_it_serves(how):
+    assert run_script(partial(fail_over_to_a_site_that_was_given_up_on, how), Layout(revisions=1)).offences == []
 
 
 async def lose_the_scribe_and_the_content_of_a_site_that_was_given_up_on(world, clients, faults, operator):

@@ -1,13 +1,16 @@
 """What the writer keeps for a site that is away, and what ends that."""
 
 import asyncio
+from functools import partial
 
-from steps import PAGE, write
+import pytest
+from steps import PAGE, away, write
 
 from siteswitch.protocol.operations import Failover, Reconcile
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.sequences import Stage
 
 
 async def give_up_on_the_standby(world, clients, faults, operator):
@@ -51,16 +54,17 @@ def test_a_journal_that_is_nearly_full_refuses_writes_and_serves_reads_and_order
     assert run_script(fill_a_keeper_that_is_needed, Layout()).offences == []
 
 
-async def fail_over_to_an_abandoned_site_and_back(world, clients, faults, operator):
+async def fail_over_to_an_abandoned_site_and_back(how, world, clients, faults, operator):
     first = await write(clients, PAGE, links=())
     await asyncio.sleep(2)
-    with faults.isolated("west"), faults.lagging("rows", 60):
+    with away(faults, "west", how):
         assert (await operator.order(Reconcile(give_up_on="west"))).outcome == "done"
         await write(clients, PAGE, links=())
         await asyncio.sleep(5)
     with faults.stopped("east"):
-        assert (await operator.order(Failover("west"))).writer == "west"
-    await asyncio.sleep(2)  # East's keeper hears from the other two.
+        assert (await Stage(world, clients, faults, operator).fail_over("west")).writer == "west"
+    if how == "cut off":
+        await asyncio.sleep(2)  # East's keeper hears from the other two.
     with faults.stopped("west"):
         await asyncio.sleep(2)
         assert (await operator.order(Failover("east", confirm_down=("west",)))).writer == "east"
@@ -69,6 +73,7 @@ async def fail_over_to_an_abandoned_site_and_back(world, clients, faults, operat
         assert found and found.version == first
 
 
-def test_a_write_that_an_abandoned_sites_failover_undoes_uncovers_the_one_before():
+@pytest.mark.parametrize("how", ["stopped", "cut off"])
+def test_a_write_that_an_abandoned_sites_failover_undoes_uncovers_the_one_before(how):
     """Seen in seed 505492555."""
-    assert run_script(fail_over_to_an_abandoned_site_and_back, Layout(revisions=1)).offences == []
+    assert run_script(partial(fail_over_to_an_abandoned_site_and_back, how), Layout(revisions=1)).offences == []

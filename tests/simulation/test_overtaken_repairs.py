@@ -31,7 +31,8 @@ async def fail_over_during_a_repair(world, clients, faults, operator):
     await held.wait()
     with faults.lagging("rows", 1), faults.lagging("blobs", 1):
         lost = await write(clients)
-        assert (await operator.order(Failover("west"))).writer == "west"
+        ended = await operator.order(Failover("west"))  # It has been given up on, so its report is incomplete.
+        assert (ended.outcome, ended.complete, ended.writer) == ("needs_attention", False, "west")
     await until(lambda: any(line.version == lost for line in east.findings()))
     released.set()
     await repair

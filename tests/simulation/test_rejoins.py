@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 from dataclasses import replace
+from functools import partial
 
+import pytest
 from steps import open_as_an_earlier_release, refuse, until
 
 from siteswitch.protocol.election import Ballot
@@ -159,7 +161,7 @@ def test_a_stranded_write_is_no_conflict_with_its_own_resend():
     assert run_script(save_the_lost_text_again, Layout()).offences == []
 
 
-async def strand_a_put_beneath_one_that_nobody_can_vouch_for(world, clients, faults, operator):
+async def strand_a_put_beneath_one_that_nobody_can_vouch_for(emptied, world, clients, faults, operator):
     stage = Stage(world, clients, faults, operator)
     with faults.lagging("rows", 30), contextlib.ExitStack() as disaster:
         acknowledged = await stage.put(FILES[0], "east")
@@ -167,6 +169,8 @@ async def strand_a_put_beneath_one_that_nobody_can_vouch_for(world, clients, fau
         in_flight = asyncio.create_task(stage.put(FILES[0], "east"))
         await asyncio.sleep(0.4)
         disaster.enter_context(faults.stopped("east"))
+        if emptied:
+            world.disks["east-keeper-0"] = world.new_disk()
         await stage.fail_over("west")
     await in_flight
     assert (await operator.order(Rejoin("east"))).outcome == "needs_attention"
@@ -175,6 +179,7 @@ async def strand_a_put_beneath_one_that_nobody_can_vouch_for(world, clients, fau
     assert (await operator.order(Reconcile(give_up_on="east"))).outcome == "done"
 
 
-def test_a_put_that_no_site_has_holds_up_no_replay_beneath_it(monkeypatch):
+@pytest.mark.parametrize("emptied", [False, True])
+def test_a_put_that_no_site_has_holds_up_no_replay_beneath_it(monkeypatch, emptied):
     monkeypatch.setattr(Ballot, "opening_state", open_as_an_earlier_release)
-    assert run_script(strand_a_put_beneath_one_that_nobody_can_vouch_for, Layout()).offences == []
+    assert run_script(partial(strand_a_put_beneath_one_that_nobody_can_vouch_for, emptied), Layout()).offences == []

@@ -214,9 +214,10 @@ async def rehearse_on_the_operators_word(down, world, clients, faults, operator)
     await asyncio.sleep(2)
     with faults.stopped(*down):
         await asyncio.sleep(3)
-        rehearsal = await operator.order(Failover("west", confirm_down=down, accept_missed_deletes=True, dry_run=True))
+        order = partial(Failover, "west", confirm_down=down, accept_missed_deletes=len(down) > 1)
+        rehearsal = await operator.order(order(dry_run=True))
         assert (rehearsal.outcome, operator.writer) == ("done", "east")
-        complete = (await operator.order(Failover("west", confirm_down=down, accept_missed_deletes=True))).complete
+        complete = (await operator.order(order())).complete
     assert complete == (len(down) == 1)
     assert ("would be incomplete" in rehearsal.reason) == (rehearsal.complete is False) == (not complete)
 

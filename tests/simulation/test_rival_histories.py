@@ -30,9 +30,8 @@ async def take_turns(turns, world, clients, faults, operator, restart=False):
                 await asyncio.sleep(1)
         with faults.stopped(*down):
             await asyncio.sleep(3)
-            assert (
-                await operator.order(Failover(site, confirm_down=down, accept_missed_deletes=True))
-            ).outcome == "needs_attention"
+            order = Failover(site, confirm_down=down, accept_missed_deletes=len(down) > 1)
+            assert (await operator.order(order)).outcome == "needs_attention"
             await asyncio.sleep(1)
             written.append({key: await write(clients, key, site) for key in (SHARED, OWN[number])})
             await write(clients, DELETED, site, deleted=bool(with_it))

@@ -160,7 +160,7 @@ async def go_back_for_an_instant(is_read, world, clients, faults, operator):
     assert object_ not in blobs.objects
     if is_read:
         read = await clients.read(object_[0], "west")
-        assert read.outcome == "unavailable" or read.found.version == object_[1]
+        assert read.found.version == object_[1]
     else:
         assert (await operator.order(Switch("west"))).outcome == "done"
     await until(lambda: object_ in blobs.objects)
