@@ -22,7 +22,7 @@ BROKEN = [
     ("epochs", "ALONE", "ALONE_IN_THE_NEXT_EPOCH"),
     ("epochs", "ALONE", "FAILOVER_IN_DOUBT"),
     ("epochs", "ALONE", "STANDBY_NEVER_ALONE"),
-    ("epochs", "ALONE", "BLIND_WITHOUT_OWN_KEEPER"),
+    ("epochs", "ALONE", "BLIND_WITHOUT_OWN_KEEPER", "TERMS=4", "ALONE_AT=1"),
     ("epochs", "SNAPSHOT", "RESTARTED_KEEPER_TRUSTED"),
     ("epochs", "SNAPSHOT", "BOTH_SITES_VOUCH"),
     ("epochs", "SNAPSHOT", "MOVE_FORGOTTEN"),
