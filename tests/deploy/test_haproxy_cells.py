@@ -96,6 +96,7 @@ async def test_held_pages_outlive_a_web_process_a_switch_and_every_database_and_
         """Reads that come sooner go to any server, which would need the stores."""
         capfd.readouterr()
         lab.kill(*names)
+        await asyncio.sleep(2)  # The held pages must outlast the stores by at least this long.
         dead, said = ["-".join(map(str, server)) for server, node in webs.items() if node.name in names], ""
         async with asyncio.timeout(30):
             while not all(f"readers/{server} is DOWN" in said for server in dead):

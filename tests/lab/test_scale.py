@@ -4,13 +4,15 @@ import json
 import subprocess
 import sys
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import pytest
 import tomli_w
 
-from siteswitch_lab import lifecycle
+from siteswitch_lab import http, lifecycle
 from siteswitch_lab.lab import Lab
+from siteswitch_lab.waiting import wait_for
 
 SITE = [
     ["rows", "rows", "content", "blobs", "cache", "cache", "cache", "meter"],
@@ -46,6 +48,8 @@ def bench(tmp_path, site, *options, **settings):
         options += ("--rate", "40", "--reads", "100", "--switches", "1", "--steady-s", "3", "--runs", tmp_path / "runs")
         options += ("--dir", tmp_path / hosts[-1], "--json")
         done = subprocess.run([sys.executable, "-m", "siteswitch", "bench", "scale", *options], stdout=subprocess.PIPE)
+        for web in lab.nodes(role="web"):  # The run does not wait for those of the machines that it has brought back.
+            wait_for(lab.folder, web.name, partial(http.get, f"http://{web.address}/serving"))
     result = json.loads(done.stdout)
     assert result["verdict"] == "pass", result["promises"]
     return result
@@ -58,6 +62,9 @@ def test_the_whole_sequence_keeps_every_promise(tmp_path):
     assert result["phases"]["steady_0.8"]["usage"]["east relay"]["nodes"] == 2
     assert result["emergency"]["repair_seconds"]
     assert result["phases"]["filling_and_comparing"]["compared_after_seconds"]
+    for phase in (result["filling"], result["phases"]["filling_and_comparing"]):
+        assert phase["not_serving"] == []
+    assert not any(phase["reads"].get("unsent") for phase in result["phases"].values()), "a reader kept its answers"
     written = (Path(result["record"]) / "phases.jsonl").read_text().splitlines()
     assert [json.loads(line)["phase"] for line in written] == list(result["phases"])
 

@@ -446,10 +446,12 @@ async def report_an_older_put_last(world, *cast):
     async with unseen_and_restored(stage):
         with pytest.MonkeyPatch.context() as early:
             acknowledge_early(early)
-            await write(stage.clients, "west")
+            older = await write(stage.clients, "west")
         restore = stage.back_up("west")
         version = await write(stage.clients, "west")
         await asyncio.sleep(4)  # The scribe asks the database about the older.
+        entries = stage.world.disks["west-keeper-0"].entries(older)
+        assert [one for entry in entries for one, _ in entry.records().fates] == [version, older]
     await restore()
     await asyncio.sleep(5)
     with patch.object(voided, "_PAGE", 1):

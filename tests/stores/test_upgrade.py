@@ -37,9 +37,12 @@ async def main():
                                    stores=("rows",), state="open")])
     for n in itertools.count(2):
         write = Write(Revision(("page", str(n)), pack(1, n), data=b"%d" % n), request=b"request %d" % n)
-        [verdict] = await rows.commit([write], Floors(0, 0))
+        try:
+            [verdict] = await rows.commit([write], Floors(0, 0))
+        except Exception:  # The database has been upgraded.
+            return print(n - 1)
         assert verdict.committed
-        if n == 2:
+        if n == 3:
             print("writing", flush=True)
         if n % 20 == 0:
             await rows.install(2)
@@ -110,10 +113,10 @@ async def shape(config):
     return found
 
 
-async def test_released_data_opens_whole(empty, old_process):
-    last = int(old_process.communicate(b"stop\n")[0])
+async def test_released_data_opens_whole_though_the_released_code_writes_until_it_is_refused(empty, old_process):
     rows, casebook = PostgresRows(empty), PostgresCasebook(empty)
     await asyncio.gather(rows.install(2), rows.install(2), casebook.install())
+    last = int(old_process.communicate(b"stop\n")[0])
 
     stored = await rows.revisions([pack(1, n) for n in range(2, last + 1)])
     assert [(r.key[1], r.data) for r in stored] == [(str(n), b"%d" % n) for n in range(2, last + 1)]
