@@ -12,8 +12,8 @@ ROOT = Path(__file__).parents[2]
 
 
 def _run(*command, **options):
-    """Only what is installed can be imported."""
-    environment = {name: value for name, value in os.environ.items() if name != "PYTHONPATH"}
+    """Only what is installed can be imported, and the options of this run of pytest reach no other."""
+    environment = {name: value for name, value in os.environ.items() if name not in ("PYTHONPATH", "PYTEST_ADDOPTS")}
     done = subprocess.run(list(map(str, command)), env=environment, capture_output=True, text=True, **options)
     assert done.returncode == 0, done.stdout + done.stderr
     return done.stdout

@@ -195,7 +195,7 @@ def assert_it_goes_on(old, new):
     expected = {1: 99, 2: 101, 3: 99, 4: 100 + old.loses_transactions, 5: 101, 11: 99, 12: 101}
     eventually(lambda: all(expected.items() <= balances(lab, site).items() for site in SITES))
     audit = new.run("audit")
-    assert (audit["outcome"], audit["counts"]) == ("done", {})
+    assert (audit["outcome"], audit["counts"]) == ("done", {}), new._report(audit["operation"])
 
 
 @pytest.mark.parametrize("release", RELEASES)
