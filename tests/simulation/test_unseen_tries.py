@@ -6,7 +6,7 @@ from dataclasses import replace
 from functools import partial
 
 import pytest
-from steps import until, write
+from steps import holds, until, write
 
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
@@ -137,3 +137,28 @@ async def delete_with_a_key_over_an_edit(world, clients, faults, operator):
 
 def test_a_delete_with_an_idempotency_key_removes_no_later_edit():
     assert run_script(delete_with_a_key_over_an_edit, Layout()).offences == []
+
+
+async def resend_a_delete_past_an_unseen_creation(world, clients, faults, operator):
+    await write(clients, PAGE)
+    delete = replace(clients.new_put(PAGE), deleted=True, idempotent=True)
+    await asyncio.sleep(2)
+    (rows := world.storage.sites["west"].shard(PAGE)).replicate = lambda *_: None  # East's rows do not cross.
+    with contextlib.ExitStack() as later:
+        with faults.stopped("west"):
+            assert (await clients.write(delete, "east")).outcome == "acknowledged"
+            await write(clients, PAGE)
+            later.enter_context(faults.stopped("east", "witness"))
+        await asyncio.sleep(2)
+        await operator.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
+    await until(lambda: not world.state().alone)
+    await asyncio.sleep(5)
+    await clients.write(delete, "west", resend=True)
+    del rows.replicate
+    assert (await operator.order(Rejoin("east"))).outcome == "done"
+    return bool(await served(clients))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="The key looks unchanged, so the resend commits again.")
+def test_a_resent_delete_does_not_cover_a_creation_that_only_the_other_site_saw():
+    assert holds(resend_a_delete_past_an_unseen_creation, Layout())
