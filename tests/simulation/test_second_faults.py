@@ -11,7 +11,7 @@ from msgspec import structs
 from siteswitch.protocol.operations import Audit, Reconcile, Rejoin, Resolve
 from siteswitch_lab.simulation.layout import SITES, Layout
 from siteswitch_lab.simulation.run import run_script
-from siteswitch_lab.simulation.second_faults import in_flight, lose_every_body
+from siteswitch_lab.simulation.second_faults import in_flight, lose_every_body, strand
 from siteswitch_lab.simulation.sequences import FILE, PAGE, Stage
 
 BOTH_WAYS = [("east", "west"), ("west", "east")]
@@ -81,6 +81,21 @@ async def lose_a_doomed_replay(stage, later, give_up, upgraded):
 @pytest.mark.parametrize(("give_up", "upgraded"), [(False, False), (True, False), (False, True)])
 def test_a_lost_replay_crosses_no_later_write_and_leaves_one_conflict(later, give_up, upgraded):
     play(lose_a_doomed_replay, later, give_up, upgraded)
+
+
+async def lose_the_replay_of_a_second_draft(stage):
+    await strand(stage, [PAGE, PAGE])
+    await send(stage, PAGE)
+    async with in_flight(stage, Rejoin("east"), partial(asyncio.sleep, 2)) as caught:
+        assert caught
+        with stage.faults.stopped("west"):
+            await stage.fail_over("east")
+            await stage.order(Reconcile())
+            assert len(conflicts(stage)) == 1
+
+
+def test_a_write_that_a_lost_replay_stands_for_still_replaces_its_own_earlier_draft():
+    play(lose_the_replay_of_a_second_draft)
 
 
 async def lose_an_edit_beneath_a_doomed_write(stage, chosen):

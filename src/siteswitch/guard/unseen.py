@@ -14,17 +14,11 @@ from siteswitch.protocol.versions import Version
 from siteswitch.stores.sharded import Stores
 
 
-def _unheard(state: State) -> list[tuple[Version, Version]]:
-    """The void ranges whose writes have neither been told by a rejoin nor been given up."""
-    awaited = [site for site in state.sites.values() if site.standing in ("fenced", "rejoining")]
-    return [void for void in state.voids if any(site.given_up_at < void[1] for site in awaited)]
-
-
 def fork_for(write: Write, state: State | None) -> Version:
     """The last version that both sites know, if an earlier try of this write may lie beyond it. Otherwise 0."""
     if write.request in (None, TRIAL) or is_repair(write) or not (state and state.voids):
         return 0
-    return min((above for above, _ in _unheard(state)), default=0)
+    return min((above for above, _ in state.unheard_voids), default=0)
 
 
 async def if_unchanged(stores: Stores, write: Write, state: State | None) -> Write:
@@ -33,7 +27,7 @@ async def if_unchanged(stores: Stores, write: Write, state: State | None) -> Wri
     if not (state and (fork := fork_for(write, state))) or condition.one_of is not None:
         return write  # One that names the version to replace can overwrite no other.
     losses = [loss.intent for loss in await stores.shard(key).losses_above([(key, 0)])]
-    opened = min(below for _, below in _unheard(state))
+    opened = min(below for _, below in state.unheard_voids)
     if any(lost.request == write.request and lost.version < opened for lost in losses):
         return write  # Its first try is known, and the database judges it by that.
     if any(lost.request != write.request and lost.version > fork for lost in losses):

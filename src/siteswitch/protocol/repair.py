@@ -106,8 +106,8 @@ def decide(finding: Finding, evidence: Evidence) -> Ending | Plan:
     if not (revision := _row_for(version, evidence)):
         return without_body
     contested = _is_contested(case, evidence)
-    if not (contested or evidence.with_peer or evidence.give_up) and _rollbacks(version, evidence):
-        return OPEN  # The other site may have the bodies that it gave up.
+    if not (contested or evidence.with_peer or evidence.give_up) and _needs_the_peer(version, evidence):
+        return OPEN
     intent, basis = lineage.intent(version) or Intent(finding.key, version), lineage.basis(version)
     origin = (intent.request and intent.origin) or intent.first_version
     waived = tuple(sorted(lost for lost in _accounted_for(evidence) if lost > basis))
@@ -119,6 +119,12 @@ def decide(finding: Finding, evidence: Evidence) -> Ending | Plan:
 def _rollbacks(version: Version, evidence: Evidence) -> list[Intent]:
     lineage = evidence.lineage
     return [intent for one in lineage.chain(version) if (intent := lineage.intent(one)) and lineage.gave_up(one)]
+
+
+def _needs_the_peer(version: Version, evidence: Evidence) -> bool:
+    """The other site may have a later write that no database here knows of, or the bodies that a rollback gave up."""
+    basis = evidence.lineage.basis(version)
+    return any(basis <= fork for fork, _ in evidence.state.unheard_voids) or bool(_rollbacks(version, evidence))
 
 
 def _is_overruled(version: Version, evidence: Evidence) -> bool:
@@ -174,7 +180,8 @@ def _kept_as_a_copy(finding: Finding, evidence: Evidence) -> Ending | None:
     first = evidence.lineage.first_version
     for later in evidence.known.found:
         if later.stranded > finding.version and first(later.stranded) == first(finding.version):
-            return Ending("removed", f"its replay {show(later.stranded)} was kept as a conflict in its place")
+            note = f"its replay {show(later.stranded)} was kept as a conflict in its place"
+            return Ending("removed", note, finding.version)
     return None
 
 
