@@ -20,7 +20,7 @@ async def send(stage, site, **changes):
 
 
 @contextlib.asynccontextmanager
-async def alone_after(stage, lone, unseen):
+async def alone_after(stage, lone, unseen, once_back=None):
     """The other site makes these writes while the lone one is down, and rejoins at the end."""
     others = stage.world.config.peer_of(lone), "witness"
     await asyncio.sleep(4)
@@ -37,6 +37,8 @@ async def alone_after(stage, lone, unseen):
         yield attempts
     await asyncio.sleep(8)
     assert stage.operator.writer == lone
+    if once_back:
+        await once_back()
     assert (await stage.order(Rejoin(others[0]))).outcome == "done"
 
 
@@ -102,3 +104,20 @@ async def leave_the_conflict_unsettled(*cast):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The page is served until an operator keeps the delete.")
 def test_the_rejoin_itself_deletes_what_a_resend_brought_back():
     assert holds(leave_the_conflict_unsettled, Layout())
+
+
+async def resend_a_delete_before_the_rejoin(*cast):
+    stage = Stage(*cast)
+    await send(stage, "east")
+
+    async def resend():
+        await stage.clients.write(delete.change, "west", resend=True)
+
+    async with alone_after(stage, "west", ["delete", "put"], once_back=resend) as (delete, _):
+        pass
+    return not head(stage).deleted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The re-creation becomes a conflict beneath the resend.")
+def test_a_delete_that_is_resent_before_the_rejoin_spares_an_unseen_re_creation():
+    assert holds(resend_a_delete_before_the_rejoin, Layout())
