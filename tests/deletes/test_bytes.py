@@ -15,14 +15,20 @@ pytestmark = pytest.mark.timeout(400)
 
 def test_a_delete_takes_every_revision_out_of_every_store(east, west, wait_for):
     paths = ["pages/Gone", "media/gone"]
-    older, writes = ([east.put(path) for path in paths] for _ in range(2))
-    everywhere = {"rows", "content", "blobs", "cache"}
-    for site in (east, west):  # A read need not fill the cache, so each look reads again.
-        wait_for(lambda site=site: [site.get(path) for path in paths] == writes and site.where(*writes) == everywhere)
+    written = [east.put(path) for path in paths]
+
+    def a_new_revision_reaches_every_store():
+        """Only a revision's first read puts its bytes in the cache, and a cache that is being emptied takes none."""
+        writes = [east.put(path) for path in paths]
+        written.extend(writes)
+        wait_for(lambda: all([site.get(path) for path in paths] == writes for site in (east, west)))
+        return all(site.where(*writes) == {"rows", "content", "blobs", "cache"} for site in (east, west))
+
+    wait_for(a_new_revision_reaches_every_store)
     for path in paths:
         east.delete(path)
     assert {site.get(path) for site in (east, west) for path in paths} == {404}
-    wait_for(lambda: not east.where(*older, *writes) and not west.where(*older, *writes))
+    wait_for(lambda: not east.where(*written) and not west.where(*written))
 
 
 @pytest.mark.parametrize("store", ["rows", "content", "blobs"])
