@@ -4,8 +4,8 @@ Each page records one problem: how we knew of it, the options and their numbers,
 Pages speak of the code as it was then, and the [manual](../README.md#manual) of how it is now. The
 [glossary](../docs/concepts.md#glossary) has the terms. The folders hold the scripts and patches behind the figures.
 
-To see why the system has its shape, read the first four. [bugs/](bugs/) has one page for each bug that the checks of 0.4.0 and its fixes found: who found it,
-how it showed, its cause, the fix, its cost and its test. Those checks numbered theirs K1 to K100, the console's C1 to C12, and failed runs L1 to L6.
+To see why the system has its shape, read the first four. [bugs/](bugs/) has one page for each bug that the checks since 0.4.0 found: who found it,
+how it showed, its cause, the fix, its cost and its test. Those checks numbered theirs K1 to K117, the console's C1 to C12, and failed runs L1 to L6.
 
 ## The protocol
 
@@ -20,7 +20,10 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [certain-deaths](certain-deaths.md) | A killed guard's lease and a killed primary's key are given up at once, and never on silence. |
 | [losses](losses.md) | A failover writes its losses into the journal, and `rejoin` does not compare the sites. |
 | [each-write](each-write.md) | Each lost write has its own finding, and is dropped only on a record of how it ended. |
-| [receipts](receipts.md) | A site's own keepers prove that a put was never acknowledged. |
+| [receipts](receipts.md) | A site's own keepers proved that a put was never acknowledged, until the next page replaced that. |
+| [acknowledging-later](acknowledging-later.md) | A put is acknowledged only once its outcome is safe. |
+| [basis](basis.md) | Every write has a basis, and the database refuses whatever crosses a later write. |
+| [releases-do-not-mix](releases-do-not-mix.md) | An upgrade stops the site. |
 | [undone-writes](undone-writes.md) | Nothing rests on a write that a database's takeover has undone. |
 | [abandoned-histories](abandoned-histories.md) | What becomes of a history that an operator gave up, or that two places overruled |
 | [orders-that-meet](orders-that-meet.md) | Orders that overlap, are repeated or are taken over end as they say. |
@@ -57,6 +60,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [audit](audit.md) | What an audit may judge and remove while writes go on |
 | [collection](collection.md) | What had to change for disk use to level off |
 | [real-stores](real-stores.md), [other-peoples-stores](other-peoples-stores.md), [assumptions](assumptions.md) | Where the adapters were wrong about real servers, and the fix for each |
+| [cache-servers](cache-servers.md) | The journal names each cache node's server, so its name may move. |
 
 ## Applications and operators
 
@@ -80,6 +84,9 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [web-server](web-server.md), [markdown](markdown.md) | Lorewiki's server, cache client and renderer |
 | [newcomer](newcomer.md) | What four tries from a fresh clone tripped on |
 | [rereading](rereading.md) | A limit on findings passed for all of them, and what else a last reading found |
+| [balancer](balancer.md) | A client that has written reads at the writer. |
+| [file-changes-as-notes](file-changes-as-notes.md) | A file's delete travels in its transaction. |
+| [no-conversions](no-conversions.md) | `ALTER TABLE` may change no adopted value. |
 
 ## Speed
 
@@ -104,6 +111,10 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [congestion](congestion.md) | Auditors back off from a slow store and keep their progress, and their lanes share one reader. |
 | [saturated-link](saturated-link.md) | Replaced by the transfer: copies grew in number only while they were quick, and not until the journal suffered. |
 | [scale](scale.md) | Relays, hot keys, and what 162 machines showed |
+| [second-round-trip](second-round-trip.md) | What the fixes of 0.6.0 cost the main job |
+| [earlier-figures](earlier-figures.md) | The measurements from before 0.6.0 |
+| [comparison](comparison.md) | The same drill against the customary runbook |
+| [soak](soak.md) | Memory over 72 minutes |
 
 ## Evidence
 
@@ -122,6 +133,11 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [the-climb](the-climb.md) | How a run over all keys is checked and lagged, and what four cells on real machines showed |
 | [real-machines](real-machines.md) | What only separate machines and real power cuts showed |
 | [races](races.md) | The kinds of race that make a test fail now and then, and how to make them show |
+| [four-epochs](four-epochs.md) | The model with four epochs and a site that goes on alone |
+| [check-of-safe-outcomes](check-of-safe-outcomes.md) | An independent check of outcomes and elections |
+| [check-of-the-basis](check-of-the-basis.md) | An independent check of the repair |
+| [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md) | Which changed tests are as strict, and which are not |
+| [steady-ci](steady-ci.md) | Two pools of tests, on separate cores |
 
 ## The lab
 
@@ -132,3 +148,4 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [blob-store-fsync](blob-store-fsync.md) | One sync of Garage's index serves all the uploads that wait. |
 | [patroni-last-copy](patroni-last-copy.md) | A former primary keeps its old copy until the new one is whole, and is promoted if that is the last. |
 | [bulk-load](bulk-load.md) | The lab loads small data through the product's own adapters, and large data straight into the stores. |
+| [full-size](full-size/README.md) | The steps and costs of the runs at full size |

@@ -78,7 +78,7 @@ When content lags the rows by over a second, a key that is edited often is alway
 
 ## Against 0.3.0
 
-[Performance](../docs/performance.md#reads) has the one run that we got below a load of 50. We ran `bench reads`' script without its sampling thread, which a machine with 10,000 processes had made too slow.
+[Performance](earlier-figures.md#reads) has the one run that we got below a load of 50. We ran `bench reads`' script without its sampling thread, which a machine with 10,000 processes had made too slow.
 An earlier try at a load of 240 did not finish, and showed the refusals described above.
 
 | µs, now (0.3.0) | Web | Cache | Rows | Content | Blobs |

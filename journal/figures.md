@@ -72,7 +72,7 @@ less some unrelated changes. Those marked † are of `83c132c`. That commit serv
 | The report of its 60,000 keys | | 5 s | 5.5 s | **no** |
 | Their repair | | 30 s, and about 2 s on the link | 32.1 s | **no**, narrowly |
 | The report of 600,000 keys | `report --rate 3800` | 30 s | 17.8 s | yes |
-| Finding 1,000 lagging files among a million, by the API | `blobs` | 100 times quicker than `rclone check` | [150 times](../docs/performance.md#finding-lagging-files) | yes |
+| Finding 1,000 lagging files among a million, by the API | `blobs` | 100 times quicker than `rclone check` | [150 times](earlier-figures.md#finding-lagging-files) | yes |
 | The same by the `lagging` command | | the same | 85 times | **no** |
 | Their time, as the store grows | | flat | the same runs | yes |
 | Steady page writes | `steady` | p99 130 ms | p99 190 and 183 ms; p50 131 and 126 ms | **no** |

@@ -1,7 +1,7 @@
 # Finding 1,000 lagging files among a million
 
 The target is 100 times quicker than `rclone check`. The `lagging` command had been timed only among 10,000 files, because the one run
-of `bench blobs` with a million was stopped after 9 silent minutes. [Performance](../docs/performance.md#finding-lagging-files) has the result.
+of `bench blobs` with a million was stopped after 9 silent minutes. [Performance](earlier-figures.md#finding-lagging-files) has the result.
 Figures here are from a quiet machine with 32 threads, unless they say otherwise.
 
 ## Why the benchmark did not finish

@@ -71,7 +71,7 @@ connect to its scribes. We reasoned out both, and measured neither.
 
 ## On real stores
 
-[The manual](../docs/performance.md#planned-switches) has the figures, and [timeline.py](the-drain/timeline.py) gave each switch's parts. With one shard, clients gain little over release 0.3.0.
+[The manual](earlier-figures.md#planned-switches) has the figures, and [timeline.py](the-drain/timeline.py) gave each switch's parts. With one shard, clients gain little over release 0.3.0.
 
 | Standard load, alternating runs, medians in ms | `ed9a5ba` | `3c9ff1e` |
 | --- | --- | --- |

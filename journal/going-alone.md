@@ -114,3 +114,13 @@ knew to have committed never heard that the failover had left it out, so the sit
 Two more came from the same runs: losses that the loser had recorded never reached the other site if the loser took over again, and the winner had sometimes collected the row beneath a disputed write. Three are left, from 110 such seeds.
 The loser's failover may have applied an open delete that the winner refused, so the sites' tombstones differ. A disputed key reads as absent for the moment until its older row is back. And one standby was once taken for restored, which we did not trace.
 We considered a store call that takes a void back, which would spare the replay. But a put of the loser's could then be replayed over a later one of the winner's that has a lower version.
+
+### Steering again, after the basis
+
+We steered seeds 5000 to 5109 through such orders at `fd13cf7`, by giving each the detour in [this patch](rival-detour.patch) 2 to 8 s into its storm. An earlier 45 had found [K15](bugs/k15-resend-overwrites-edit.md)
+and [the standby that was taken for restored](bugs/rewound-rival-looked-restored.md), which are both fixed. Two of the 110 fail, so the detour is still not in the simulator.
+
+- In 5034 a site writes alone, its database is restored, and its only keeper is then emptied. No copy or name of its puts is left anywhere. That is outside what the promises assume, and the fault menu should not draw it.
+- In 5064 both sites serve the same adopted row, but only one has an old tombstone beneath it. The other had probably collected it under a later tombstone, which the rejoin then set aside. We saw no wrong read, and have not shown that none can follow.
+
+Seed 10500193, which once listed a replaced row as `maybe_lost`, passes at `35bcc30`. The commit at which it failed is not in the history, so it cannot be replayed.

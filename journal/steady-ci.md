@@ -18,7 +18,7 @@ These come from parts of the suite, each run once on a machine that was doing ot
 | The tests that share the stores' lab run in one worker | One such lab, in place of one for each worker that met such a test. Each had stayed up to the end. |
 | Installed packages and old releases are compiled once | Where Python writes no bytecode, each process of the packaged demo had compiled all that it imports. A node's imports take 1.5 s of processor time with no bytecode at all, and 0.45 s with it. |
 | Everything is fetched first | 36 s, with the main servers already there. The packaged demos then passed with pip's index turned off. |
-| Twelve labs at once, not eight | Three adoption labs used 4.3 to 4.8 cores. The tests of the stores, the guard and the balancers used 2.4 cores, one at a time. |
+| Twelve labs at once, not eight ([undone](#a-wrong-guess)) | Three adoption labs used 4.3 to 4.8 cores. The tests of the stores, the guard and the balancers used 2.4 cores, one at a time. |
 | The longest start first | Not measured. The longest file so far, `test_losses`, takes 570 s, so it must not start late. |
 
 ## Choices
@@ -33,7 +33,9 @@ Fixed numbers in each test would have given a machine with two cores the load of
 ## A wrong guess
 
 We first gave every lab two cores. Two demos and `bench scale`, each sized for 32 cores, then had about 130 runnable threads on six. Drills of like length sort together, so twelve would have started at once.
-The tests that put a load on a lab now wait in five queues. Five is an estimate.
+We then tried twelve labs, five of them under load. Beside about 20 cores' worth of other work, that took the load average to 250, and we stopped it after four minutes.
+So eight labs run at once, and three under load. The first whole run so took 1,493 s, again beside other work and with half of the times unrecorded: 1,389 s for the labs, and 1,072 s for the rest.
+Twelve labs on a quiet machine have not been tried.
 
 ## The checks that had been eased
 

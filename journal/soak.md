@@ -1,0 +1,20 @@
+# Does memory level off?
+
+**The question.** In an earlier run of 12 minutes, auditors grew by 35 to 123 MiB and web processes by 23 to 43, with no plateau.
+
+**The run.** [soak.py](soak/soak.py) ran once at `35bcc30`, on a small lab: 20 writes a second to 1,000 pages, rounds of 5 a second to one page, and 12 switches. Every round passed the checker.
+It was meant to last 105 minutes, and was stopped after 72 to free the machine, whose load average passed 200 at times. No transaction was left open. [The samples](soak/samples.csv) cover each node's main process.
+
+| At east, MiB | Minute 10 | 30 | 50 | 70 |
+| --- | --- | --- | --- | --- |
+| The keeper's memory | 71 | 71 | 72 | 72 |
+| The scribe's | 80 | 80 | 81 | 81 |
+| The busier auditor's | 108 | 116 | 117 | 120 |
+| The controller's | 97 | 98 | 100 | 100 |
+| A web process's | 91 | 93 | 93 | 93 |
+| Garage's | 255 | 281 | 293 | 313 |
+| The keeper's disk | 11 | 25 | 39 | 52 |
+| PostgreSQL's disk | 98 | 194 | 206 | 207 |
+
+**What it shows.** Most of the early growth is warm-up. One auditor at each site still gained 4 MiB in the last 40 minutes, which this run is too short to call a leak or to clear.
+The journal had not reached `retention.journal_records`, so its disk could not level off. The run of two hours, with a transaction left open, is still to be made.
