@@ -56,7 +56,7 @@ so the database looks for it among the remembered ones as it records the loss.
 
 tests/simulation/repair_model.py runs the product's `protocol/repair.py` and the in-memory rows over every history of one key within a budget. It judges only by what users were told.
 
-CI explores three writes, two disasters, three acts of repair and one lost body.
+CI explores three writes, two disasters, three acts of repair and one lost body. That took 39 s on a busy machine.
 
 With one old rule put back at a time, it gives these shortest histories.
 

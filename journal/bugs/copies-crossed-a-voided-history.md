@@ -16,6 +16,6 @@ And a replay waits for the other site, or for `--give-up-on`, while a void range
 **Cost.** Such a lost write stays open until the rejoin.
 
 **What stays.** In the second case, and in the third after `--give-up-on`, the deleted page is served until an operator settles the conflict. The journal does not have those requests, so a restore forgets them.
-A delete that is resent before the rejoin still commits on a key that is unchanged there, and an unseen re-creation then becomes a conflict beneath it. Answering every keyed delete with 504 until the rejoin should mend that, and was not tried.
+A delete that names a version, and is resent before the rejoin, still commits on a key that is unchanged there, and an unseen re-creation then becomes a conflict beneath it. One that names none gets 504.
 
 **Test.** Seven cases of tests/simulation/test_voided_deletes.py fail without the fix. Its last two are expected to fail.

@@ -159,6 +159,5 @@ async def resend_a_delete_past_an_unseen_creation(world, clients, faults, operat
     return bool(await served(clients))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="The key looks unchanged, so the resend commits again.")
 def test_a_resent_delete_does_not_cover_a_creation_that_only_the_other_site_saw():
     assert holds(resend_a_delete_past_an_unseen_creation, Layout())

@@ -8,6 +8,7 @@ from functools import partial
 import pytest
 from steps import holds
 
+from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Resolve
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.sequences import PAGE, Stage
@@ -27,7 +28,10 @@ async def alone_after(stage, lone, unseen, once_back=None):
     with contextlib.ExitStack() as later:
         with stage.faults.stopped(lone):
             await asyncio.sleep(5)
-            attempts = [await send(stage, others[0], idempotent=True, deleted=kind == "delete") for kind in unseen]
+            attempts = []
+            for kind in unseen:
+                named = Condition(one_of=(head(stage).version,)) if kind == "delete if" else None
+                attempts.append(await send(stage, others[0], idempotent=True, deleted=kind != "put", condition=named))
             await asyncio.sleep(5)
             later.enter_context(stage.faults.stopped(*others))
             stage.world.storage.sites[others[0]].shard(PAGE).outbox = []
@@ -113,11 +117,11 @@ async def resend_a_delete_before_the_rejoin(*cast):
     async def resend():
         await stage.clients.write(delete.change, "west", resend=True)
 
-    async with alone_after(stage, "west", ["delete", "put"], once_back=resend) as (delete, _):
+    async with alone_after(stage, "west", ["delete if", "put"], once_back=resend) as (delete, _):
         pass
     return not head(stage).deleted
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The re-creation becomes a conflict beneath the resend.")
-def test_a_delete_that_is_resent_before_the_rejoin_spares_an_unseen_re_creation():
+def test_a_conditional_delete_that_is_resent_before_the_rejoin_spares_an_unseen_re_creation():
     assert holds(resend_a_delete_before_the_rejoin, Layout())

@@ -2,6 +2,7 @@
 
 Until that site has rejoined, nothing here tells a resend from a first try. On a key that is unchanged since the two
 histories forked, both may commit. On any other, a resend would undo what came after it, so the answer is "unknown".
+So it is for a delete that names no version, whatever has happened to its key here.
 """
 
 from msgspec.structs import replace
@@ -30,7 +31,8 @@ async def if_unchanged(stores: Stores, write: Write, state: State | None) -> Wri
     opened = min(below for _, below in state.unheard_voids)
     if any(lost.request == write.request and lost.version < opened for lost in losses):
         return write  # Its first try is known, and the database judges it by that.
-    if any(lost.request != write.request and lost.version > fork for lost in losses):
+    # A resent delete's tombstone would also cover whatever the other site wrote after its first try.
+    if write.revision.deleted or any(lost.request != write.request and lost.version > fork for lost in losses):
         return replace(write, condition=Condition(one_of=()))
     return replace(write, condition=replace(condition, below=fork + 1))
 
