@@ -13,6 +13,8 @@
 **Fix.** recovery/rejoin/standing.py has both sites remember those requests. It lists a delete as a conflict if its key serves a resend or a replay of an earlier write.
 And a replay waits for the other site, or for `--give-up-on`, while a void range above its basis is unheard.
 
+The first fix missed the second case on a real lab, as a third check found. It looked only among the puts that had been collected, and the script had always left time for that.
+
 **Cost.** Such a lost write stays open until the rejoin.
 
 **What stays.** In the second case, and in the third after `--give-up-on`, the deleted page is served until an operator settles the conflict. The journal does not have those requests, so a restore forgets them.

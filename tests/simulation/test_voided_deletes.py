@@ -21,7 +21,7 @@ async def send(stage, site, **changes):
 
 
 @contextlib.asynccontextmanager
-async def alone_after(stage, lone, unseen, once_back=None):
+async def alone_after(stage, lone, unseen, once_back=None, runs_on_s=5):
     """The other site makes these writes while the lone one is down, and rejoins at the end."""
     others = stage.world.config.peer_of(lone), "witness"
     await asyncio.sleep(4)
@@ -32,7 +32,7 @@ async def alone_after(stage, lone, unseen, once_back=None):
             for kind in unseen:
                 named = Condition(one_of=(head(stage).version,)) if kind == "delete if" else None
                 attempts.append(await send(stage, others[0], idempotent=True, deleted=kind != "put", condition=named))
-            await asyncio.sleep(5)
+            await asyncio.sleep(runs_on_s)
             later.enter_context(stage.faults.stopped(*others))
             stage.world.storage.sites[others[0]].shard(PAGE).outbox = []
         await asyncio.sleep(3)
@@ -66,16 +66,17 @@ def test_a_resend_after_the_rejoin_gets_its_first_answer_and_changes_nothing(uns
     assert holds(partial(resend_after_the_rejoin, unseen), Layout())
 
 
-async def resend_a_deleted_put(*cast):
+async def resend_a_deleted_put(runs_on_s, *cast):
     stage = Stage(*cast)
-    async with alone_after(stage, "west", ["put", "delete"]) as (put, _):
+    async with alone_after(stage, "west", ["put", "delete"], runs_on_s=runs_on_s) as (put, _):
         assert (await stage.clients.write(put.change, "west", resend=True)).outcome == "acknowledged"
     await stage.order(Resolve(PAGE, "stranded"))
     return head(stage).deleted
 
 
-def test_an_unseen_delete_that_a_resend_undid_becomes_a_conflict():
-    assert holds(resend_a_deleted_put, Layout())
+@pytest.mark.parametrize("runs_on_s", [5, 0.1], ids=["the put was collected", "the put was kept"])
+def test_an_unseen_delete_that_a_resend_undid_becomes_a_conflict(runs_on_s):
+    assert holds(partial(resend_a_deleted_put, runs_on_s), Layout())
 
 
 async def repair_beneath_an_unseen_write(unseen, give_up, *cast):

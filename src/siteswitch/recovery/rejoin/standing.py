@@ -19,10 +19,15 @@ from siteswitch.stores.base import Rows
 _PAGE = 1_000
 
 
-async def honour_voided(site: Site, state: State, void: tuple[Version, Version], answered: Sequence[Intent]) -> None:
-    """`answered` has those of them that the voided entries name, with a request. The tombstones are here already."""
+async def honour_voided(
+    site: Site, state: State, void: tuple[Version, Version], answered: Sequence[Intent], tries: Sequence[Intent]
+) -> None:
+    """`answered` has those of them that the voided entries name, with a request. The tombstones are here already.
+
+    `tries` has every write of that history that a client may have resent, losses included.
+    """
     first_tries: dict[Key, list[Intent]] = {}
-    for intent in answered:
+    for intent in tries:
         first_tries.setdefault(intent.key, []).append(intent)
     # A request of a void version is forgotten, so each is remembered under the version that opened this epoch.
     answers = [Intent(i.key, state.opened, request=i.request, origin=i.origin or i.version) for i in answered]
