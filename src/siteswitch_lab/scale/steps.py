@@ -237,20 +237,27 @@ class Steps:
         lost = [node for node in self._victims() if node.role != "meter"]
         self._resume()
         at = time.monotonic() + max(self._power.notice_s, _SWITCHING_BEFORE_S)
-        cut = self._cut_power([node.name for node in lost], at)
+        cut, unrecorded = self._cut_power([node.name for node in lost], at), False
         wait([cut], max(0, at - _SWITCHING_BEFORE_S - time.monotonic()))
         with self.phases.measured("lost_machines") as figures:
             figures["lost"] = [node.name for node in lost]
             figures["cells_hit"] = sorted({cell for node in lost if (cell := self._cell_of(node)) is not None})
             trial.lift_lags()
             while not cut.done():
+                # A site that has lost every database cannot record a refusal, and must then answer "unknown".
+                cannot_record = all(node in lost for node in self._plan.select(trial.standby, "rows"))
                 step = trial.command("switch", "--to", trial.standby, "--drain-timeout-s", "15")
-                trial.require(step, "done", "aborted", "refused")
+                if cannot_record and step.result.get("outcome") == "unknown":
+                    unrecorded = True
+                else:
+                    trial.require(step, "done", "aborted", "refused")
             cut.result()
             time.sleep(_DOWN_S)
         with self.phases.measured("machines_return"):
             self._restore_power()
             trial.settle()
+            if unrecorded:  # That order must stand in no later one's way.
+                trial.switch()
             trial.draw_lags()
 
     def _victims(self) -> list[Node]:
