@@ -17,7 +17,7 @@ The first fix missed the second case on a real lab, as a third check found. It l
 
 **Cost.** Such a lost write stays open until the rejoin.
 
-**What stays.** In the second case, and in the third after `--give-up-on`, the deleted page is served until an operator settles the conflict. The journal does not have those requests, so a restore forgets them.
+**What stays.** In the second case, and in the third after `--give-up-on`, the deleted page is served until an operator settles the conflict.
 A delete that names a version, and is resent before the rejoin, still commits on a key that is unchanged there, and an unseen re-creation then becomes a conflict beneath it. One that names none gets 504.
 
 **Test.** Seven cases of tests/simulation/test_voided_deletes.py fail without the fix. Its last two are expected to fail.

@@ -50,6 +50,8 @@ class _Page:
             self._own(key_hash(intent.key) % parts).refused.append(intent)
         for loss in batch.losses:
             self._own(key_hash(loss.intent.key) % parts).losses.append(loss)
+        for intent in batch.upheld:
+            self._own(key_hash(intent.key) % parts).upheld.append(intent)
 
     def _own(self, part: int) -> Batch:
         return self._parts.get(part) or self._parts.setdefault(part, Batch())
@@ -60,6 +62,7 @@ class _Page:
             batch.committed += [intent for intent in own.committed if intent.version > mark]
             batch.refused += [intent for intent in own.refused if intent.version > mark]
             batch.losses += own.losses
+            batch.upheld += own.upheld
             batch.transactions += [one for one in own.transactions if one.intent.version > mark]
         batch.through = self.whole.through if part is None else self._through[part % self._shards]
         batch.note(self.whole.state)

@@ -32,6 +32,7 @@ class Batch:
     """Those of adopted tables that committed, in the order in which to apply them. They are not in `committed`."""
     read: Version = 0
     """How far the ledger has now read."""
+    upheld: list[Intent] = field(default_factory=list)
 
     def note(self, later: State | None) -> None:
         """A database that was restored must still undo a range that the journal has since forgotten."""
@@ -86,6 +87,7 @@ class Ledger:
                     (batch.refused if fate == Fate.REFUSED else batch.committed).append(settled)
             batch.elapsed_ms = batch.elapsed_ms or entry.elapsed_ms
             batch.losses += records.losses
+            batch.upheld += records.upheld
             batch.note(entry.state)
         batch.through = next(iter(self.open)) - 1 if self.open else self.read
         batch.read = self.read

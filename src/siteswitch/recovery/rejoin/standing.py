@@ -4,11 +4,13 @@ So no repair looks at them. Their resends must still be recognised, and a copy t
 """
 
 from collections.abc import Sequence
+from itertools import chain
 
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.findings import conflict_over, end
 from siteswitch.protocol.journal import UNCONFIRMED, Intent, State
 from siteswitch.protocol.keys import Key, Revision
+from siteswitch.protocol.messages.scribes import Uphold
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
 from siteswitch.replication.losses import record_findings
@@ -41,13 +43,24 @@ async def honour_voided(
             untold = (one for one in deletes if one.request and one.version not in named)
             answers += (Intent(one.key, state.opened, request=one.request, origin=UNCONFIRMED) for one in untold)
     for some in batches(answers, _PAGE):
+        await uphold(site, list(chain(*await site.stores.by_shard(some, lambda answer: answer.key, _unknown))))
         for stores in (site.stores, site.peer):
             await stores.by_shard(some, lambda answer: answer.key, _remember)
 
 
-async def _remember(rows: Rows, answers: list[Intent]) -> None:
+async def uphold(site: Site, intents: list[Intent]) -> None:
+    """Call it before a database takes them. One that is restored is made whole from the journal alone."""
+    if intents:
+        await site.journal.amend(Uphold(site.name, intents))
+
+
+async def _unknown(rows: Rows, answers: list[Intent]) -> list[Intent]:
     known = await rows.remembered([answer.request for answer in answers if answer.request])
-    await rows.apply([answer for answer in answers if answer.request not in known])
+    return [answer for answer in answers if answer.request not in known]
+
+
+async def _remember(rows: Rows, answers: list[Intent]) -> None:
+    await rows.apply(await _unknown(rows, answers))
 
 
 async def _list_undone(
