@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 
 from siteswitch_lab.lab import Lab
+from siteswitch_lab.plan import CARRY_VARIABLE
 
 
 @contextmanager
@@ -88,6 +89,18 @@ def _environment_of(commit, tmp_path_factory):
 
 SLOW = ("packaging", "drills", "model", "test_seeds", "test_vanished_bodies", "adoption", "lab")
 WITHOUT_LABS = ("simulation", "protocol", "judge", "fuzz")
+LOSS_PATH = (
+    *("adoption", "api", "cli", "deletes", "drills", "readiness", "test_fleet", "test_scale"),
+    *("test_restored_bucket", "test_restored_database", "test_transfer", "test_upgrade", "test_whole_lab"),
+)
+"""These need writes to trail or be lost, which carried puts would hide. The variable overrides this for every test."""
+_CARRY_BYTES = os.environ.get(CARRY_VARIABLE, "")
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item):
+    bare = {item.path.parent.name, item.path.stem}.intersection(LOSS_PATH)
+    os.environ[CARRY_VARIABLE] = _CARRY_BYTES or ("0" if bare else "")
 
 
 def pytest_collection_modifyitems(items):

@@ -16,7 +16,7 @@ from siteswitch_lab import binaries, credentials
 from siteswitch_lab.errors import LabError, UsageError
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.link.conditions import STORES
-from siteswitch_lab.plan import PLACES, SITES
+from siteswitch_lab.plan import CARRY_VARIABLE, PLACES, SITES
 from siteswitch_lab.scale import pack as packing
 from siteswitch_lab.scale.layout import RUNS, SPREAD, inventory
 
@@ -32,6 +32,18 @@ _FOLDER = click.option(
     show_envvar=True,
     help="The lab's folder.",
 )
+
+
+def carry_option(default: int | None = None) -> Callable[[Callable[..., Any]], Any]:
+    return click.option(
+        "--carry-bytes",
+        type=click.IntRange(0, 1 << 20),
+        default=default,
+        show_default=True,
+        envvar=CARRY_VARIABLE,
+        show_envvar=True,
+        help="The largest put that rides in a new lab's journal. With 0, none does.",
+    )
 
 
 @click.group()
@@ -92,6 +104,7 @@ def _show(info: dict[str, Any]) -> None:
     click.option("--media", type=click.IntRange(0), default=0, help="Load File-0, File-1, ... into both sites."),
     click.option("--rtt-ms", type=float, default=80, show_default=True, help="The round trip between places."),
     click.option("--mbit", type=float, default=1000, show_default=True, help="The cap each way between two places."),
+    carry_option(),
     click.option("--shards", type=int, default=1, help="Databases in each site."),
     click.option("--pages-list-files", is_flag=True, help="Have four loaded pages in five list a loaded file."),
     click.option("--cells", is_flag=True, help="Give each shard web processes and cache nodes of its own."),
@@ -119,7 +132,7 @@ def join_options(command: Callable[..., Any]) -> Callable[..., Any]:
     return command
 
 
-@_command(join_options)
+@_command(join_options, carry_option())
 def join(**options: Any) -> None:
     """Start this machine's part of a lab that is spread over many. Run it on all of them at once."""
     Lab.join(**options)

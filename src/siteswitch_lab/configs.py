@@ -126,6 +126,7 @@ def _config(folder: Folder, home: str | None, reader: Node | None = None) -> dic
         "first_writer": SITES[0],
         # Shards already spread the auditors' work, and each slice of each reads the whole journal.
         **({"slices": 1} if plan.here and plan.options.shards > 1 else {}),
+        **({} if plan.options.carry_bytes is None else {"carry_bytes": plan.options.carry_bytes}),
         "kinds": {"page": {"body": page_store(plan), "render": "lorewiki.render:render"}, "media": {"body": "blobs"}},
         "tls": {
             "ca_file": str(folder.ca_file),

@@ -148,7 +148,7 @@ def demo(rate: float, runs_folder: Path, as_json: bool) -> None:
         "East and west each run PostgreSQL, Cassandra, a blob store, a cache and the Lorewiki website, 80 ms apart."
         " A small witness stands elsewhere. Starting them is the slow part.",
     )
-    with options.inconclusive_on_error(as_json=as_json), runs.lab_for(workload, None) as lab:
+    with options.inconclusive_on_error(as_json=as_json), runs.lab_for(workload, None, carry_bytes=0) as lab:
         judged = runs.run(lab, "demo", story.play, workload, runs_folder, tell=story.tell)
     console.print(Text("\nThe five promises", "bold"))
     words.show_verdicts(console, judged.verdicts[: len(FIVE)])

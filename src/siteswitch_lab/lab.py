@@ -40,9 +40,12 @@ class Lab:
         return lab
 
     @classmethod
-    def join(cls, folder: Path | str, inventory_file: Path, host: str, secrets: Path, wal: Path | None = None) -> Self:
+    def join(
+        cls, folder: Path | str, inventory_file: Path, host: str, secrets: Path, wal: Path | None = None, **options: Any
+    ) -> Self:
         """Start one host's part of a lab that is spread over many, and return when its processes run."""
         plan, lab = inventory.read(inventory_file, host), cls(folder)
+        plan = msgspec.structs.replace(plan, options=msgspec.structs.replace(plan.options, **options))
         lifecycle.up(lab.folder, lambda: plan, plan.__eq__, secrets=secrets, wal=wal)
         return lab
 

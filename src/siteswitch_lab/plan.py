@@ -4,15 +4,20 @@ import os
 from collections import Counter
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+import msgspec
+from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
+from siteswitch.config.settings import CarryBytes
 from siteswitch.protocol.shares import Share
 from siteswitch_lab.errors import UsageError
 
 SITES = ("east", "west")
 PLACES = (*SITES, "witness")
 CORES_VARIABLE = "SITESWITCH_LAB_CORES"
+CARRY_VARIABLE = "SITESWITCH_LAB_CARRY_BYTES"
+BARE = {"carry_bytes": 0}
+"""The options of a lab in which a failover loses every write that trails."""
 
 Size = Literal["small", "ha"]
 Role = Literal[
@@ -65,6 +70,14 @@ class Memory(Struct, frozen=True, forbid_unknown_fields=True):
     content: _MiB | None = None
 
 
+def _carry_bytes() -> int | None:
+    text = os.environ.get(CARRY_VARIABLE)
+    try:
+        return int(msgspec.convert(text, CarryBytes, strict=False)) if text else None
+    except msgspec.ValidationError as error:
+        raise UsageError(f"{CARRY_VARIABLE} must be a number of bytes: {error}.") from error
+
+
 class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     size: Size = "small"
     witness: bool = True
@@ -79,6 +92,8 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     pages: Count = 0
     media: Count = 0
     pages_list_files: bool = False
+    carry_bytes: CarryBytes | None = field(default_factory=_carry_bytes)
+    """None leaves the product's default."""
     stores_only: bool = False
     store_tls: bool = False
     """The stores then take clients over TLS alone."""

@@ -28,6 +28,7 @@ RowsUrl = Annotated[
 Endpoint = Annotated[str, Meta(pattern=r"^\w+://\S+$", description='a URL such as "https://s3.example.org"')]
 SiteUrl = Annotated[str, Meta(pattern=r"(?i)^((https?:)?//\S+)?\Z", description='a URL such as "https://example.org"')]
 """A client would take a bare host for a relative path, and be redirected to another key."""
+CarryBytes = Annotated[int, Meta(ge=0, le=1 << 20)]
 
 
 _SECRET_PARAMETERS = {"password", "sslpassword", "oauth_client_secret", "scram_client_key", "scram_server_key"}
@@ -239,6 +240,8 @@ class Config(Section, frozen=True, dict=True):
     """The tokens of the applications that may use the guard over HTTP."""
     slices: Annotated[int, Meta(ge=1, le=1024)] = 2
     """How many parts each shard's keys are split into for the auditors. Fixed once the stores hold data."""
+    carry_bytes: CarryBytes = 256 << 10
+    """The largest put whose data rides in the journal, so that no failover loses it. With 0, none does."""
     private_network: bool = False
     """The operator's word that nobody else can see the traffic to the stores, so that they need no TLS."""
     retention: Retention = Retention()

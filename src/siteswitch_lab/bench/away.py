@@ -12,6 +12,7 @@ from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import named_load
 from siteswitch_lab.link.conditions import COPIED_STORES
+from siteswitch_lab.plan import BARE
 
 PATIENCE_SECONDS = 900
 
@@ -42,4 +43,4 @@ def away(load: str, rate: float, away_s: float, pages: int) -> Benchmark:
         return {"caught_up_seconds": caught_up}
 
     workload = named_load(load, pages, pages // 10, rate, max_seconds=away_s + 2 * PATIENCE_SECONDS)
-    return Benchmark(workload, script, untested=NO_MOVE)
+    return Benchmark(workload, script, untested=NO_MOVE, lab_options=BARE)

@@ -15,6 +15,7 @@ from rich.console import Console
 
 from siteswitch_lab.bench.link_bytes import LinkBytes
 from siteswitch_lab.bench.usage import Usage
+from siteswitch_lab.cli import carry_option
 from siteswitch_lab.judge import options, record, runs, words
 from siteswitch_lab.judge.checker import judge
 from siteswitch_lab.judge.pauses import kind_of
@@ -47,7 +48,9 @@ class Benchmark:
 def benchmark(plan: Callable[..., Benchmark]) -> click.Command:
     """Make a command of a function that takes its own click options, and perhaps `rate`, `load` and `lab`."""
 
-    def command(existing: Path | None, size: str, runs_folder: Path, as_json: bool, **arguments: Any) -> NoReturn:
+    def command(
+        existing: Path | None, size: str, runs_folder: Path, as_json: bool, carry_bytes: int | None, **arguments: Any
+    ) -> NoReturn:
         if "load" in arguments:
             arguments["rate"] = arguments["rate"] or LOADS[arguments["load"]].writes_per_second
         if needs_lab and not existing:
@@ -55,7 +58,8 @@ def benchmark(plan: Callable[..., Benchmark]) -> click.Command:
         with options.inconclusive_on_error(as_json=as_json):
             given = {"lab": Lab(existing)} if needs_lab and existing else {}
             planned, busy_before = plan(**given, **arguments), os.getloadavg()[0]
-            with runs.lab_for(planned.workload, existing, size, **planned.lab_options) as lab:
+            chosen = {**planned.lab_options, **({} if carry_bytes is None else {"carry_bytes": carry_bytes})}
+            with runs.lab_for(planned.workload, existing, size, **chosen) as lab:
                 judged, figures = _measure(lab, f"bench-{own.name}", planned, runs_folder)
         figures |= {"cores": cores(), "load_average_before": round(busy_before, 1)}
         result = judged.summary() | {"options": arguments} | figures
@@ -67,7 +71,7 @@ def benchmark(plan: Callable[..., Benchmark]) -> click.Command:
         options.finish(result, as_json=as_json)
 
     own, needs_lab = click.command(plan), "lab" in inspect.signature(plan).parameters
-    with_options = options.on_a_lab(command)
+    with_options = options.on_a_lab(carry_option()(command))
     if "load" in inspect.signature(plan).parameters:
         with_options = options.load(options.rate(None)(with_options))
     elif "rate" in inspect.signature(plan).parameters:

@@ -12,6 +12,7 @@ from siteswitch_lab.judge.record import Record
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import Sizes, Workload, named_load
 from siteswitch_lab.link.conditions import STORES
+from siteswitch_lab.plan import BARE
 
 CAUGHT_UP_SECONDS = 3
 NARROW_MBIT, UPLOAD_BYTES, PAGES_PER_SECOND = 16, 100_000, 40
@@ -36,7 +37,7 @@ def behind(load: str, rate: float, behind_s: float, pages: int) -> Benchmark:
         return {"behind_seconds": {name: store["behind_seconds"] for name, store in stores.items()}}
 
     workload = named_load(load, pages, pages // 10, rate)
-    return Benchmark(workload, script, catch_up_figures, untested=NO_FAILOVER)
+    return Benchmark(workload, script, catch_up_figures, untested=NO_FAILOVER, lab_options=BARE)
 
 
 @benchmark
@@ -54,7 +55,7 @@ def crowded_link(uploads: float) -> Benchmark:
     files = uploads * NARROW_MBIT * 125_000 / UPLOAD_BYTES
     rate, sizes = files + PAGES_PER_SECOND, Sizes(UPLOAD_BYTES)
     workload = Workload(range(1000), range(1000), rate, file_share=files / rate, file_sizes=sizes, mbit=NARROW_MBIT)
-    return Benchmark(workload, script, switch_figures, untested=NO_FAILOVER)
+    return Benchmark(workload, script, switch_figures, untested=NO_FAILOVER, lab_options=BARE)
 
 
 def catch_up_figures(record: Record) -> Figures:

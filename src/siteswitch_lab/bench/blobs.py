@@ -19,6 +19,7 @@ from siteswitch_lab.binaries import program
 from siteswitch_lab.judge.operator import HUNG_SECONDS
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import Workload, key_at
+from siteswitch_lab.plan import BARE
 from siteswitch_lab.progress import step
 
 UPLOADS_AT_ONCE = 50
@@ -99,4 +100,4 @@ def blobs(files: int, lagging: int, rounds: int) -> Benchmark:
             "rclone_matching_files": matching,
         }
 
-    return Benchmark(Workload(range(0), range(files)), script, checks_itself=True)
+    return Benchmark(Workload(range(0), range(files)), script, checks_itself=True, lab_options=BARE)

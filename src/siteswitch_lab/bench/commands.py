@@ -7,6 +7,7 @@ import click
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, spread
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.plan import BARE
 
 
 @benchmark
@@ -32,4 +33,4 @@ def commands(keys: int, rounds: int) -> Benchmark:
             timed("rejoin", "--site", trial.standby)
         return {"seconds": {words: spread(taken) for words, taken in times.items()}}
 
-    return Benchmark(Workload(range(keys), range(keys // 10)), script, checks_itself=True)
+    return Benchmark(Workload(range(keys), range(keys // 10)), script, checks_itself=True, lab_options=BARE)

@@ -14,6 +14,7 @@ from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.verdicts import PLANNED
 from siteswitch_lab.judge.workload import named_load
 from siteswitch_lab.link.conditions import COPIED_STORES
+from siteswitch_lab.plan import BARE
 
 AROUND_SECONDS = 4
 SAMPLED_KEYS = 500
@@ -60,7 +61,7 @@ def emergency(load: str, rate: float, stall_s: float, stall: tuple[str, ...]) ->
         return {"drained_after_repair_seconds": round(trial.now() - stopped, 1)}
 
     workload = named_load(load, keys + others, files + others // 10, rate)
-    return Benchmark(workload, script, emergency_figures, untested=(PLANNED,))
+    return Benchmark(workload, script, emergency_figures, untested=(PLANNED,), lab_options=BARE)
 
 
 def survey_and_restart(trial: Trial, failover: Step, stalled: tuple[str, ...]) -> None:

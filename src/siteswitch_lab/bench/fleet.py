@@ -13,7 +13,7 @@ from rich.console import Console
 
 from siteswitch_lab import inventory
 from siteswitch_lab.bench.scale import course_options
-from siteswitch_lab.cli import join_options
+from siteswitch_lab.cli import carry_option, join_options
 from siteswitch_lab.errors import UsageError
 from siteswitch_lab.judge import options, runs, words
 from siteswitch_lab.judge.options import Finite
@@ -42,6 +42,7 @@ def _course(steps: tuple[str, ...], **settings: Any) -> Course:
 
 @fleet.command()
 @join_options
+@carry_option(0)
 @_OUT
 @click.option("--notice-s", type=Finite(0, 600), default=30, show_default=True, help="Before each power cut.")
 @click.option("--patience-s", type=Finite(1, 3600), default=120, show_default=True, help="For a cut that is late.")
@@ -53,6 +54,7 @@ def run(
     host: str,
     secrets: Path,
     wal: Path | None,
+    carry_bytes: int,
     out: Path,
     notice_s: float,
     patience_s: float,
@@ -67,7 +69,7 @@ def run(
         course.workload(plan)
         if not plan.select("clients") or {n.host for n in plan.nodes} != {n.host for n in plan.select(role="meter")}:
             raise UsageError("The inventory needs a client, and a `meter` on every host. `lab layout` writes them.")
-        lab = Lab.join(folder, inventory_file, host, secrets, wal)
+        lab = Lab.join(folder, inventory_file, host, secrets, wal, carry_bytes=carry_bytes)
         if plan.here != plan.select("clients")[0].host:
             return
         out.mkdir(parents=True, exist_ok=True)

@@ -8,6 +8,7 @@ from siteswitch_lab.bench.emergency import emergency_figures
 from siteswitch_lab.drills.base import Drill
 from siteswitch_lab.drills.large_writes import LAGGING_REJOIN, LARGE_FILES, LARGE_PAGES
 from siteswitch_lab.judge.record import Record
+from siteswitch_lab.plan import BARE
 
 
 @benchmark
@@ -30,4 +31,4 @@ def lagging_rejoin() -> Benchmark:
 
 def _timed(drill: Drill, figures: Callable[[Record], Figures]) -> Benchmark:
     assert drill.workload
-    return Benchmark(drill.workload, drill.script, figures, drill.untested)
+    return Benchmark(drill.workload, drill.script, figures, drill.untested, lab_options=BARE)

@@ -8,6 +8,7 @@ from siteswitch_lab.bench.base import Benchmark, Figures, benchmark
 from siteswitch_lab.drills.base import stall
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import Workload
+from siteswitch_lab.plan import BARE
 
 STALLED = ("content", "blobs")
 FALSE_ALARM_SHARE = 0.02
@@ -35,4 +36,4 @@ def report(rate: float, keys: int) -> Benchmark:
             "findings": failover.result["counts"],
         }
 
-    return Benchmark(Workload(range(0), range(0), rate, zipf=None), script, checks_itself=True)
+    return Benchmark(Workload(range(0), range(0), rate, zipf=None), script, checks_itself=True, lab_options=BARE)

@@ -7,6 +7,7 @@ from typing import Any, NoReturn
 import click
 from rich.console import Console
 
+from siteswitch_lab.cli import carry_option
 from siteswitch_lab.drills.base import Drill, workload
 from siteswitch_lab.drills.catalog import DRILLS
 from siteswitch_lab.drills.chance import random_drill
@@ -32,6 +33,7 @@ def _run(
     size: str,
     runs_folder: Path,
     as_json: bool,
+    carry_bytes: int,
     rate: float = DEFAULT_RATE,
     load: str = "standard",
 ) -> NoReturn:
@@ -40,7 +42,9 @@ def _run(
     waiting = [(one, one.workload or workload(rate, seed, load)) for seed, one in drills.items()]
     with options.inconclusive_on_error(as_json=as_json):
         while waiting and not (existing and results):
-            with runs.lab_for(waiting[0][1], existing, **{"size": size, **waiting[0][0].lab}) as lab:
+            with runs.lab_for(
+                waiting[0][1], existing, **{"size": size, "carry_bytes": carry_bytes, **waiting[0][0].lab}
+            ) as lab:
                 while waiting:
                     one, its_load = waiting.pop(0)
                     judged = runs.run(
@@ -61,6 +65,7 @@ def _run(
 
 def _add(named: Drill) -> None:
     @options.on_a_lab
+    @carry_option(0)
     def command(**common: Any) -> None:
         _run({0: named}, **common)
 
@@ -79,6 +84,7 @@ for _named in DRILLS:
 @options.rate(DEFAULT_RATE)
 @options.load
 @options.on_a_lab
+@carry_option(0)
 def random(seed: int, count: int, hot: bool, **common: Any) -> None:
     """Five moves among lags, cuts and node faults, all drawn from a seed."""
     _run({number: random_drill(number, hot=hot) for number in range(seed, seed + count)}, **common)
