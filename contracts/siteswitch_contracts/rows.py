@@ -499,6 +499,14 @@ async def test_scanning_follows_byte_order_and_includes_tombstones(rows):
     assert [found.key for found in await rows.scan(None, 3) + await rows.scan(keys[2], 10)] == keys
 
 
+async def test_undone_writes_are_listed_in_pages_and_bar_no_revision(rows):
+    for versions in ([3, 1], [2, 3], []):
+        await rows.note_undone(versions)
+    assert [await rows.list_undone(0, 2), await rows.list_undone(2, 2)] == [[1, 2], [3]]
+    await rows.copy_in([Revision(("page", "a"), 2, deleted=True)])
+    assert list(await rows.sizes([2])) == [2]
+
+
 async def test_a_stamp_is_kept_until_it_is_replaced_or_removed(rows):
     for records in ({1: b"a", 2: b"b", 3: b"c"}, {1: b"new", 2: None, 4: None}, {}):
         await rows.set_stamps(records)

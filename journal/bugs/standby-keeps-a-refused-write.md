@@ -19,6 +19,19 @@ So the site that refused records nothing, since it has no row. And a site does n
 
 We first spared only deletes. An independent check showed that such a site can also acknowledge the resend of an open put, which the loss then destroyed. The rejoin now lists that put as lost and replays it, whichever history wins.
 
-**Cost.** The standby keeps a released loss for each such write. If it later becomes the writer, a replay beneath that loss may end as a conflict. A standby that catches up by a full copy, past that part of the journal, does not hear of the loss.
+**Cost.** The standby keeps a released loss for each such write. If it later becomes the writer, a replay beneath that loss may end as a conflict.
 
-**Tests.** The last two in tests/simulation/test_replaced_databases.py.
+**Backups and full copies** got round that fix in four ways. We had reasoned one, and the simulator showed them all, for a put and for a delete.
+
+| Case | What was served | Fix |
+| --- | --- | --- |
+| The standby is restored to a backup with the row, and the journal has been collected. | The refused write, at the standby | The refuser keeps the version in the table `undone`, and a full copy takes those rows out. |
+| The writer is restored again, to a backup with the row. | The refused write, at the writer | The refuser records the loss too, if it has the row or has gone backwards since. |
+| The writer is refilled from a standby that has not applied the loss. | The same | The same |
+| A full copy takes the row before the refusal. | Nothing, since the copy took only heads | For a head above the source's watermark, it takes the key's whole history. |
+
+A full copy could instead drop whatever a whole source lacks. But a missing row is no proof: it may be the last copy of a damaged one. Nor can the refuser always record the loss, since it could then never take a rival history's delete.
+
+If a forced failover follows the refusal of a delete, the refuser cannot tell a tombstone from a backup from one that the rejoin carried over, and keeps it. That is reasoned, and not tested.
+
+**Tests.** The last two in tests/simulation/test_replaced_databases.py, and tests/simulation/test_refused_rows.py.

@@ -77,13 +77,40 @@ async def applicable(site: Site, losses: list[Loss]) -> list[Loss]:
     The other history's refusal must not undo that. So its rejoin carries such a delete over, and replays such a put.
     """
     kept = [loss for loss in losses if not loss.refused_by]
-    for loss in (loss for loss in losses if loss.refused_by not in ("", site.name)):
+    for loss in (loss for loss in losses if loss.refused_by):
         intent, rows = loss.intent, site.stores.shard(loss.intent.key)
-        if not any(intent.version <= fork for fork, _ in rival_voids(await rows.voids(), site.journal.state)):
+        if loss.refused_by == site.name:
+            await rows.note_undone([intent.version])
+            kept += [loss] if await _may_have_returned(site, rows, intent) else []
+        elif not any(intent.version <= fork for fork, _ in rival_voids(await rows.voids(), site.journal.state)):
             kept.append(loss)
         elif not intent.deleted:
             kept += [replace(loss_of(held), damage=True) for held in await rows.revisions([intent.version])]
     return kept
+
+
+async def _may_have_returned(site: Site, rows: Rows, refused: Intent) -> bool:
+    """A later backup, or a copy from the other site, can give a database the row of a write that it had refused.
+
+    After a fork, a tombstone may instead be one that a rejoin has carried over.
+    """
+    voids = (*site.journal.state.voids, *await rows.voids())
+    if refused.deleted and any(refused.version < below for _, below in voids):
+        return False
+    return (await rows.record()).owed["rows"] > refused.version or bool(await rows.sizes([refused.version]))
+
+
+async def take_refusals(site: Site, rows: Rows, source: Rows, page: int) -> None:
+    """For a full copy, which passes over the part of the journal that has these refusals."""
+    after = 0
+    while versions := await source.list_undone(after, page):
+        held = await rows.revisions(sorted(set(versions).difference(await source.sizes(versions))))
+        losses = [
+            Loss(Intent(r.key, r.version, r.deleted, r.body), False, True, refused_by=site.peer_name) for r in held
+        ]
+        await set_aside(site.stores, await applicable(site, losses))
+        await rows.note_undone(versions)
+        after = versions[-1]
 
 
 async def set_aside(stores: Stores, losses: Sequence[Loss]) -> None:

@@ -5,7 +5,7 @@ the source lacks is left alone. What a store has already is not sent again, so a
 """
 
 import logging
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from functools import partial
 
 from msgspec import Struct, json
@@ -21,12 +21,13 @@ from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.trust import Record
 from siteswitch.protocol.versions import ORIGIN, Version
 from siteswitch.replication.bodies import body_size
-from siteswitch.replication.losses import set_aside
+from siteswitch.replication.losses import set_aside, take_refusals
 from siteswitch.replication.progress import Tally
 from siteswitch.replication.transfer import Wanted
 from siteswitch.replication.trust import watch
 from siteswitch.replication.trust.abandoned import Range, abandoned_ranges
 from siteswitch.runtime.limiter import Priority
+from siteswitch.runtime.tasks import each
 from siteswitch.scrub.bodies import Damage, compare_names, unlisted
 from siteswitch.scrub.listing import sharing
 from siteswitch.scrub.mend import can_fetch, fetch, mend
@@ -41,6 +42,7 @@ from siteswitch.stores.sharded import cache_name
 log = logging.getLogger(__name__)
 _PAGE = 5_000
 _PAGES_TO_A_STAGE = 20
+_HISTORIES_AT_ONCE = 4
 _ACCEPTED = "accepted backup"
 _CURSOR = "full copy"
 
@@ -154,14 +156,18 @@ async def _take_rows(site: Site, cell: Cell, theirs: Record, tally: Tally) -> Ve
         await rows.set_bookmark(_CURSOR, "")
         await _take_records(site, cell, theirs.life, voids, abandoned)
         reached = _Reached(mark)
-    mark, remaining = reached.mark, pages(source, reached.key, _PAGE)
+    decided, mark, remaining = mark, reached.mark, pages(source, reached.key, _PAGE)
 
     async def stage() -> AsyncIterator[list[Wanted]]:
+        nonlocal decided
         for _ in range(_PAGES_TO_A_STAGE):
             if not (page := await anext(remaining, None)):
                 return
-            await _expect_lasting(source, theirs.life)
             heads = [head for head in page if head.version <= mark or not is_row(head.key)]
+            # The journal may yet take an undecided write out, and its key then needs the revisions beneath it.
+            undecided = await _histories(source, [head for head in heads if head.version > decided])
+            decided = (await _expect_lasting(source, theirs.life)).mark("rows")
+            await rows.copy_in(undecided)
             await rows.copy_in(await _tombstones(source, heads))
             await rows.copy_in(await _decided(source, set(page).difference(heads), mark))
             live = [head for head in heads if not head.deleted]
@@ -179,7 +185,7 @@ async def _take_rows(site: Site, cell: Cell, theirs: Record, tally: Tally) -> Ve
 
 
 async def _take_records(site: Site, cell: Cell, life: str, voids: list[Range], abandoned: list[Range]) -> None:
-    """The losses, the void ranges and the requests."""
+    """The losses, the void ranges, the refusals and the requests."""
     rows, source = cell.rows, site.peer.rows[cell.index]
     async for losses in pages_of_losses(source, _PAGE):
         await set_aside(site.stores, losses)
@@ -188,6 +194,7 @@ async def _take_records(site: Site, cell: Cell, life: str, voids: list[Range], a
         if (above, below) in abandoned:
             await rows.erase(above, below)
         await rows.void(above, below)
+    await take_refusals(site, rows, source, _PAGE)
     request = b""
     while requests := await source.requests(request, 10 * _PAGE):
         await _expect_lasting(source, life)
@@ -196,11 +203,12 @@ async def _take_records(site: Site, cell: Cell, life: str, voids: list[Range], a
         request = requests[-1][0]
 
 
-async def _expect_lasting(source: Rows, life: str) -> None:
+async def _expect_lasting(source: Rows, life: str) -> Record:
     """Of all that has been read from it. A commit can show before its replica has it, and a takeover then undoes it."""
     await source.holds([(("", ""), ORIGIN)])  # It answers only once all that is visible is durable.
-    if (await source.record()).life != life:
+    if (record := await source.record()).life != life:
         raise Unreachable("the other site's database has restarted, and may have lost rows that were being copied")
+    return record
 
 
 async def _tombstones(source: Rows, heads: list[Head]) -> list[Revision]:
@@ -211,5 +219,9 @@ async def _tombstones(source: Rows, heads: list[Head]) -> list[Revision]:
 
 async def _decided(source: Rows, heads: set[Head], mark: Version) -> list[Revision]:
     """These adopted rows as they were at the mark. Later transactions may be undecided, and come from the journal."""
-    histories = [await source.history(key) for key in sorted(head.key for head in heads)]
-    return [revision for history in histories for revision in history if revision.version <= mark]
+    return [revision for revision in await _histories(source, heads) if revision.version <= mark]
+
+
+async def _histories(source: Rows, heads: Iterable[Head]) -> list[Revision]:
+    histories = await each(sorted(head.key for head in heads), source.history, _HISTORIES_AT_ONCE)
+    return [revision for history in histories for revision in history]

@@ -6,6 +6,9 @@ CREATE INDEX ON losses (version) WHERE NOT released;
 -- How each released loss ended: a finding's state and note. The state is null if a release up to 0.4.0 let it go.
 CREATE TABLE endings (version bigint PRIMARY KEY, state text, note text NOT NULL);
 
+-- Writes that the journal refused, though an earlier life may have committed them. Only a full copy reads these.
+CREATE TABLE undone (version bigint PRIMARY KEY);
+
 -- The rows of adopted tables that are missing beneath later transactions. See protocol/holes.py.
 CREATE INDEX ON losses (key) WHERE origin = version AND NOT released;
 CREATE VIEW holes AS

@@ -4,3 +4,4 @@ ALTER TABLE losses ADD basis bigint NOT NULL DEFAULT 0;
 ALTER TYPE write ADD ATTRIBUTE basis bigint, ADD ATTRIBUTE waived bigint[];
 CREATE INDEX ON requests ((version + 0));
 DROP FUNCTION judge(write, heads);
+CREATE TABLE undone (version bigint PRIMARY KEY);
