@@ -6,6 +6,7 @@ They are written once. For a blocking connection they run on the caller's thread
 import inspect
 import json
 import secrets
+from abc import ABC, abstractmethod
 from collections.abc import Coroutine, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -30,6 +31,26 @@ class Transaction:
     """Once it has committed, the highest version that it gave a row. 0 if it changed no adopted row."""
 
 
+class Driver(ABC):
+    """What `commit` needs of a connection that is neither asyncpg's nor psycopg's. The methods are as in asyncpg."""
+
+    def __init__(self) -> None:
+        self.notice_sources: list[str] = []
+        """The server's source file for each warning of the latest `fetch`."""
+
+    @abstractmethod
+    async def fetch(self, sql: str, *numbers: int) -> Sequence[Any]: ...
+
+    @abstractmethod
+    def is_closed(self) -> bool: ...
+
+    @abstractmethod
+    def is_in_transaction(self) -> bool: ...
+
+    @abstractmethod
+    def terminate(self) -> None: ...
+
+
 async def query(connection: Any, sql: str, *numbers: int) -> Sequence[Any]:
     """On a connection of asyncpg, or of psycopg, async or not. Each number goes in place of a `{}`."""
     if hasattr(connection, "fetch"):
@@ -48,6 +69,9 @@ async def query(connection: Any, sql: str, *numbers: int) -> Sequence[Any]:
 @contextmanager
 def _notices(connection: Any) -> Iterator[list[str]]:
     """The server's source file for each warning that it sends meanwhile."""
+    if isinstance(connection, Driver):
+        yield connection.notice_sources
+        return
     sources: list[str] = []
     is_asyncpg = hasattr(connection, "fetch")
 

@@ -35,6 +35,14 @@ class Viewer:
     def __init__(self, site: Site, lease: Lease) -> None:
         self._site, self._lease, self._holder = site, lease, lease.holder
         self._checks = Batcher(site.tasks, self._check, at_once=2)
+        self._checked = -1
+
+    def is_current(self) -> bool:
+        """Whether the last check still stands: the lease holds, and has brought no news since that check began.
+
+        A delete is acknowledged only once this process has heard of it, or its lease has run out.
+        """
+        return self._checked == self._lease.heard and self._lease.valid
 
     async def view(self) -> View:
         if not self._lease.valid:
@@ -43,6 +51,16 @@ class Viewer:
             return await self._checks.submit(None)
 
     async def _check(self, askers: list[None]) -> Sequence[View]:
+        heard = self._lease.heard
+        try:
+            view = await self._look()
+        except BaseException:
+            self._checked = -1
+            raise
+        self._checked = heard
+        return [view] * len(askers)
+
+    async def _look(self) -> View:
         site, holder, tables = self._site, self._holder, self._site.stores.tables()
         state, floors = holder.state, Floors(holder.floor, holder.rows_floor(0))
         assert state and tables
@@ -72,4 +90,4 @@ class Viewer:
         era = f"{state.operation}.{state.promoted:d}.{max(here.rolled_back, here.required.get(TABLES_CACHE, 0))}"
         era += f".{standing.uninstalled}" if standing.uninstalled else ""
         unsure = {delete.key[0]: secrets.token_hex(8) for delete in unapplied}
-        return [View(era, (standing.tokens or {}) | unsure)] * len(askers)
+        return View(era, (standing.tokens or {}) | unsure)
