@@ -83,6 +83,7 @@ for _command in (
     adopt.adopt,
     install.serve,
     install.guard,
+    install.gateway,
 ):
     siteswitch.add_command(_command)
 

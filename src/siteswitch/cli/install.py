@@ -6,6 +6,7 @@ import click
 
 from siteswitch.cli.outcome import Failure
 from siteswitch.cli.session import Session, complete_site, examples, with_session
+from siteswitch.config import Tls
 
 
 @click.command(epilog=examples("init", "-c /etc/siteswitch/siteswitch.toml init"))
@@ -48,3 +49,22 @@ def guard(session: Session, site: str, listen: str, plain: bool) -> None:
     from siteswitch.guard.http.service import serve
 
     serve(session.config, session.site("--site", site), listen, plain=plain)
+
+
+@click.command(epilog=examples("gateway --site east --sql 127.0.0.1:6432 --http 127.0.0.1:7600"))
+@click.option("--site", required=True, shell_complete=complete_site, help="The site that this process runs in.")
+@click.option("--sql", default="127.0.0.1:6432", show_default=True, metavar="HOST:PORT", help="Where to serve SQL.")
+@click.option("--http", metavar="HOST:PORT", help="Where to serve /readable, /writable and /metrics.")
+@click.option("--cert-file", type=Path, help="Require TLS even on loopback, and use this in place of `tls.cert_file`.")
+@click.option("--key-file", type=Path, help="That certificate's key.")
+@with_session
+def gateway(
+    session: Session, site: str, sql: str, http: str | None, cert_file: Path | None, key_file: Path | None
+) -> None:
+    """Serve the adopted database to an unchanged application, by PostgreSQL's own protocol."""
+    if key_file and not cert_file:
+        raise click.UsageError("--key-file needs --cert-file.")
+    from siteswitch.gateway.process import run
+
+    certificate = Tls(session.config.tls.ca_file, cert_file, key_file) if cert_file else None
+    run(session.config, session.site("--site", site), sql, http, certificate)

@@ -1,0 +1,69 @@
+"""Joins a session to the guard, and to the very server that the guard checks."""
+
+import asyncio
+import logging
+from contextlib import suppress
+from functools import partial
+
+from siteswitch.gateway import database
+from siteswitch.gateway.connection import End
+from siteswitch.gateway.listener import Listener
+from siteswitch.gateway.sql.channel import outside
+from siteswitch.guard import Guard, GuardError, Unavailable, transactions
+from siteswitch.guard.counting import counted
+from siteswitch.stores.postgres.database import Database
+
+log = logging.getLogger(__name__)
+
+_CANCELLING_S = 5.0
+
+
+class Guarded:
+    """A session's `Host`."""
+
+    def __init__(self, guard: Guard, primary: Database, listener: Listener, server: End) -> None:
+        self._guard, self._primary, self._listener, self._server = guard, primary, listener, server
+        self._url = primary.url
+        self.database, self.encrypted = database.name_in(primary.url), listener.tls is not None
+
+    async def connect(self) -> None:
+        if not self._guard.may_read():
+            await self._guard.expect_read()  # It finds the primary, too.
+        self._url = self._primary.url
+        try:
+            await database.connect(self._url, lambda: self._server)
+        except OSError as error:
+            log.warning("cannot connect to %s: %r", self._primary.name, error)
+            raise Unavailable("This site's database does not answer.") from error
+
+    async def cancel(self, packet: bytes) -> None:
+        """A client may wait for the server to hang up, so that the cancel cannot hit its next statement."""
+        closed = asyncio.Event()
+        with suppress(OSError):
+            transport = await database.connect(self._url, lambda: End(lambda _: None, closed.set, lambda: None))
+            try:
+                if not self._listener.is_committing(packet[8:]):
+                    transport.write(packet)
+                    await asyncio.wait_for(closed.wait(), _CANCELLING_S)
+            finally:
+                transport.abort()
+
+    def may_read(self) -> bool:
+        return self._guard.may_read() and self._url == self._primary.url
+
+    async def expect_read(self) -> None:
+        await self._guard.expect_read()
+        if self._url != self._primary.url:
+            raise Unavailable("This site's database has a new primary. Connect again.")
+
+    def writable(self) -> bool:
+        return self._guard.writable()
+
+    async def await_opening(self) -> None:
+        if self._guard.readable():
+            with suppress(GuardError):
+                await self._guard.expect_write()
+
+    async def commit(self, transaction: transactions.Driver) -> None:
+        with counted("commit"):
+            await transactions.commit(transaction, lambda step: outside(partial(step, self._guard.transactions)))

@@ -1,0 +1,34 @@
+"""What a session needs from the process that it runs in."""
+
+from typing import Protocol
+
+from siteswitch.guard.transactions import Driver
+
+
+class Host(Protocol):
+    """A session runs each coroutine here as an errand, except `commit`."""
+
+    database: str
+    """The only one that the guard protects."""
+    encrypted: bool
+    """Whether the client came by TLS."""
+
+    async def connect(self) -> None:
+        """To the server. Raises `Unavailable`."""
+
+    async def cancel(self, packet: bytes) -> None:
+        """Pass a client's request on, unless the session that it names is committing."""
+
+    def may_read(self) -> bool:
+        """True if `expect_read` need not be asked."""
+
+    async def expect_read(self) -> None:
+        """Raises `Unavailable` if this session's server is not to be believed."""
+
+    def writable(self) -> bool: ...
+
+    async def await_opening(self) -> None:
+        """Wait, if this site is about to take the writes."""
+
+    async def commit(self, transaction: Driver) -> None:
+        """As `Guard.commit`. It runs inside the session, so it may await only the transaction and `outside`."""
