@@ -34,7 +34,7 @@ def url_of(balancer, kind, name):
 
 
 @pytest.fixture
-async def routed(haproxy):
+async def routed(haproxy, request):
     """A way to ask which stand-in server gets a request, and those servers. Only east's are writable."""
 
     async def answer(server, request):
@@ -46,7 +46,8 @@ async def routed(haproxy):
 
     async with AsyncExitStack() as stack:
         servers = {name: await stack.enter_async_context(RawTestServer(partial(answer, name))) for name in SERVERS}
-        balancer = haproxy("haproxy-cells.cfg", placed({name: f"127.0.0.1:{s.port}" for name, s in servers.items()}))
+        place, counted = placed({n: f"127.0.0.1:{s.port}" for n, s in servers.items()}), getattr(request, "param", 100)
+        balancer = haproxy("haproxy-cells.cfg", lambda text: place(text).replace("div(100)", f"div({counted})"))
         session = await stack.enter_async_context(aiohttp.ClientSession())
         yield goes_to, servers
 
@@ -67,7 +68,8 @@ async def test_a_dead_servers_keys_go_to_their_second_home_and_then_to_the_other
                 await asyncio.sleep(0.1)
 
 
-async def test_a_hot_key_is_spread_over_every_server_of_the_site(routed):
+@pytest.mark.parametrize("routed", [5], indirect=True, ids=["a server for each 50 reads a second"])
+async def test_a_hot_key_is_spread_over_ever_more_servers_of_the_site(routed):
     goes_to, _ = routed
     seen = Counter()
 

@@ -123,7 +123,7 @@ def test_ranks_beyond_the_table_follow_the_same_law(skew):
 def test_the_readers_of_all_cells_together_ask_for_the_whole_load():
     options, rates = Options(pages=50_000, media=80_000), Counter()
     for cell in range(4):
-        for rate, draws in Demand(options, [cell], 4).streams(1.0, 40_000, readers=4, peers=1):
+        for rate, draws in Demand(options, [cell], 4).streams(1.0, 40_000, peers=1):
             for is_file, number, hot in itertools.islice(draws, 20_000):
                 key = (seed.file_name if is_file else seed.page_name)(number)[0]
                 assert hot or key_hash(key) % 4 == cell

@@ -143,3 +143,33 @@ async def test_a_trial_write_passes_over_one_silent_node(silent_nodes, problems)
     trying = trials.try_write(stores, trials.Part("blobs", "blobs", (0,)), "guard", "east", lambda: None)
     assert len(await trials.attempt("east blobs", "write", trying)) == problems
     assert len(set(names)) == 2
+
+
+def test_a_request_tries_only_four_of_many_silent_nodes():
+    asked = []
+
+    async def request(node):
+        asked.append(node)
+        await asyncio.sleep(3600)
+
+    async def main():
+        with pytest.raises(StoreError):
+            await Endpoints("test", range(40), (OSError,)).call(request)
+
+    VirtualLoop().run(main())
+    assert len(asked) == 4
+
+
+def test_the_last_of_many_nodes_to_live_is_found_and_then_always_reached():
+    async def request(node):
+        if node:
+            raise ConnectionRefusedError
+
+    async def main():
+        nodes, outcomes = Endpoints("test", range(40), (OSError,)), []
+        for _ in range(40):
+            outcomes += await asyncio.gather(nodes.call(request), return_exceptions=True)
+            await asyncio.sleep(0.7)
+        return outcomes
+
+    assert VirtualLoop().run(main())[10:] == [None] * 30

@@ -55,6 +55,8 @@ async def test_the_tokens_are_cassandras(stores_lab, kind):
         theirs = await store._execute("SELECT name, token(name) FROM {keyspace}.bodies_v1 WHERE name IN ?", names)
         assert dict(theirs) == {name: token_of(name) for name in names}
         assert all(await store.get_nearest(objects))
+        assert not store._ring.host_of(names[0])
+        assert all(await store.get_nearest(objects * 250))
         assert store._ring.host_of(names[0])
     finally:
         await store.close()
@@ -62,7 +64,7 @@ async def test_the_tokens_are_cassandras(stores_lab, kind):
 
 async def test_each_name_goes_to_the_next_host_that_has_answered():
     tokens = {"a": [-(1 << 62)], "b": [0], "c": [1 << 62], "down": []}
-    names = [f"name-{number}" for number in range(1000)]
+    names = [f"name-{number}" for number in range(10_000)]
     parts = await Ring(list(tokens), lambda host: asyncio.sleep(0, tokens[host])).split(names, 50)
     assert sorted(name for _, part in parts for name in part) == sorted(names)
     for host, part in parts:

@@ -242,6 +242,8 @@ class Freshness:
     def favour(self, cell: int, renew: _Confirm) -> None:
         """Most of this process's reads are of that cell's keys. `renew` is asked about those that the cache lacks."""
         self._renewers[cell] = renew
+        if favour := getattr(self._stores.rows[cell], "favour", None):
+            favour()
         for index in self._stores.caches_of(cell):
             self._nodes[index].own = True
 

@@ -19,6 +19,8 @@ Host = TypeVar("Host")
 _USUAL_REPLICAS = 3
 """With no more hosts than this, each is taken to hold everything."""
 _ASKED_AT_ONCE = 4
+_MANY, _WORTH_LEARNING = 500, 10_000
+"""To go by the ring takes a session with every host. So it serves only reads of many names, once those add up."""
 _FIRST_LEARNING_S, _AGAIN_SOON_S, _AGAIN_S = 10.0, 5.0, 600.0
 _MASK = (1 << 64) - 1
 _C1, _C2 = 0x87C37B91114253D5, 0x4CF5AD432745937F
@@ -53,7 +55,7 @@ def _mixed(k: int) -> int:
 class Ring(Generic[Host]):
     """A datacenter's first host at or after a body's token is always one of its replicas.
 
-    It asks each host for its own tokens, in the background, from when it is first used.
+    It asks each host for its own tokens, in the background.
     """
 
     def __init__(self, hosts: Sequence[Host], ask: Callable[[Host], Awaitable[list[int]]]) -> None:
@@ -62,21 +64,23 @@ class Ring(Generic[Host]):
         self._known: dict[Host, list[int]] = {}
         self._tokens: list[int] = []
         self._hosts: list[Host] = []
+        self._named = 0
         self._learning: asyncio.Task[None] | None = None
         self._due_at = -math.inf if len(hosts) > _USUAL_REPLICAS else math.inf
 
     def host_of(self, name: str) -> Host | None:
-        self._learn_if_due()
         return self._hosts[bisect_left(self._tokens, token_of(name)) % len(self._hosts)] if self._hosts else None
 
     async def split(self, names: Sequence[str], most: int) -> list[tuple[Host | None, Sequence[str]]]:
         """In parts of like size, in an order that spreads them over the hosts."""
-        self._learn_if_due()
-        if self._learning and not self._hosts:
-            await asyncio.wait([self._learning], timeout=_FIRST_LEARNING_S)
+        if many := len(names) >= _MANY:
+            self._named += len(names)
+            self._learn_if_due()
+            if self._learning and not self._hosts:
+                await asyncio.wait([self._learning], timeout=_FIRST_LEARNING_S)
         by_host: dict[Host | None, list[str]] = {}
         for name in names:
-            by_host.setdefault(self.host_of(name), []).append(name)
+            by_host.setdefault(self.host_of(name) if many else None, []).append(name)
         parts: list[tuple[Host | None, Sequence[str]]] = []
         for host, own in by_host.items():
             count = math.ceil(len(own) / most)
@@ -90,7 +94,7 @@ class Ring(Generic[Host]):
             await asyncio.wait([self._learning])
 
     def _learn_if_due(self) -> None:
-        if clock.now() > self._due_at:
+        if clock.now() > self._due_at and self._named >= _WORTH_LEARNING:
             self._due_at = math.inf
             self._learning = asyncio.create_task(self._learn())
 

@@ -47,11 +47,12 @@ def connect(place: Place, *, far: bool = False) -> SiteStores:
         by_shard = [_bucket(shard.blobs) if shard.blobs else shared for shard in place.rows]
         bodies["blobs"] = Buckets(by_shard) if any(shard.blobs for shard in place.rows) else shared
     cache = place.cache
+    rows = [_shard(shard, number, len(place.rows)) for number, shard in enumerate(place.rows, 1)]
     return SiteStores(
-        [_shard(shard, number, len(place.rows)) for number, shard in enumerate(place.rows, 1)],
+        rows,
         bodies,
         [_cache(cache, node, far) for node in cache.nodes] if cache else [],
-        as_one([_adapter("casebook", shard, "postgres:PostgresCasebook")(shard) for shard in place.rows]),
+        as_one([_casebook(*shard, len(rows)) for shard in zip(place.rows, rows, strict=True)]),
         bool(cache and cache.by_shard),
     )
 
@@ -63,6 +64,11 @@ def _bucket(config: BlobsConfig) -> Any:
 def _shard(config: RowsConfig, number: int, of: int) -> Any:
     adapter = _adapter("rows", config, "postgres:PostgresRows")
     return adapter(config) if config.adapter else adapter(config, number, of)
+
+
+def _casebook(config: RowsConfig, rows: Rows, shards: int) -> Any:
+    adapter = _adapter("casebook", config, "postgres:PostgresCasebook")
+    return adapter(config) if config.adapter else adapter(config, rows, shards)
 
 
 def _cache(config: CacheConfig, node: str, far: bool) -> Any:

@@ -6,6 +6,7 @@ import math
 import random
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from dataclasses import dataclass, field
+from itertools import accumulate
 from typing import Any, Generic, TypeVar
 
 from siteswitch.runtime.breaker import Breaker
@@ -26,23 +27,39 @@ REST_SECONDS = 2.0
 _FIRST_REOPEN_SECONDS, _MOST_REOPEN_SECONDS = 0.05, 1.0
 _QUEUED_SECONDS = 0.01
 SLOW_BYTES_PER_SECOND = 200_000
+_GROUP = 3
+"""A process keeps to so many nodes while they answer, and one request tries one more of those that have not failed."""
 
 
 @dataclass
 class _Node(Generic[Client]):
     client: Client
+    group: int
     answered_at: float = -math.inf
     breaker: Breaker = field(default_factory=lambda: Breaker(REST_SECONDS, REST_SECONDS))
 
 
 class Endpoints(Generic[Client]):
-    """Spreads requests over the nodes, and gets around one that is dead or frozen."""
+    """Spreads requests over a few of the nodes, and gets around one that is dead or frozen."""
 
     def __init__(self, store: str, clients: Iterable[Client], errors: tuple[type[Exception], ...]) -> None:
         self._store = store
-        self._nodes = [_Node(client) for client in clients]
+        shuffled = random.sample(listed := list(clients), len(listed))
+        self._nodes = [_Node(client, number // _GROUP) for number, client in enumerate(shuffled)]
         self._errors = errors
         self._unbroken: set[asyncio.Task[Any]] = set()
+
+    @property
+    def usual(self) -> list[Client]:
+        return [node.client for node in self._nodes[:_GROUP]]
+
+    def _in_turn(self, is_shunned: Callable[[Breaker], bool], first: Client | None = None) -> list[_Node[Client]]:
+        """The nodes that a request may try, from the last to the first."""
+        nodes = sorted(
+            self._nodes, key=lambda n: (is_shunned(n.breaker), n.client is not first, n.group, random.random())
+        )
+        sound = accumulate(not node.breaker.is_open for node in nodes)
+        return [node for node, nth in zip(nodes, sound, strict=True) if nth <= _GROUP + 1][::-1]
 
     async def call(
         self, request: Callable[[Client], Awaitable[Answer]], sent_bytes: int = 0, first: Client | None = None
@@ -65,9 +82,7 @@ class Endpoints(Generic[Client]):
         loop = asyncio.get_running_loop()
         now = loop.time()
         deadline = now + DEADLINE_SECONDS + sending_seconds
-        untried = sorted(
-            self._nodes, key=lambda node: (not node.breaker.is_resting, node.client is first, random.random())
-        )
+        untried = self._in_turn(lambda breaker: breaker.is_resting, first)
         tries: dict[asyncio.Future[Answer], _Node[Client]] = {}
         failure: BaseException = TimeoutError("no answer")
         node, started, next_is_due = untried[-1], now, True
@@ -113,7 +128,7 @@ class Endpoints(Generic[Client]):
         started = loop.time()
         # A burst keeps a healthy node from answering anything for a while.
         allowed = SILENCE_SECONDS / 4 + min(PATIENCE_SECONDS, len(self._unbroken) * _QUEUED_SECONDS)
-        untried = sorted(self._nodes, key=lambda node: (not node.breaker.is_open, random.random()))
+        untried = self._in_turn(lambda breaker: breaker.is_open)
 
         async def in_turn() -> Answer:
             while True:

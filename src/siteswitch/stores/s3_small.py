@@ -24,6 +24,8 @@ from siteswitch.stores.endpoints import PATIENCE_SECONDS, REST_SECONDS, SILENCE_
 from siteswitch.stores.s3_signing import trusting
 
 _MOST_CONNECTIONS = 256
+_UNUSED_S = 30.0
+"""A stall leaves many connections, of which the last few to be used then do all the work."""
 _NO_CONTENT = hashlib.sha256().hexdigest()
 _SIGNED = "host;x-amz-content-sha256;x-amz-date"
 
@@ -60,7 +62,7 @@ class _Fetch(asyncio.Protocol):
 
     def __init__(self, node: "_Node") -> None:
         self._parts: list[bytes] = []
-        self._received = 0
+        self._received, self.answered_at = 0, 0.0
         self.on_body = self._parts.append
         self._node, self._parser = node, httptools.HttpResponseParser(self)
 
@@ -126,13 +128,15 @@ class _Node:
             self._opening -= 1
 
     def answered(self, fetch: _Fetch, status: int, body: bytes, *, reusable: bool) -> None:
-        self._answered_at = clock.now()
+        self._answered_at = fetch.answered_at = clock.now()
         if status in (200, 404):
             self.breaker.succeeded()
         else:
             self.breaker.failed()
         if self._end(fetch, body if status == 200 else None) and reusable:
             self._idle.append(fetch)
+            while fetch.answered_at - self._idle[0].answered_at > _UNUSED_S:
+                self._idle.pop(0).transport.close()
         else:
             fetch.transport.abort()
 

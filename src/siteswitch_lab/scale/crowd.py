@@ -43,7 +43,7 @@ class _Reader:
     sites: list[str]
     parts: list[int]
     peers: int
-    """How many readers share these parts, and `team` how many share its sites' hot keys."""
+    """How many readers share these parts, and `team` how many read its sites."""
     team: int
     news: list[tuple[int, int, int]] = field(default_factory=list)
     heard: int = 0
@@ -170,7 +170,7 @@ class Crowd:
         while not last:
             last, began = self._stopping, time.monotonic()
             number, rates, zipf = self._setting
-            duty = {name: getattr(reader, name) for name in ("sites", "parts", "peers", "team")}
+            duty = {name: getattr(reader, name) for name in ("sites", "parts", "peers")}
             order = {"life": reader.life, "turn": reader.turn, "now": self._trial.now()}
             order |= {"news": (news := reader.news[reader.heard :]), "duty": duty | {"rates": rates, "zipf": zipf}}
             answer = await service.ask(session, reader.node.address, order)

@@ -85,9 +85,7 @@ class Reader:
             self._duty = order["duty"]
         return {"life": self._life, "shares": self._shares, "under_way": self._under_way, **self._handed}
 
-    def _take_up(
-        self, sites: list[str], parts: list[int], peers: int, team: int, rates: dict[str, float], zipf: float
-    ) -> None:
+    def _take_up(self, sites: list[str], parts: list[int], peers: int, rates: dict[str, float], zipf: float) -> None:
         if not self._duty:
             plan = self._plan
             self._demand = Demand(plan.options, parts, len(plan.select(SITES[0], "web")) if plan.options.cells else 1)
@@ -96,11 +94,11 @@ class Reader:
             site.in_use = name in rates
             if name in sites:
                 site.probe()
-        self._demand.streams(zipf, 0, team, peers)  # It works out the weights, before any read is due.
+        self._demand.streams(zipf, 0, peers)  # It works out the weights, before any read is due.
         self._streams = []
         for name in (name for name in sites if rates.get(name)):
             self._shares = [0.0, 0.0]
-            for rate, draws in self._demand.streams(zipf, rates[name], team, peers):
+            for rate, draws in self._demand.streams(zipf, rates[name], peers):
                 self._shares[next(draws)[2]] += rate / rates[name]
                 self._streams.append(_Stream(self._sites[name], 1 / rate, draws, time.time() + random.random() / rate))
 

@@ -12,16 +12,21 @@ from siteswitch.protocol.keys import Key
 from siteswitch.protocol.operations import Operation
 from siteswitch.stores.postgres.columns import from_key
 from siteswitch.stores.postgres.database import TIMEOUT_S, Database, allowance, script
+from siteswitch.stores.postgres.rows import PostgresRows
+from siteswitch.stores.postgres.turns import MOST
 
 _FORMAT = 1
+_SCHEMA = "siteswitch_casebook"
 _encode = msgspec.msgpack.encode
 _decode_operation = msgspec.msgpack.Decoder(Operation).decode
 _decode_finding = msgspec.msgpack.Decoder(Finding).decode
 
 
 class PostgresCasebook:
-    def __init__(self, config: RowsConfig) -> None:
-        self._database = Database(config.primary, config.password, "siteswitch_casebook")
+    def __init__(self, config: RowsConfig, rows: PostgresRows | None = None, shards: int = 1) -> None:
+        """Every guard looks keys up. Where connections are scarce, it does so over its connection to the `rows`."""
+        self._database = Database(config.primary, config.password, _SCHEMA, among=shards)
+        self._by_key = rows._primary if rows and self._database.turns.least < MOST else self._database
         self.ownership = self._database.ownership
 
     async def install(self) -> None:
@@ -87,9 +92,10 @@ class PostgresCasebook:
             where("key = ANY ({})", [from_key(key) for key in keys])
         if after:
             where("key >= {0} AND (key > {0} OR operation > {1})", from_key(after[0]), after[1].encode())
-        sql = f"""SELECT packed FROM {"records" if each else "findings"} WHERE {" AND ".join(clauses)}
+        sql = f"""SELECT packed FROM {_SCHEMA}.{"records" if each else "findings"} WHERE {" AND ".join(clauses)}
                   ORDER BY key, operation FETCH FIRST $1 ROWS WITH TIES"""
-        rows = await self._database.fetch(sql, *args, timeout_s=TIMEOUT_S + allowance(limit) / 10)
+        database = self._database if keys is None else self._by_key
+        rows = await database.fetch(sql, *args, timeout_s=TIMEOUT_S + allowance(limit) / 10)
         return sorted((_decode_finding(row[0]) for row in rows), key=lambda finding: finding.identity)
 
     async def counts(self, operation: str | None = None) -> dict[tuple[str, FindingState], int]:
