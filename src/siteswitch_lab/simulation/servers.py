@@ -49,6 +49,8 @@ class Remote:
     """Nor has any more than one replica."""
     sightings = list_stamps = None
     """Nor does a listing give more than names."""
+    favour = None
+    """Nor has any connections to spare."""
     get_and_tickets = None
     """Faults can come between the two calls."""
 
