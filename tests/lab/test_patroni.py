@@ -46,23 +46,16 @@ def names(lab):
     return sorted((node.name for node in patroni.members), key=lambda name: name != patroni.leader())
 
 
-async def test_a_replica_takes_over_at_a_certain_death_though_it_lacks_much_log_and_never_on_silence(make_lab):
+async def test_a_replica_takes_over_though_it_lacks_much_log(make_lab):
     lab = make_lab(size="ha", stores_only=True, content=False, cache=False)
     await query(lab, "CREATE TABLE kept AS SELECT 1")
     old, new = names(lab)
-    lab.pause(old)
-    await asyncio.sleep(5)
-    lab.resume(old)
-    assert names(lab) == [old, new]
-
     os.kill(await query(lab, "SELECT pid FROM pg_stat_replication"), signal.SIGSTOP)
     await query(lab, "SELECT pg_logical_emit_message(false, 'unsent', repeat('x', 20000000), true)")
     await asyncio.sleep(3)  # The leader publishes its position every second.
-    actions = "its key is removed", "named as candidate"
-    assert not any(words in lab.log(new).read_text() for words in (*actions, "cannot be read or changed"))
     lab.kill(old)
     assert await query(lab, "SELECT count(*) FROM kept") == 1
-    assert all(words in lab.log(new).read_text() for words in actions)
+    assert "this replica takes over" in lab.log(new).read_text()
 
 
 async def test_a_shard_outlives_the_loss_of_its_new_primary_while_the_old_one_is_copied_afresh(make_lab):

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 MODELS = Path(__file__).parents[2] / "model"
-SOUND = [("epochs",), ("epochs", "WIPE"), ("epochs", "ALONE"), ("epochs", "SNAPSHOT"), ("leases",)]
+SOUND = [("epochs",), ("epochs", "WIPE"), ("epochs", "ALONE"), ("epochs", "SNAPSHOT"), ("leases",), ("takeover",)]
 BROKEN = [
     ("epochs", "NO_SEAL"),
     ("epochs", "PROMISED_TWICE"),
@@ -32,6 +32,15 @@ BROKEN = [
     ("leases", "GRANTS_FORGOTTEN_AT_RESTART"),
     ("leases", "STORE_TRUSTED_BLINDLY"),
     ("leases", "UNSAFE_REFUSAL"),
+    ("takeover", "NO_ARBITER"),
+    ("takeover", "DEPOSED_PRIMARY_TAKES_KEY_BACK"),
+    ("takeover", "RESTARTED_REPLICA_TRUSTED"),
+    ("takeover", "DROPPED_REPLICA_PROMOTED"),
+    ("takeover", "RESTARTED_PRIMARY_TRUSTED"),
+    ("takeover", "READERS_NOT_TOLD"),
+    ("takeover", "NAMED_BEFORE_CAUGHT_UP"),
+    ("takeover", "RELEASE_ON_A_STALE_VIEW"),
+    ("takeover", "COMPARED_WITH_A_CHOSEN_PEER"),
 ]
 
 pytestmark = pytest.mark.skipif(

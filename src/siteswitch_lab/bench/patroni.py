@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import itertools
 import random
-import sys
 import tempfile
 import time
 from collections.abc import AsyncIterator, Iterator
@@ -19,7 +18,7 @@ import uvloop
 
 from siteswitch_lab import credentials, lifecycle, processes
 from siteswitch_lab.configs import DATABASE, USER
-from siteswitch_lab.folder import Folder, run
+from siteswitch_lab.folder import Folder
 from siteswitch_lab.judge.bodies import PAGE_BYTES
 from siteswitch_lab.judge.pauses import gaps
 from siteswitch_lab.judge.trial import Trial
@@ -52,9 +51,7 @@ class _Stretched(Patroni):
         self.wait("to have a streaming replica", lambda: self.leader() and self._member("state", "streaming"))
 
     def take_over(self) -> None:
-        config = self.folder.conf / f"{self.node.name}.yaml"
-        order = ["switchover", "--force", f"--leader={self.leader()}", f"--candidate={self.node.name}"]
-        run([sys.executable, "-c", "from patroni.ctl import ctl; ctl()", "-c", str(config), *order])
+        self.control("switchover", f"--leader={self.leader()}", f"--candidate={self.node.name}")
         self.wait("to lead", lambda: self.leader() == self.node.name)
         self.settle()
 

@@ -20,7 +20,6 @@ from siteswitch_lab.servers.postgres import WAL_SEGMENT_MIB, Database, login, sl
 # A former primary that was not copied afresh keeps its own slots, which then block the copies from the new primary.
 _DROP_OWN_SLOTS = """SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
     WHERE pg_is_in_recovery() AND failover AND NOT synced"""
-_PATRONICTL = "from patroni.ctl import ctl; ctl()"
 
 
 class Patroni(Database):
@@ -38,8 +37,7 @@ class Patroni(Database):
         self.prepare_disk()
         path = self.write_settings("yaml", json.dumps(self._settings(), indent=2))
         # Without -P, this very file would hide the package of its name from the script beside it.
-        watch = shlex.join([sys.executable, "-P", str(Path(__file__).with_name("patroni_watch.py")), str(path)])
-        return unprivileged("sh", "-c", f'{watch} & exec "$@"', "sh", sys.executable, "-m", "patroni", str(path))
+        return unprivileged(sys.executable, "-P", str(Path(__file__).with_name("patroni_takeover.py")), str(path))
 
     @property
     def data_dir(self) -> Path:
@@ -79,6 +77,15 @@ class Patroni(Database):
     def leader(self) -> str:
         return self._member("role", "leader")
 
+    def control(self, *words: str) -> None:
+        """Runs patronictl."""
+        run([*self._patronictl, *words, "--force"])
+
+    @property
+    def _patronictl(self) -> list[str]:
+        own_file = self.folder.conf / f"{self.node.name}.yaml"
+        return [sys.executable, "-c", "from patroni.ctl import ctl; ctl()", "-c", str(own_file)]
+
     def _member(self, field: str, value: str) -> str:
         """Its name, or an empty string."""
         return next((member["name"] for member in self.cluster() if member[field] == value), "")
@@ -102,7 +109,6 @@ class Patroni(Database):
         psql = shlex.join([program("psql"), "-X", *login(self.node), "-c", _DROP_OWN_SLOTS, DATABASE])
         tidy = shlex.join(["sh", "-c", f"PGPASSWORD=$(cat {shlex.quote(str(self.folder.secrets / 'rows'))}) {psql}"])
         certificate = {"certfile": str(self.folder.cert_file), "keyfile": str(self.folder.key_file)}
-        own_file = self.folder.conf / f"{self.node.name}.yaml"
         first_log = [{"waldir": str(self.wal / "copy-first")}] if self.wal else []
         return {
             "scope": self._scope,
@@ -152,7 +158,7 @@ class Patroni(Database):
                     "command": shlex.join(["sh", str(Path(__file__).with_name("patroni-clone.sh"))]),
                     "no_leader": True,
                     "bin_dir": str(prefix() / "bin"),
-                    "patronictl": shlex.join([sys.executable, "-c", _PATRONICTL, "-c", str(own_file)]),
+                    "patronictl": shlex.join(self._patronictl),
                     **({"wal_dir": str(self.wal)} if self.wal else {}),
                     **({"delete_first": "yes"} if self.plan.options.small_disks else {}),
                     "peer": next((node.name for node in self.members if node != self.node), ""),

@@ -1,0 +1,1 @@
+../src/siteswitch_lab/servers/patroni_takeover.py

@@ -1,1 +1,0 @@
-../src/siteswitch_lab/servers/patroni_watch.py
