@@ -32,6 +32,8 @@ In the simulator a delete after a kill takes under 0.25 s, with relays or withou
 
 ## A killed primary
 
+[Database takeover](database-takeover.md) has since replaced the watcher that this section chose.
+
 When only PostgreSQL dies, Patroni already gives up its key at once. The 20 s are for when Patroni dies too.
 
 | Option | Verdict |

@@ -1,11 +1,14 @@
-# The Patroni watcher promoted an old disk (K107)
+# A database node led from an old disk (K107)
 
-**How it showed.** The synchronous replica came back on a disk from an earlier timeline, and the primary died while it was catching up. The watcher had it promoted without an acknowledged row. Where the superuser could log in only by the Unix socket, the watcher did nothing and said nothing.
+**How it showed.** First in our watcher. The synchronous replica came back on a disk from an earlier timeline, and the primary died while it was catching up. The watcher had it promoted without an acknowledged row.
+Once that was mended, Patroni 4.1.6 still did the same by itself. We took a backup, committed one table, killed both nodes and started one on the backup. It led without the table, whether it had been the replica or the primary.
 
-**Cause.** It took the stream's `latest_end_lsn` for the end of the primary's log. While an old timeline is being sent, that is only the end of that timeline. It also logged in at `connect_address`, and dropped every error.
+**Cause.** The watcher took the stream's `latest_end_lsn` for the end of the primary's log. While an old timeline is being sent, that is only the end of that timeline.
+Patroni goes by names. It promotes whichever node `/sync` names, if that lacks less than `maximum_lag_on_failover`, and a node that still has the leader key with no check at all.
 
-**Fix.** The watcher asks the leader with `IDENTIFY_SYSTEM`, under the replication account, which pg_hba.conf must admit anyway. It acts only if the replica has since flushed that position on that timeline, has not restarted, and is still that leader's synchronous replica. It logs in locally as Patroni does, and logs why it cannot. We did not use the position that the leader publishes in etcd, since that is up to `loop_wait` old.
+**Fix.** A node leads only on evidence that belongs to one life of its server: it has caught up with the primary since it started, or it has compared logs with every other node that `/sync` names.
+No process beside Patroni can forbid a promotion, so the watcher became an extension of Patroni's own loop. [Database takeover](../database-takeover.md) has the options and the model.
 
-**Cost.** One connection to the primary for each restart and timeline. With the socket-only login the replica led after 0.4 s, and with TCP after 0.7 s (one run each). Patroni itself still promotes an old disk that lacks less than `maximum_lag_on_failover`. The harness must then notice that the database has gone backwards.
+**Cost.** If both nodes stop and only one returns, the shard waits for the other or for `patronictl failover`. An old disk cannot be told from a power cut. A primary that was going on alone still restarts by itself.
 
-**Test.** tests/lab/test_patroni_watch.py.
+**Test.** tests/lab/test_patroni_takeover.py. Both cases of `test_an_old_disk_that_lacks_one_row_leads_only_once_it_has_caught_up` lose the row under plain Patroni.

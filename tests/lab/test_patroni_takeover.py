@@ -18,6 +18,7 @@ import psutil
 import pytest
 
 from siteswitch_lab.binaries import prefix, program
+from siteswitch_lab.lifecycle import free_block
 from siteswitch_lab.servers.patroni_takeover import DETECTION_SECONDS, Suspicion
 from siteswitch_lab.servers.postgres import unprivileged
 
@@ -30,10 +31,11 @@ class Cluster:
 
     def __init__(self, folder, ports):
         self.folder, self.allowance, self._processes = folder, float("inf"), {}
+        self.host = "127.{}.{}.2".format(*free_block())  # No outgoing connection takes a port of this address.
         self.ports = {name: ports() for name in ("etcd", "peer", "a-link", "b-link", "a", "b", "a-api", "b-api")}
 
     def at(self, name):
-        return f"127.0.0.1:{self.ports[name]}"
+        return f"{self.host}:{self.ports[name]}"
 
     def run(self, name, *command):
         with (self.folder / f"{name}.log").open("w") as log:
@@ -165,7 +167,7 @@ class Cluster:
                     sink.write(data)
 
         with contextlib.closing(writer), contextlib.suppress(OSError):
-            answers, server = await asyncio.open_connection("127.0.0.1", self.ports[name])
+            answers, server = await asyncio.open_connection(self.host, self.ports[name])
             await asyncio.gather(pump(reader, server), pump(answers, writer))
 
     def lose_the_primary(self):
@@ -180,7 +182,7 @@ async def cluster(unused_tcp_port_factory):
     with tempfile.TemporaryDirectory() as folder:  # The path of a socket must be short.
         cluster = Cluster(Path(folder), unused_tcp_port_factory)
         cluster.listeners = {
-            name: await asyncio.start_server(partial(cluster.link, name), "127.0.0.1", cluster.ports[f"{name}-link"])
+            name: await asyncio.start_server(partial(cluster.link, name), cluster.host, cluster.ports[f"{name}-link"])
             for name in "ab"
         }
         url, peer = (f"http://{cluster.at(name)}" for name in ("etcd", "peer"))
@@ -318,6 +320,7 @@ async def test_a_primary_that_went_on_alone_and_returns_on_an_old_disk_waits_for
     await cluster.until("a", "TABLE kept")
 
 
+@pytest.mark.long
 async def test_a_restarted_node_whose_peer_is_lost_leads_on_the_operators_word(cluster):
     await cluster.pair()
     await cluster.sql("a", "CREATE TABLE kept AS SELECT 1")

@@ -1,12 +1,12 @@
-"""Runs the installed Patroni with two more rules. Usage: python patroni_takeover.py PATRONI_YAML, in place of `patroni`.
+"""Runs the installed Patroni with two more rules. Run `python patroni_takeover.py CONFIG` in place of `patroni`.
 
 1. A node leads only on evidence that it has every acknowledged commit. Patroni goes by a node's name, but a server
    that has restarted may be on an old disk.
 2. A peer that is silent for `detection_seconds` is given up: the replica takes over, or the primary goes on alone.
 
-Patroni's /sync key is the arbiter. A node changes it, by compare-and-set, both before it is promoted and before it stops
-waiting for its replica. So only one of the two happens, and a wrong suspicion loses nothing: the old primary can finish
-no commit without the replica. model/takeover.pml checks these rules.
+Patroni's /sync key is the arbiter. A node changes it, by compare-and-set, both before it is promoted and before it
+stops waiting for its replica. So only one of the two happens, and a wrong suspicion loses nothing: the old primary can
+finish no commit without the replica. model/takeover.pml checks these rules.
 
 They apply under `synchronous_mode: true`, while the cluster is not paused.
 """
@@ -40,8 +40,8 @@ _CALM_S = 2.0
 """A replica is not made synchronous again until it has been above suspicion for this long."""
 _FLIPS, _FLIPS_WITHIN_S = 2, 600.0
 """A node that has taken over this often lately waits twice as long before each further takeover."""
-_REPLAYED = """SELECT FROM pg_stat_activity
-               WHERE backend_type = 'startup' AND wait_event IN ('RecoveryRetrieveRetryInterval', 'RecoveryWalStream')"""
+_REPLAYED = """SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'startup'
+               AND wait_event IN ('RecoveryRetrieveRetryInterval', 'RecoveryWalStream')"""
 
 
 class _Position(NamedTuple):
@@ -164,14 +164,12 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
     def _has_longest_log(self) -> bool:
         """Of the nodes that /sync names, any one may be on an old disk. So each must have shown its log."""
         database, cluster = self.state_handler, self.cluster
-        self._replayed = self._replayed or bool(database.query(f"SELECT EXISTS ({_REPLAYED})")[0][0])
+        self._replayed = self._replayed or bool(database.query(_REPLAYED)[0][0])
         if not self._replayed:
             return False
         own = _Position(database.get_replica_timeline() or 0, database.last_operation())
         others = self.fetch_nodes_statuses([member for member in cluster.members if member.name != self._name])
-        if any(
-            each.reachable and (not each.in_recovery or (each.timeline, each.wal_position) > own) for each in others
-        ):
+        if any(each.in_recovery is False or (each.timeline or 0, each.wal_position) > own for each in others):
             return False
         needed = {*cluster.sync.members} - {self._name}
         if own.timeline < cluster.timeline or own.lsn < cluster.status.last_lsn:
@@ -222,9 +220,9 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
         return None if is_undecided else super()._handle_crash_recovery()
 
     def is_healthiest_node(self) -> bool:
-        return bool(
-            (not self._applies or (not self.state_handler.is_starting() and self._may_lead())) and self._is_fit()
-        )
+        if self._applies and (self.state_handler.is_starting() or not self._may_lead()):
+            return False
+        return self._is_fit()
 
     def _is_fit(self) -> bool:
         """With evidence, Patroni's limit on lag and its wait for a silent peer's answer are needless."""

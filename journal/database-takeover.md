@@ -1,0 +1,45 @@
+# A database node that is silent, slow or on an old disk
+
+## The problem
+
+A frozen primary stopped its shard's writes for 24 s, and a frozen synchronous replica for 21 s. Patroni takes no `ttl` under 20 s, and [our watcher](certain-deaths.md) acted only on refused connections.
+Patroni also [let an old disk lead](bugs/watcher-promotes-old-disk.md), which lost acknowledged rows.
+
+## Where the rules run
+
+| Option | Verdict |
+| --- | --- |
+| `maximum_lag_on_failover: 0` | The position that it compares with is up to a second old, and a node that has the leader key skips the check. |
+| A `pre_promote` script that refuses | Patroni has by then written its own name alone into `/sync`, so the node with the whole log can no longer lead. |
+| A watcher that names a candidate | The order outlives a restart of that candidate on another disk. Nor can a watcher drop a replica: Patroni keeps `synchronous_standby_names` in memory, and rewrites it. |
+| An entry in our journal as the arbiter | Patroni would still act by its own, so there would be two. |
+| **A subclass of Patroni's control loop** | Chosen. Users keep their Patroni, its configuration and `patronictl`, and change the command that starts it. It relies on Patroni's inner methods, so it refuses any release but 4.1. |
+
+All but the last were judged by reading Patroni's source, and not built.
+
+## The rules
+
+[The model](../model/takeover.pml) came first. It has no clock and no leader key, so that safety cannot rest on either. It holds in 67 million states with `-DLARGE`, and fails without each of nine safeguards.
+Three of those close gaps in Patroni that its 20 s had hidden.
+
+- A primary that finds another's name in `/sync` writes its own back, and goes on alone.
+- A replica reads `/sync` again between deciding to lead and writing it, and does not look whether it has been dropped meanwhile.
+- A primary whose view of `/sync` names no replica stops waiting for one without writing the key. That view may be stale.
+
+Two more came from the source, and are outside the model. Patroni's crash recovery in single-user mode adds to the log, so an old disk could seem to have the longest. And an old disk that
+still has the leader key publishes its own position, over the one that shows it to be old.
+
+A node that `/sync` names alone may restart and lead by itself, if it has the position that it last published. A snapshot from its last second passes that, and what it took alone in that second is lost with the only disk that surely had it.
+
+## Detection
+
+Each node asks the other's server `IDENTIFY_SYSTEM` ten times a second. A tick with no answer adds one to a count, a tick with one takes two off, and a refused connection adds three. At seven the peer is given up.
+So one rule catches a frozen node and one that is stopped for 450 ms in every 500, and passes pauses of 0.3 s. It counts ticks and not seconds, so a node that was itself frozen accuses nobody.
+
+We first meant to judge the replica by the progress of its flushes. A slow `fsync` on a busy machine would then drop it, which costs a copy just when the disk is in doubt.
+The price is that a node whose disk hangs, and whose processor does not, is still left to Patroni.
+
+## What we got wrong
+
+- Psycopg 3 prepares a statement at its sixth use, which a replication connection refuses. The probe reconnected twice a second, and every test passed.
+- A replica could be called synchronous before it had its own evidence, so that one death would have needed an operator. It now carries Patroni's `nosync` tag until it has.
