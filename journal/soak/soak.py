@@ -1,5 +1,7 @@
 """Runs a light load with a switch between its rounds, and samples each node's memory and disk once a minute.
 
+A transaction stays open at each primary throughout.
+
 Usage: soak.py FOLDER MINUTES. The samples go to FOLDER/samples.csv.
 """
 
@@ -11,6 +13,7 @@ import time
 from pathlib import Path
 
 import psutil
+import psycopg
 
 from siteswitch_lab.lab import Lab
 
@@ -34,7 +37,15 @@ def sample(lab):
             time.sleep(60)
 
 
+def leave_open(shard):
+    connection = psycopg.connect(shard["primary"], password=shard["password"])
+    connection.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
+    connection.execute("SELECT count(*) FROM pg_class")
+    return connection
+
+
 with Lab.up(folder / "lab", pages=1000, media=100, web=2) as lab:
+    held = [leave_open(site["stores"]["rows"]["shards"][0]) for site in lab.info()["sites"].values()]
     threading.Thread(target=sample, args=[lab], daemon=True).start()
     options = f"--seconds 150 --rate 20 --hot-rate 5 --pages 1000 --dir {folder}/lab --runs {folder}/runs --json"
     sites = ["west", "east"]
