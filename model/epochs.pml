@@ -7,7 +7,7 @@
  * safeguard, except these three, which add faults:
  *   WIPE   a keeper loses its disk, once
  *   ALONE  two places stop, and the operator tells the site that is left to go on without them
- *   SNAPSHOT  every scribe ends, and a keeper comes back on an old disk that nothing tells from its own, once
+ *   SNAPSHOT  every scribe but the first ends, and a keeper comes back on an old disk, once
  * ALONE_AT=N narrows the search to the runs in which attempt N is such an order, so that it can be split into parts.
  */
 
@@ -136,15 +136,13 @@ inline stand(at, k) {
 #endif
 /* Some keeper has promised a blind epoch, in which a site may be writing alone. */
 #define LEAPS (epoch[t] / 10 > epoch[PARENT] / 10 && !BOTH_SITES)
-/* The writer has run throughout, and the chain has every write that its database has. */
-#define UNBROKEN (!MOVES && BOTH_SITES && IN(site[t], attentive & ~unvouched) && !(stored[site[t]] & ~CHAIN(base[t])))
 /* A keeper may have forgotten an entry that only the silent place holds. */
 #ifdef RESTARTED_KEEPER_TRUSTED
 #define FORGETFUL false
 #elif defined(BOTH_SITES_VOUCH)
 #define FORGETFUL (unsure[t] && !BOTH_SITES)
 #else
-#define FORGETFUL (unsure[t] && backers[t] != 7 && !UNBROKEN)
+#define FORGETFUL (unsure[t] && backers[t] != 7)
 #endif
 #define IN_DOUBT (UNWATCHED || LEAPS || FORGETFUL)
 
@@ -160,6 +158,13 @@ inline stand(at, k) {
 #define OLD_VOTERS_KNOW(k) (!alone[PARENT] || k == site[PARENT] || IN(site[PARENT], backers[t]) || safe[t])
 #endif
 
+/* A disk that may be old takes entries only on the operator's word, until its peers have made up for it. */
+#ifdef OLD_DISK_TAKES_ENTRIES
+#define COUNTS(k) true
+#else
+#define COUNTS(k) (!IN(k, unvouched) || doubtful[t])
+#endif
+
 /* The promise and the reading of the keeper's tip are one step. */
 inline promise(k) {
   promised[k] = epoch[t]; backers[t] = backers[t] | BIT(k);
@@ -170,7 +175,7 @@ inline promise(k) {
 inline keeper_steps(k) {
   if
   :: phase[t] == electing && !IN(k, backers[t]) && MAY_PROMISE(k) -> promise(k)
-  :: phase[t] == open && ACCEPTS(k) && OLD_VOTERS_KNOW(k) -> /* An append, with any pull that it needs. */
+  :: phase[t] == open && ACCEPTS(k) && OLD_VOTERS_KNOW(k) && COUNTS(k) -> /* An append, with any pull that it needs. */
        promised[k] = MAX(promised[k], epoch[t]); tip[k] = ENTRY(t, length[t]);
        backers[t] = backers[t] | BIT(k); attentive = attentive | BIT(k); unvouched = unvouched & ~BIT(k);
        if
@@ -262,12 +267,9 @@ inline wipe(k) {
 
 /* It goes back to the first epoch, before or after that epoch's write. */
 inline put_back(k) {
-#ifndef MOVE_FORGOTTEN
-  /* The rules assume that the other site's keeper has heard of every epoch that this one forgets. */
-  k == 2 || TERM(tip[(k + 1) % 2]) == TERM(tip[k]) || VERSION(tip[(k + 1) % 2]) > VERSION(tip[k]);
-#endif
   wiped = true;
-  end_all(); attentive = attentive & ~BIT(k); unvouched = BIT(k); promised[k] = 1;
+  u = phase[0]; end_all(); phase[0] = u;
+  attentive = attentive & ~BIT(k); unvouched = BIT(k); promised[k] = 1;
   if
   :: tip[k] = ENTRY(0, OPENING)
   :: IN(0, CHAIN(tip[k])) -> tip[k] = ENTRY(0, INTENT)
@@ -308,6 +310,7 @@ active proctype world() {
 #endif
 #ifdef SNAPSHOT
        :: !wiped -> if :: put_back(0) :: put_back(1) :: put_back(2) fi
+       :: unvouched -> t = unvouched / 2; wipe(t); unvouched = 0
 #endif
 #ifdef ALONE
        :: terms < TERMS -> if :: go_alone(EAST) :: go_alone(WEST) fi

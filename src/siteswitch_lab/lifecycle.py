@@ -9,6 +9,8 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from siteswitch.journal.bookmark import Bookmark
+from siteswitch.journal.log import FILE_NAME
 from siteswitch_lab import binaries, configs, credentials, processes, readiness
 from siteswitch_lab.errors import UsageError
 from siteswitch_lab.folder import Folder, write_private
@@ -73,6 +75,8 @@ def down(folder: Folder) -> None:
         nodes.pause()  # So that none logs the end of the link.
         control.stop(folder)
         nodes.kill()
+        for server in nodes.servers:
+            Bookmark(server.disk / FILE_NAME).erase()
 
 
 def add_witness(folder: Folder) -> None:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import random
-import shutil
 import sqlite3
 import subprocess
 import sys
@@ -12,6 +11,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from siteswitch.journal.bookmark import Bookmark
 from siteswitch.journal.chain import Chain
 from siteswitch.journal.log import Damaged, Facts, Log
 from siteswitch.journal.mending import Mender
@@ -29,6 +29,7 @@ FACTS = Facts(promised=7, safe=ENTRIES[-3].version, amnesiac=False, tick=9)
 
 RELEASED_KEEPER = """
 import sys
+from siteswitch.journal.bookmark import Bookmark
 from siteswitch.journal.log import Facts, Log
 from siteswitch.protocol.journal import Entry
 from siteswitch.protocol.versions import ORIGIN
@@ -133,22 +134,29 @@ async def test_two_damaged_keepers_mend_each_other_with_the_third_place_gone(tmp
     assert {name: held(tmp_path / name) for name in wanted} == {name: (FACTS, wanted[name]) for name in wanted}
 
 
-async def test_a_journal_that_was_put_back_is_a_copy_but_one_that_was_moved_or_mended_is_not(tmp_path):
-    def is_copy():
+async def test_a_journal_is_believed_after_a_restart_or_mending_but_not_after_a_restore_or_a_reboot(tmp_path):
+    def restart(tick=None):
         with contextlib.closing(Log(path)) as log:
-            return log.is_copy()
+            log.believe(latest := log.is_latest())
+            log.sync(replace(log.facts(), tick=tick or log.facts().tick))
+            return latest
 
-    with contextlib.closing(Log(first := tmp_path / "first")) as log:
-        log.append(ENTRIES)
-        log.sync(replace(FACTS, file=log.identity))
-    path = first.rename(tmp_path / "journal")
-    assert not is_copy()
+    def vouch():
+        with contextlib.closing(Log(path)) as log:
+            log.believe(True)
+            log.sync(log.facts())
+
+    backup = written(path := tmp_path / "journal", ENTRIES)
+    vouch()
+    assert restart(FACTS.tick + 1)
     config = SimpleNamespace(keepers=lambda: {"east": ("east",)}, find=lambda name: (name,))
     await Mender(config, "east", None, path).run()
-    assert not is_copy()
-    await asyncio.sleep(0.05)  # A file's times go by the kernel's ticks.
-    shutil.copy2(path, tmp_path / "backup")
-    (tmp_path / "backup").replace(path)
-    assert is_copy()
+    assert restart()
+    path.write_bytes(backup)
     await Mender(config, "east", None, path).run()
-    assert is_copy()
+    assert not restart(FACTS.tick + 9)
+    assert not restart()
+    vouch()
+    assert restart()
+    Bookmark(path).erase()
+    assert not restart()

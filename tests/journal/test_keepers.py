@@ -128,12 +128,7 @@ def test_a_flipped_bit_in_a_keepers_file_is_mended_and_never_acted_on(make_lab, 
     lab.start(*auditors)
     time.sleep(3)  # The time in which they could act on the flipped delete.
     lab.unstall("rows")
-    if move == "failover":  # The keeper has restarted since it last heard from east.
-        assert "west-keeper-0 has restarted" in lab.run(move, "--to", "west")[1]["reason"]
-        failover = lab.run(move, "--to", "west", "--confirm-down", "east")[1]
-        assert (failover["writer"], failover["complete"]) == ("west", False)
-    else:
-        assert lab.run(move, "--to", "west")[1]["outcome"] == "done"
+    assert lab.run(move, "--to", "west")[1]["outcome"] == "done"
     assert (text_of(lab, "Flip-13", "west"), request(lab, "GET", "Flip-12", site="west")[0]) == (texts["Flip-13"], 404)
     if move == "failover":
         lab.start("east")

@@ -25,7 +25,7 @@ BROKEN = [
     ("epochs", "ALONE", "BLIND_WITHOUT_OWN_KEEPER", "TERMS=4", "ALONE_AT=1"),
     ("epochs", "SNAPSHOT", "RESTARTED_KEEPER_TRUSTED"),
     ("epochs", "SNAPSHOT", "BOTH_SITES_VOUCH"),
-    ("epochs", "SNAPSHOT", "MOVE_FORGOTTEN"),
+    ("epochs", "SNAPSHOT", "OLD_DISK_TAKES_ENTRIES"),
     ("leases", "NO_WAIT_FOR_READERS"),
     ("leases", "ONE_PLACE_LEASES"),
     ("leases", "LEASE_COUNTED_FROM_REPLY"),

@@ -20,7 +20,7 @@ def tips(keepers, *, attentive=True, west="member", promised=5):
 
 
 def stand(site, mandate, answers):
-    return Candidate(PLACES, ("east", "west"), "east", site, mandate).stand(answers, 0)
+    return Candidate(PLACES, ("east", "west"), "east", site, mandate).stand(answers)
 
 
 @pytest.mark.parametrize(
@@ -60,11 +60,11 @@ def test_no_promise_is_asked_for_without_the_right_to_it(site, mandate, answers,
         stand(site, mandate, answers)
 
 
-def test_a_keeper_that_restarted_while_the_other_site_was_silent_makes_no_report_complete():
-    answers = tips("x") | {"w": replace(tips("w", attentive=False)["w"], unvouched=True)}
-    with pytest.raises(Refusal, match="--confirm-down east"):
+def test_a_keeper_that_rebooted_while_the_other_site_was_silent_makes_no_report_complete():
+    answers = tips("x") | {"w": replace(tips("w", attentive=False)["w"], health="checking")}
+    with pytest.raises(Undecided, match="--confirm-down east"):
         stand("west", FAILOVER, answers)
-    assert "w has restarted" in stand("west", Mandate("op", ("east",)), answers).doubt
+    assert stand("west", Mandate("op", ("east",)), answers).doubt
     assert not stand("west", FAILOVER, answers | tips("e")).doubt
 
 

@@ -7,21 +7,21 @@ from functools import partial
 import pytest
 from steps import holds, until
 
-from siteswitch.protocol.messages.keepers import Promise
+from siteswitch.protocol.messages.keepers import Peek, Promise
 from siteswitch.protocol.operations import Failover, Rejoin, Switch
 from siteswitch.protocol.readiness import of_journal
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.sequences import FILE, Stage
 
-WAYS_BACK = ["from a copy of its files", "from a snapshot of its disk"]
+WAYS_BACK = ["on the running machine", "with a reboot"]
 
 
 def put_back(world, keeper, backup, way):
-    world.disks[keeper] = world.new_disk()
+    bookmark, world.disks[keeper] = world.disks[keeper].bookmark, world.new_disk()
     world.disks[keeper].restore(backup)
-    if "copy" in way:
-        world.disks[keeper].identity = "another file"
+    if "running" in way:
+        world.disks[keeper].bookmark = bookmark
 
 
 async def take_a_keeper_and_its_database_back(way, world, clients, faults, operator):
@@ -107,7 +107,7 @@ async def restart_the_writer_on_a_snapshot_without_the_witness(world, clients, f
         if (await stage.put(FILE, "east")).outcome != "refused":
             return False
         journal = world.services["east-controller-0"]._site.journal
-        tips = await world.ask("east-controller-0", journal.survey(), 5)
+        tips = await world.ask("east-controller-0", journal.ask(Peek(), 1), 5)
         [problem] = of_journal("east", world.state(), journal.places, tips)
         assert "failover --to east --confirm-down witness" in problem.fix
         assert "--confirm-down witness" in (await operator.order(Failover("east"))).reason
@@ -160,7 +160,6 @@ async def put_the_new_writer_back_to_before_its_failover(world, clients, faults,
         return (await clients.read(FILE, "east")).outcome != "absent"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="It looks like a restart while the witness is down.")
 def test_a_keeper_that_has_forgotten_its_promise_does_not_revive_the_old_writer():
     assert holds(put_the_new_writer_back_to_before_its_failover, Layout())
 

@@ -170,7 +170,7 @@ async def void_a_safe_outcome(commits, copied, world, clients, faults, operator)
             await restore()
         await stage.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
         for keeper in copied:
-            world.disks[keeper].identity = "another file"
+            world.disks[keeper].bookmark.erase()
     await asyncio.sleep(10)
     await stage.order(Rejoin("east"))
     assert lines(world) == [("maybe_lost", "open" if commits or copied else "removed")]

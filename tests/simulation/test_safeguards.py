@@ -120,7 +120,6 @@ def no_losses_in_the_report(patch):
 def no_wait_for_a_lone_site(patch):
     doubt = Candidate.doubt
     patch(Candidate, "doubt", lambda *args, **more: "" if "had both stopped" in (why := doubt(*args, **more)) else why)
-    patch(Candidate, "_unvouched", lambda *_: [])
 
 
 def no_rivals_for_a_delete(patch):

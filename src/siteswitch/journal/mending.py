@@ -61,8 +61,6 @@ class Mender:
 
     async def _copy(self, old: Log, fresh: Log) -> None:
         facts, after = old.facts(), old.start
-        if facts.file == old.identity:
-            facts.file = fresh.identity
         while after < old.end:
             entries = _readable(old, after) or await self._fetch(old, after, facts.safe)
             if entries[0].previous != after:  # The peer has collected those before, so nobody needs them.

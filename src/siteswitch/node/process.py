@@ -16,7 +16,7 @@ from siteswitch import api
 from siteswitch.config import Config, Node
 from siteswitch.controller.controller import Controller
 from siteswitch.journal.keeper import Keeper
-from siteswitch.journal.log import Damaged, Log
+from siteswitch.journal.log import FILE_NAME, Damaged, Log
 from siteswitch.journal.mending import Mender
 from siteswitch.network import answerer
 from siteswitch.network.caller import TlsNetwork
@@ -62,7 +62,7 @@ async def _serve(config: Config, name: str, data_dir: Path) -> None:
             await _host(config, node, service, probing(service.handle, site, name))
         return
     data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
-    links, path, damaged = TlsNetwork(config), data_dir / "journal.sqlite", False
+    links, path, damaged = TlsNetwork(config), data_dir / FILE_NAME, False
 
     async def host(keeper: Keeper | Mender) -> None:
         await _host(config, node, keeper, describing(keeper.handle, config, name, links))

@@ -16,7 +16,7 @@ from siteswitch.protocol import quorum
 from siteswitch.protocol.cases import Problem, Writes
 from siteswitch.protocol.journal import State, Store
 from siteswitch.protocol.messages.readiness import Process
-from siteswitch.protocol.tips import Tips, decisive, unvouched
+from siteswitch.protocol.tips import Tips, decisive, in_doubt
 from siteswitch.protocol.trust import RolledBack, Trust, Verified
 from siteswitch.protocol.versions import Version
 
@@ -132,13 +132,14 @@ def of_keepers(names: Iterable[str], tips: Tips) -> Iterator[Problem]:
             yield Problem(name, "The keeper's disk is full.", "Make room on it.")
 
 
-def to_seat_a_scribe(writer: str, places: quorum.Places, tips: Tips) -> str:
-    silent = sorted(places.keys() - set(quorum.holding(places, tips)))
-    if not (silent and (restarted := unvouched(places, tips))):
-        return "Start one of its scribes."
+def without_quorum(writer: str, places: quorum.Places, tips: Tips) -> tuple[str, str]:
+    """The problem and its fix."""
+    if not (waiting := in_doubt(places, tips)):
+        return "Fewer than two places answer, so it takes no writes.", "Start the keepers, or mend the links."
+    keepers, silent = waiting
     return (
-        f"{restarted[0]} has restarted, and may have an old disk, which only {silent[0]} could show. Start its "
-        f"keepers, or make sure that it is stopped and run `failover --to {writer} --confirm-down {silent[0]}`."
+        f"It takes no writes, since {keepers} may have an old disk, which only {silent} could show.",
+        f"Start its keepers, or make sure that it is stopped and run `failover --to {writer} --confirm-down {silent}`.",
     )
 
 
@@ -152,12 +153,12 @@ def of_journal(site: str, state: State | None, places: quorum.Places, tips: Tips
         yield outage("No keeper answers with an epoch.", "Start the keepers and the first writer's scribe.")
         return
     if not decisive(places, tips):
-        yield outage("Fewer than two places answer, so it takes no writes.", "Start the keepers, or mend the links.")
+        yield outage(*without_quorum(site, places, tips))
     elif not quorum.is_quorum(places, state.voters, {name for name, tip in tips.items() if not tip.full}):
         full = ", ".join(name for name, tip in tips.items() if tip.full)
         yield outage(f"It refuses writes, for want of disk space at {full}.", "Make room there.")
     elif site == state.writer and min(tip.silent_s for tip in tips.values()) > NO_SCRIBE_S:
-        yield outage("No scribe is in office, so it takes no writes.", to_seat_a_scribe(site, places, tips))
+        yield outage("No scribe is in office, so it takes no writes.", "Start one of its scribes.")
     if site == state.writer and not state.promoted:
         yield outage("It has not finished taking over, so it takes no writes.", "Start its stores.")
     if site == state.writer and state.alone:

@@ -29,7 +29,14 @@ def decisive(places: quorum.Places, tips: Tips) -> bool:
     return quorum.is_quorum(places, state.voters if state else tuple(places), voters)
 
 
-def unvouched(places: quorum.Places, tips: Tips) -> list[str]:
-    """The keepers that have restarted, and may have forgotten a safe entry which only silent ones hold."""
-    witnesses = remembering(tips)
-    return sorted(name for name, tip in tips.items() if tip.unvouched and not quorum.vouch_for(places, name, witnesses))
+def can_vouch(places: quorum.Places, keeper: str, tips: Tips) -> bool:
+    """Whether these peers know all that the keeper may have forgotten. Its whole place may have gone back with it."""
+    [neighbours] = (names for names in places.values() if keeper in names)
+    return quorum.vouch_for(places, keeper, voting(tips).keys() | (remembering(tips).keys() - set(neighbours)))
+
+
+def in_doubt(places: quorum.Places, tips: Tips) -> tuple[str, str] | None:
+    """If two places answer and make no quorum: the keepers whose disks may be old, and the place that could tell."""
+    answered, keepers = quorum.holding(places, tips), sorted(tips.keys() - voting(tips).keys())
+    silent = sorted(places.keys() - answered)
+    return (" and ".join(keepers), silent[0]) if len(answered) > 1 and silent and keepers else None

@@ -18,11 +18,6 @@ from siteswitch.stores.base import Extent, Rows
 _SHARD_S = 2.0
 
 
-async def newest_safe(site: Site) -> Version:
-    """The database knows only of versions that were safe, so keepers that lack this one have forgotten it."""
-    return await _newest_in(site.stores.rows)
-
-
 async def _newest_in(shards: Sequence[Rows]) -> Version:
     marks = [min(slices) for one in await together(rows.marks() for rows in shards) for slices in one.values()]
     return max(*marks, *(extent.newest for extent in await _extents(shards)))

@@ -53,7 +53,7 @@ class Site:
 
     def knows_every_write(self, tips: Tips) -> bool:
         """A quorum's tips do, unless a site may have been told to go on without them."""
-        return self.candidate(Mandate()).is_certain(tips, known=0)
+        return self.candidate(Mandate()).is_certain(tips)
 
     def stores_of(self, site: str) -> Stores:
         return self.stores if site == self.name else self.peer

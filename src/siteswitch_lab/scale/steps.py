@@ -21,7 +21,7 @@ from siteswitch_lab.bench.pause import switch_to_and_fro
 from siteswitch_lab.drills.backdoor import Backdoor
 from siteswitch_lab.drills.base import stall, unstall
 from siteswitch_lab.judge.record import Key, Step
-from siteswitch_lab.judge.trial import Trial
+from siteswitch_lab.judge.trial import RECOVERY_SECONDS, Trial
 from siteswitch_lab.judge.workload import key_at
 from siteswitch_lab.link import control
 from siteswitch_lab.link.conditions import COPIED_STORES
@@ -61,7 +61,7 @@ class Steps:
         self._nodes = [node for node in self._plan.nodes if node.host not in absent]
         self._side, self._ended = ThreadPoolExecutor(3), threading.Event()
         self._edits: ExitStack | None = None
-        self._off: tuple[Future[None], list[str], list[str]] | None = None
+        self._off: tuple[Future[float], list[str], list[str]] | None = None
         """A cut that has been asked for and not undone, with its targets and their hosts."""
 
     def _edit(self) -> None:
@@ -97,14 +97,15 @@ class Steps:
             trial.command("rejoin", "--site", trial.standby)
         trial.settle()
 
-    def _cut_power(self, targets: list[str], at: float) -> Future[None]:
-        """A target is a place, or a node, which stands for its whole host."""
+    def _cut_power(self, targets: list[str], at: float) -> Future[float]:
+        """A target is a place, or a node, which stands for its whole host. The result is when all were last alive."""
         trial = self._trial
         hosts = list(dict.fromkeys(node.host for node in self._nodes if {node.place, node.name} & {*targets}))
 
-        def cut() -> None:
+        def cut() -> float:
             began = self._power.cut(hosts, at) - trial.target.origin
             trial.note(Step("fault", "kill", targets, began, trial.now()))
+            return began
 
         self._off = self._side.submit(cut), targets, hosts
         return self._off[0]
@@ -237,7 +238,7 @@ class Steps:
         lost = [node for node in self._victims() if node.role != "meter"]
         self._resume()
         at = time.monotonic() + max(self._power.notice_s, _SWITCHING_BEFORE_S)
-        cut, unrecorded = self._cut_power([node.name for node in lost], at), False
+        cut, unrecorded = self._cut_power([node.name for node in lost], at), []
         wait([cut], max(0, at - _SWITCHING_BEFORE_S - time.monotonic()))
         with self.phases.measured("lost_machines") as figures:
             figures["lost"] = [node.name for node in lost]
@@ -247,18 +248,25 @@ class Steps:
                 # A site that has lost every database cannot record a refusal, and must then answer "unknown".
                 cannot_record = all(node in lost for node in self._plan.select(trial.standby, "rows"))
                 step = trial.command("switch", "--to", trial.standby, "--drain-timeout-s", "15")
-                if cannot_record and step.result.get("outcome") == "unknown":
-                    unrecorded = True
+                says_so = "could not be recorded" in str(step.result.get("reason"))
+                if cannot_record and says_so and step.result.get("outcome") == "unknown":
+                    unrecorded.append(step)
                 else:
                     trial.require(step, "done", "aborted", "refused")
-            cut.result()
+            cut_at = cut.result()
+            for step in unrecorded:
+                trial.expect(step.end > cut_at, f"`{step}` is unknown only once the power has gone", step.end)
             time.sleep(_DOWN_S)
         with self.phases.measured("machines_return"):
             self._restore_power()
             trial.settle()
             if unrecorded:  # That order must stand in no later one's way.
+                wait_for(trial.lab.folder, "the standby to be ready", self._standby_is_ready, seconds=RECOVERY_SECONDS)
                 trial.switch()
             trial.draw_lags()
+
+    def _standby_is_ready(self) -> bool:
+        return bool(self._trial.status().get("sites", {}).get(self._trial.standby, {}).get("ready"))
 
     def _victims(self) -> list[Node]:
         """The nodes of a primary's machine, of its cell's web machine at the other site, and of more by lot."""

@@ -3,8 +3,26 @@
 import sqlite3
 from collections.abc import Callable
 
+from siteswitch.journal.bookmark import Bookmark, Position
 from siteswitch.journal.log import Facts, Log
 from siteswitch.protocol.journal import Entry
+
+
+class _Bookmark(Bookmark):
+    def __init__(self) -> None:
+        self._position: Position | None = None
+
+    def read(self) -> Position | None:
+        return self._position
+
+    def write(self, position: Position) -> None:
+        self._position = position
+
+    def erase(self) -> None:
+        self._position = None
+
+    def close(self) -> None:
+        """It has no file."""
 
 
 class Disk(Log):
@@ -12,7 +30,7 @@ class Disk(Log):
         """`before_sync` says whether the machine still has power."""
         self._newest: tuple[object, Entry | None] = None, None
         super().__init__(":memory:")
-        self._before_sync = before_sync
+        self._before_sync, self.bookmark = before_sync, _Bookmark()
         self.bytes_left = 1 << 40
 
     def newest_with_state(self) -> Entry | None:

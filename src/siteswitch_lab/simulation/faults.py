@@ -227,7 +227,7 @@ class Faults:
         """One that votes on the operator's word, or that nobody vouches for, is mended once a scribe reaches it."""
 
         def mended(keeper: Keeper) -> bool:
-            return keeper._checked and not keeper._unvouched and (keeper._attentive or not keeper._forced)
+            return keeper._checked and not keeper._may_be_old and (keeper._attentive or not keeper._forced)
 
         while not (isinstance(keeper := self._world.services.get(name), Keeper) and mended(keeper)):
             await asyncio.sleep(0.5)
