@@ -1,6 +1,10 @@
-"""Loads one shard's rows by binary COPY, and builds the indexes afterwards. It is one transaction."""
+"""Loads one shard's rows by binary COPY, and builds the indexes afterwards. It is one transaction.
+
+The rows are loaded frozen. Otherwise their first readers would write every page to the log again, and stall commits.
+"""
 
 import asyncio
+import io
 import itertools
 from collections.abc import Iterator
 
@@ -23,12 +27,12 @@ _INDEXES = """
          concat('ALTER TABLE ', indrelid::regclass) altering
     WHERE indrelid IN ('revisions'::regclass, 'heads'::regclass)"""
 # The database works out the checksums, so the rows pass through a table in its memory.
-_TAKE_STAGED = """
-    INSERT INTO revisions
-    SELECT version, key, deleted, conditional, store, size, digest, links, data, source, checksum(row(s.*)::revisions)
-    FROM staged s;
-    INSERT INTO heads SELECT key, version, false, 0, store, size, digest, links FROM staged;
-    TRUNCATE staged"""
+_STAGED = {
+    "revisions": """SELECT version, key, deleted, conditional, store, size, digest, links, data, source,
+                           checksum(row(s.*)::revisions), request, origin, basis FROM staged s""",
+    "heads": "SELECT key, version, false, 0::bigint, store, size, digest, links FROM staged",
+    "stamps": "TABLE stamped",
+}
 
 
 def _batches(plan: Plan, site: str, shard: int) -> Iterator[tuple[list[columns.Row], list[columns.Row]]]:
@@ -44,6 +48,14 @@ def _batches(plan: Plan, site: str, shard: int) -> Iterator[tuple[list[columns.R
             yield [columns.from_revision(row, "copy") for row, _ in made], stamps
 
 
+async def _take_staged(connection: asyncpg.Connection) -> None:
+    """Only COPY can freeze rows as it adds them."""
+    for table, query in _STAGED.items():
+        await connection.copy_from_query(query, output=(rows := io.BytesIO()), format="binary")
+        await connection.copy_to_table(table, source=io.BytesIO(rows.getvalue()), format="binary", freeze=True)
+    await connection.execute("TRUNCATE staged, stamped")
+
+
 async def load(folder: Folder, site: str, shard: int) -> None:
     plan, settings = folder.plan, config.load(folder.config).places[site].rows[shard]
     connection = await asyncpg.connect(
@@ -56,13 +68,15 @@ async def load(folder: Folder, site: str, shard: int) -> None:
             await connection.execute("SELECT allow_changes(); LOCK revisions, heads")
             if await connection.fetchval("SELECT EXISTS (TABLE heads)"):
                 return
+            await connection.execute("TRUNCATE revisions, heads, stamps")
             indexes = await connection.fetch(_INDEXES)
             await connection.execute(";".join(drop for drop, _ in indexes))
             await connection.execute("CREATE TEMPORARY TABLE staged ON COMMIT DROP AS TABLE revisions WITH NO DATA")
+            await connection.execute("CREATE TEMPORARY TABLE stamped (LIKE stamps) ON COMMIT DROP")
             await connection.execute("ALTER TABLE staged ALTER data SET STORAGE PLAIN")
 
             async def store(rows: list[columns.Row], stamps: list[columns.Row]) -> None:
-                await connection.copy_records_to_table("stamps", records=stamps)
+                await connection.copy_records_to_table("stamped", records=stamps)
                 await connection.copy_records_to_table("staged", records=rows)
 
             batches = _batches(plan, site, shard)
@@ -70,7 +84,7 @@ async def load(folder: Folder, site: str, shard: int) -> None:
             while batch:
                 await store(*batch)
                 making = asyncio.to_thread(next, batches, None)
-                _, batch = await asyncio.gather(connection.execute(_TAKE_STAGED), making)
+                _, batch = await asyncio.gather(_take_staged(connection), making)
             await connection.execute(";".join(create for _, create in indexes))
     finally:
         connection.terminate()
