@@ -95,6 +95,7 @@ def no_cache_eviction(patch):
 def no_keeper_catch_up(patch):
     async def vote_at_once(self):
         self._facts.amnesiac, self._checked = False, True
+        self._believe_disk()
 
     patch(Keeper, "_check_against_peers", vote_at_once)
 
