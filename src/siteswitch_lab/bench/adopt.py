@@ -36,7 +36,7 @@ def _seconds(work: Callable[[], object]) -> float:
     return time.perf_counter() - start
 
 
-class _Bench:
+class Bench:
     def __init__(self, trial: Trial, guard: SyncGuard) -> None:
         self._trial, self._guard, self._config = trial, guard, trial.lab.config()
 
@@ -129,7 +129,7 @@ def _rate(taken: list[float]) -> Figures:
 
 
 def _measure(trial: Trial, guard: SyncGuard, rows: int) -> Figures:
-    bench, figures = _Bench(trial, guard), Figures()
+    bench, figures = Bench(trial, guard), Figures()
     bench.create("bench_small", 100)
     figures["adopt_small_s"] = bench.adopt()
     bench.create("bench_large", rows)

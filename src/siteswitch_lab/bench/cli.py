@@ -12,6 +12,7 @@ from siteswitch_lab.bench.commands import commands
 from siteswitch_lab.bench.death import death
 from siteswitch_lab.bench.emergency import emergency
 from siteswitch_lab.bench.fleet import fleet
+from siteswitch_lab.bench.gateway import gateway
 from siteswitch_lab.bench.guard import guard
 from siteswitch_lab.bench.holders import holders
 from siteswitch_lab.bench.journal import journal
@@ -35,6 +36,7 @@ _ALL = [
     death,
     emergency,
     fleet,
+    gateway,
     guard,
     holders,
     journal,
