@@ -19,7 +19,18 @@ SITES = ("east", "west")
 TABLES = """
 CREATE USER shop PASSWORD 'secret'; GRANT CREATE ON SCHEMA public TO shop; SET ROLE shop;
 CREATE TABLE halves (id bigint, half int, PRIMARY KEY (id, half));
-CREATE TABLE notes (name text PRIMARY KEY, n int UNIQUE INITIALLY DEFERRED)"""
+CREATE TABLE notes (name text PRIMARY KEY, n int UNIQUE INITIALLY DEFERRED);
+CREATE TABLE codes (code char(8) PRIMARY KEY, n int);
+CREATE TABLE digests (digest bytea PRIMARY KEY, n int);
+CREATE TABLE links (code bpchar, digest bytea, target text, n int, PRIMARY KEY (code, digest, target));
+CREATE TABLE lines (line text, n int);
+CREATE TABLE lines_half_done (line text)"""
+KEYED = ("codes", "digests", "links", "lines")
+KEYS = r"""
+INSERT INTO codes VALUES ('{0}', {0}), (' {0} ', {0}), ('{0}2345678', {0});
+INSERT INTO digests VALUES ('\x0{0}00ff', {0}), ('\x0{0}5c27', {0});
+INSERT INTO links SELECT '{0}  ', '\x00', string_agg(md5(n::text), ''), {0} FROM generate_series(1, 31) n;
+INSERT INTO lines VALUES ('twin', {0}), ('twin', {0})"""
 
 
 class Gateways:
@@ -118,6 +129,40 @@ async def test_refusals_leave_the_connection_usable(app, gateways):
     assert [gateways.probe(site, "/writable") for site in SITES] == [200, 503]
 
 
+async def test_a_standby_that_has_yet_to_apply_a_delete_serves_no_open_session(app, gateways):
+    auditors = [node.name for node in app.lab.nodes("west", "auditor")]
+    read = "SELECT name FROM notes WHERE name = 'alone'"
+    with gateways.connect("west") as standby, gateways.connect("east", autocommit=True) as writer:
+        assert standby.execute(read).fetchall() == [("alone",)]
+        app.lab.stall("rows")
+        app.lab.pause(*auditors)
+        try:
+            writer.execute("DELETE FROM notes WHERE name = 'alone'")
+            with pytest.raises(psycopg.errors.CannotConnectNow):
+                standby.execute(read)
+        finally:
+            app.lab.resume(*auditors)
+
+
+async def test_keys_of_blanks_and_of_bytes_long_keys_and_added_keys(app, gateways):
+    await app.sql("east", KEYS.format(1))
+    app.configure('\n[adopt]\ntables = ["halves", "notes", "codes", "digests", "links", "lines*"]\n')
+    assert "lines has no primary key. Run `adopt --add-keys`" in app.must("adopt", outcome="refused")["problems"][0]
+    await app.sql("west", "INSERT INTO lines VALUES ('of its own')")
+    assert "lines at west" in app.must("adopt", "--add-keys", outcome="refused")["problems"][0]
+    assert await app.rows("west", "TABLE lines") == [("of its own", None)]
+    await app.sql("west", "SELECT siteswitch_tables.add_key('lines_half_done', 'siteswitch_id')")
+    app.must("adopt", "--add-keys", "--overwrite-standby")
+    with gateways.connect("east", autocommit=True, options="-c bytea_output=escape") as connection:
+        connection.execute(f"{KEYS.format(2)}; {KEYS.format(3)}")
+        connection.execute(";".join(f"UPDATE {t} SET n = 7 WHERE n = 1; DELETE FROM {t} WHERE n = 2" for t in KEYED))
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="1,024 bytes"):
+            connection.execute("INSERT INTO links VALUES ('a', 'b', repeat('c', 1024))")
+    assert len(await app.agree(*KEYED)) == 16
+    assert {(table["copied"], table["mended"]) for table in app.must("adopt")["tables"].values()} == {(0, 0)}
+    assert not app.must("audit")["counts"]
+
+
 async def test_every_answer_holds_through_a_switch_a_failover_and_a_rejoin(app, gateways):
     numbers, acknowledged, refused, stop = itertools.count(), {site: set() for site in SITES}, set(), asyncio.Event()
 
@@ -154,6 +199,8 @@ async def test_every_answer_holds_through_a_switch_a_failover_and_a_rejoin(app, 
         await asyncio.to_thread(app.switch)
         await writes_go_on()
         reader = gateways.connect("west")
+        reader.execute(KEYS.format(4))
+        reader.commit()
         assert not await is_cut_off()
         for other in ("east", "witness"):
             app.lab.cut("west", other)
@@ -167,6 +214,7 @@ async def test_every_answer_holds_through_a_switch_a_failover_and_a_rejoin(app, 
         stop.set()
         await writers
     await app.agree("halves")
+    assert len(await app.agree(*KEYED)) == 24
     with gateways.connect("east") as connection:
         kept = dict(connection.execute("SELECT id, count(*) FROM halves GROUP BY id").fetchall())
     assert set(kept.values()) == {2}

@@ -175,7 +175,7 @@ async def test_cascades_key_changes_swaps_and_savepoints_reach_the_standby(app):
     [
         ("INSERT INTO posts (author) VALUES (-7)", asyncpg.ForeignKeyViolationError),
         ("INSERT INTO users (email) SELECT -n FROM generate_series(1, 250001) n", guard.InvalidRequest),
-        (f"""INSERT INTO {ODD} ("a b", day) VALUES (repeat('x', 300), now())""", guard.InvalidRequest),
+        (f"""INSERT INTO {ODD} ("a b", day) VALUES (repeat('x', 1025), now())""", guard.InvalidRequest),
         (
             "COMMIT; BEGIN ISOLATION LEVEL SERIALIZABLE; UPDATE users SET visits = -1 WHERE id = 1",
             guard.InvalidRequest,

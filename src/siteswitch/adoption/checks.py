@@ -10,12 +10,14 @@ def _was_receiving(standby: Adopted) -> bool:
     return standby.is_complete or (standby.enforced and not standby.whole)
 
 
-async def chosen_tables(job: Job, *, both: bool) -> dict[str, dict[str, Table]]:
+async def chosen_tables(job: Job, *, both: bool, adding_keys: bool = False) -> dict[str, dict[str, Table]]:
     """By site, and then by name. Tables that were adopted before stay chosen."""
     site, patterns = job.site, job.site.config.adopt.tables
     layouts = {
         name: await patiently(at.layout) for name, at in reversed(job.sites.items()) if both or name == site.name
     }
+    for layout in layouts.values() if adding_keys else ():
+        layout.tables = {name: table.but_for_added_key() for name, table in layout.tables.items()}
     ours, theirs = layouts[site.name], layouts[site.peer_name].adopted if site.peer_name in layouts else {}
     problems = [
         f"No table at {site.name} matches `{pattern}`. Correct `adopt.tables`."

@@ -4,6 +4,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 
 from siteswitch.adoption import buckets, removal, tables
+from siteswitch.adoption.checks import chosen_tables
 from siteswitch.adoption.job import Job, Refusal
 from siteswitch.config import Config
 from siteswitch.protocol.transactions import TABLE, table_of
@@ -39,6 +40,20 @@ async def _check(job: Job) -> None:
     if config.adopt.tables and len(job.site.stores.rows) > 1:
         raise Refusal("Tables can be adopted only where `rows` has one shard: the application's own database.")
     await buckets.check(job)
+
+
+async def add_keys(job: Job, *, observing: bool, overwrite_standby: bool) -> None:
+    """Only if nothing but the keys stands in the way of what follows."""
+    await _check(job)
+    if not observing:
+        _need_standby(job, "member")
+        await job.await_whole()
+    async with job.turn():
+        if observing:
+            chosen = await chosen_tables(job, both=False, adding_keys=True)
+        else:
+            chosen = (await tables.plan(job, overwrite_standby=overwrite_standby, adding_keys=True)).chosen
+        await tables.add_keys(job, chosen[job.site.name])
 
 
 async def observe(job: Job) -> None:

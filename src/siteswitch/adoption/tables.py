@@ -5,7 +5,7 @@ running it again resumes it, audits it, or carries a schema change's new values 
 """
 
 from collections import deque
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -19,7 +19,7 @@ from siteswitch.guard.transactions import check_name
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import LOST
 from siteswitch.protocol.journal import Fate, Intent
-from siteswitch.protocol.layouts import Table
+from siteswitch.protocol.layouts import ADDED_KEY, Table
 from siteswitch.protocol.transactions import TABLE, table_of
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import batches
@@ -49,6 +49,16 @@ async def observe(job: Job) -> None:
     job.bypasses = await job.here.bypasses()
 
 
+async def add_keys(job: Job, names: Collection[str]) -> None:
+    """To those of these tables that have none, at each site that has them."""
+    for site, tables in job.sites.items():
+        await patiently(tables.install)
+        for name, table in (await patiently(tables.layout)).tables.items():
+            if name in names and table.is_keyless:
+                job.tell(f"Adding the primary key {ADDED_KEY} to {name} at {site}")
+                await patiently(partial(tables.call, "add_key", str(table.oid), ADDED_KEY, timeout_s=LOCK_S))
+
+
 @dataclass
 class Plan:
     chosen: dict[str, dict[str, Table]]
@@ -61,9 +71,9 @@ class Plan:
     """Some table's first copy has yet to be audited."""
 
 
-async def plan(job: Job, *, overwrite_standby: bool) -> Plan:
+async def plan(job: Job, *, overwrite_standby: bool, adding_keys: bool = False) -> Plan:
     writer, standby = job.site.name, job.site.peer_name
-    chosen = await chosen_tables(job, both=True)
+    chosen = await chosen_tables(job, both=True, adding_keys=adding_keys)
     adopted = {site: await tables.adopted() for site, tables in job.sites.items()}
 
     def known(site: str, name: str, state: str) -> bool:

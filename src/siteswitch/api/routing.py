@@ -17,7 +17,7 @@ from siteswitch.controller.desk import Desk
 from siteswitch.network.https import Stranger, Tokens
 from siteswitch.network.rotation import ON_HANGUP
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Key
-from siteswitch.protocol.transactions import is_row
+from siteswitch.protocol.transactions import MAX_ROW_NAME_BYTES, is_row
 from siteswitch.protocol.versions import Version, parse
 
 log = logging.getLogger(__name__)
@@ -53,8 +53,8 @@ class Call:
     def key(self, kind: str, name: str) -> Key:
         if kind not in self.config.kinds and not is_row((kind, name)):
             raise Refusal(400, f"There is no kind {kind!r}. The kinds are {', '.join(self.config.kinds)}.")
-        if not 1 <= len(name.encode()) <= MAX_NAME_BYTES:
-            raise Refusal(400, f"A key is 1 to {MAX_NAME_BYTES} bytes of UTF-8.")
+        if not 1 <= len(name.encode()) <= (most := MAX_ROW_NAME_BYTES if is_row((kind, name)) else MAX_NAME_BYTES):
+            raise Refusal(400, f"A key is 1 to {most:,} bytes of UTF-8.")
         return kind, name
 
 

@@ -11,15 +11,20 @@ from siteswitch.cli.session import Session, examples, with_session
 @click.argument("names", nargs=-1, metavar="[NAME]...")
 @click.option("--observe", is_flag=True, help="Refuse and copy nothing. List the writes that bypass the guard.")
 @click.option("--overwrite-standby", is_flag=True, help="Delete the rows that the standby's tables have of their own.")
+@click.option("--add-keys", is_flag=True, help="First give a primary key to each table that has none, at both sites.")
 @click.option("--remove", is_flag=True, help="Let go of each NAME, or of everything, and leave the data.")
 @with_session
-def adopt(session: Session, names: tuple[str, ...], observe: bool, overwrite_standby: bool, remove: bool) -> None:
+def adopt(
+    session: Session, names: tuple[str, ...], observe: bool, overwrite_standby: bool, add_keys: bool, remove: bool
+) -> None:
     """Fence, copy and audit the tables and buckets under [adopt].
 
     Run it again to resume, after a schema change, or to audit the tables.
     """
     if observe + overwrite_standby + remove > 1:
         raise click.UsageError("Give only one of --observe, --overwrite-standby and --remove.")
+    if add_keys and remove:
+        raise click.UsageError("Give only one of --add-keys and --remove.")
     if names and not remove:
         raise click.UsageError("Only --remove takes names. List what to adopt under [adopt] in the configuration.")
     import uvloop
@@ -35,14 +40,17 @@ def adopt(session: Session, names: tuple[str, ...], observe: bool, overwrite_sta
     async def run() -> None:
         async with command.open_job(session.config, note) as job:
             result.update(tables=job.tables, buckets=job.buckets, problems=job.problems)
+            if overwrite_standby:
+                _confirm(session, f"{job.site.name} writes. Delete the rows that only {job.site.peer_name} has?")
+            if add_keys:
+                _confirm(session, "Add a column to each table that has no primary key? Each is locked meanwhile.")
+                await command.add_keys(job, observing=observe, overwrite_standby=overwrite_standby)
             if observe:
                 await command.observe(job)
             elif remove:
                 _confirm(session, f"Stop protecting {', '.join(names) or 'every adopted table and bucket'}?")
                 await command.remove(job, names)
             else:
-                if overwrite_standby:
-                    _confirm(session, f"{job.site.name} writes. Delete the rows that only {job.site.peer_name} has?")
                 await command.adopt(job, overwrite_standby=overwrite_standby)
             result["bypasses"] = job.bypasses
 

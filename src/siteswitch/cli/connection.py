@@ -8,6 +8,7 @@ from urllib.parse import urlencode
 
 from siteswitch.cli.outcome import USAGE_EXIT, Failure, Json
 from siteswitch.protocol.keys import MAX_NAME_BYTES
+from siteswitch.protocol.transactions import MAX_ROW_NAME_BYTES
 
 _CONNECT_S = 4
 _LONGEST_TARGET = 8000
@@ -59,7 +60,8 @@ def _trouble(status: int, detail: str) -> Exception:
 def target(path: str, query: dict[str, object]) -> str:
     whole = f"{path}?{urlencode({name: value for name, value in query.items() if value is not None})}"
     if len(whole) > _LONGEST_TARGET:
-        raise Failure("refused", f"An argument is too long. A key has at most {MAX_NAME_BYTES} bytes.", USAGE_EXIT)
+        limits = f"A key has at most {MAX_NAME_BYTES} bytes, or {MAX_ROW_NAME_BYTES:,} in an adopted table."
+        raise Failure("refused", f"An argument is too long. {limits}", USAGE_EXIT)
     return whole
 
 

@@ -14,8 +14,7 @@ from typing import Any, ClassVar, NamedTuple, TypeVar
 
 from siteswitch.guard.carrying import OnLoop, Row, Transactions, carry
 from siteswitch.guard.errors import InvalidRequest, OutcomeUnknown, Unavailable
-from siteswitch.protocol.keys import MAX_NAME_BYTES
-from siteswitch.protocol.transactions import MAX_BYTES, MAX_ROWS, table_of
+from siteswitch.protocol.transactions import MAX_BYTES, MAX_NAMES_BYTES, MAX_ROW_NAME_BYTES, MAX_ROWS, table_of
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.base import Floors
 
@@ -280,9 +279,11 @@ async def _changes(connection: Any) -> _Changes:
         raise InvalidRequest(f"A transaction may change at most {limits}.")
     for kind, name, _ in rows:
         check_name(kind, name)
+    if sum(len(name.encode()) for _, name, _ in rows) > MAX_NAMES_BYTES:
+        raise InvalidRequest(f"The primary keys of a transaction's rows may have {MAX_NAMES_BYTES >> 20} MiB in all.")
     return _Changes(rows, wrote, bool(tried), json.loads(unverified))
 
 
 def check_name(kind: str, name: str) -> None:
-    if not 1 <= len(name.encode()) <= MAX_NAME_BYTES:
-        raise InvalidRequest(f"A primary key of {table_of(kind)} must be 1 to {MAX_NAME_BYTES} bytes: {name[:40]!r}")
+    if not 1 <= len(name.encode()) <= (most := MAX_ROW_NAME_BYTES):
+        raise InvalidRequest(f"A primary key of {table_of(kind)} must be 1 to {most:,} bytes: {name[:40]!r}")

@@ -7,8 +7,13 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from fnmatch import fnmatchcase
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from siteswitch.protocol.transactions import TABLE, table_of
+
+ADDED_KEY = "siteswitch_id"
+"""The column that `adopt --add-keys` makes."""
+_KEYLESS = "has no primary key"
 
 
 class Table(Struct, frozen=True):
@@ -22,6 +27,15 @@ class Table(Struct, frozen=True):
     problems: list[str]
     definition: list[str] = []
     """All that decides which values it holds and accepts."""
+
+    @property
+    def is_keyless(self) -> bool:
+        return any(problem.startswith(_KEYLESS) for problem in self.problems)
+
+    def but_for_added_key(self) -> "Table":
+        """The same whether or not `ADDED_KEY` has been added yet."""
+        problems = [problem for problem in self.problems if not problem.startswith(_KEYLESS)]
+        return replace(self, problems=problems, definition=[part for part in self.definition if ADDED_KEY not in part])
 
 
 class Adopted(Struct, frozen=True):

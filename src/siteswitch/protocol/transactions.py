@@ -14,13 +14,17 @@ import msgspec
 from msgspec.structs import replace
 
 from siteswitch.protocol.journal import UNCONFIRMED, Fate, Intent, Loss
-from siteswitch.protocol.keys import Key
+from siteswitch.protocol.keys import MAX_NAME_BYTES, Key
 from siteswitch.protocol.versions import Version
 
 TABLE = "table:"
 MAX_ROWS = 250_000
 MAX_BYTES = 256 << 20
 """In one transaction. The guard and the auditors hold it in memory, and it is applied in one statement."""
+MAX_ROW_NAME_BYTES = 1024
+"""A row has no body, so its name need not fit in an object's. PostgreSQL can index about 2,700 bytes."""
+MAX_NAMES_BYTES = MAX_ROWS * MAX_NAME_BYTES
+"""Of one transaction's rows, which travel in one message."""
 LEFT_OUT = "its transaction was never acknowledged, and is left out at both sites"
 _decode_names = msgspec.msgpack.Decoder(list[tuple[str, str, bool]]).decode
 

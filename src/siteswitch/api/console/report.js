@@ -36,7 +36,7 @@ function totals({ operation, type, complete, stores_verified: verified, reason, 
 
 function lines(operation) {
   const choice = (names) => h("select", h("option", { value: "" }, "any"), names.map((value) => h("option", { value }, words(value))));
-  const [search, finding, state] = [h("input", { type: "search", maxlength: 255 }), choice(Object.keys(FINDINGS)), choice(STATES)];
+  const [search, finding, state] = [h("input", { type: "search", maxlength: 1024 }), choice(Object.keys(FINDINGS)), choice(STATES)];
   const filter = () => ({ operation, search: search.value, finding: finding.value, state: state.value });
   const [list, saving] = [h("div"), h("div")];
   let starts = [null];

@@ -24,13 +24,15 @@ SELECT name, t.oid,
           WHERE confrelid = t.oid AND conparentid = 0 AND (confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd')))
         AS cascades,
     ARRAY(SELECT problem FROM (VALUES
-        (NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = t.oid AND contype = 'p' AND NOT condeferrable),
-         'has no primary key, or a deferrable one. Add one, or leave the table out.'),
+        (NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = t.oid AND contype = 'p'),
+         'has no primary key. Run `adopt --add-keys`, or leave the table out.'),
+        (EXISTS (SELECT FROM pg_constraint WHERE conrelid = t.oid AND contype = 'p' AND condeferrable),
+         'has a deferrable primary key. Give it a plain one, or leave the table out.'),
         (EXISTS (SELECT FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
                  LEFT JOIN pg_collation l ON l.oid = attcollation
                  WHERE conrelid = t.oid AND contype = 'p' AND (NOT collisdeterministic OR attgenerated <> ''
-                     OR atttypid <> ALL ('{int2,int4,int8,uuid,text,varchar,date}'::regtype[]))),
-         'has a primary key that is not made of plain integers, UUIDs, text or dates. Give it one that is.'),
+                     OR atttypid <> ALL ('{int2,int4,int8,uuid,text,varchar,bpchar,bytea,date}'::regtype[]))),
+         'has a primary key that is not made of plain integers, UUIDs, text, bytes or dates. Give it one that is.'),
         (relkind = 'p' OR EXISTS (SELECT FROM pg_inherits WHERE t.oid IN (inhrelid, inhparent)),
          'is partitioned or inherited, which is not supported. Leave it out.'),
         (EXISTS (SELECT FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
