@@ -16,6 +16,6 @@ The guard decides after the intent, by a state of the intent's own epoch, since 
 
 **Cost.** A second keyed write to a key needs `If-Match` until the rejoin, and each keyed write takes one more query. The rule ends if the other site is given up, or it would hold for good. At first it came back while that site was rebuilt, which an independent check found: 76 of 86 keyed edits got 504. The journal now remembers the giving up. A resend after that, or one that an earlier release took, still becomes a conflict if that site returns.
 
-**What stays open.** The key may have changed only at the other site. If that site took a keyed delete and then a new put, the delete's resend commits here, and the rejoin keeps that put as a conflict beneath it. So a keyed delete that names no version gets 504 until the rejoin, which `test_a_resent_delete_does_not_cover_a_creation_that_only_the_other_site_saw` tests. One that names a version [still commits](copies-crossed-a-voided-history.md).
+The key may also have changed only at the other site, which [a later fix](copies-crossed-a-voided-history.md) covers.
 
 **Tests.** tests/simulation/test_unseen_tries.py. tests/simulation/test_voided_requests.py has the conflicts.

@@ -9,8 +9,9 @@ import pytest
 from steps import holds
 
 from siteswitch.protocol.keys import Condition
-from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Resolve
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
 from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.sequences import PAGE, Stage
 
 
@@ -66,17 +67,51 @@ def test_a_resend_after_the_rejoin_gets_its_first_answer_and_changes_nothing(uns
     assert holds(partial(resend_after_the_rejoin, unseen), Layout())
 
 
-async def resend_a_deleted_put(runs_on_s, *cast):
+async def resend_before_the_rejoin(unseen, runs_on_s, is_back, *cast):
     stage = Stage(*cast)
-    async with alone_after(stage, "west", ["put", "delete"], runs_on_s=runs_on_s) as (put, _):
-        assert (await stage.clients.write(put.change, "west", resend=True)).outcome == "acknowledged"
-    await stage.order(Resolve(PAGE, "stranded"))
-    return head(stage).deleted
+    await send(stage, "east")
+
+    async def resend():
+        assert (await stage.clients.write(attempts[0].change, "west", resend=True)).outcome != "refused"
+
+    async with alone_after(stage, "west", unseen, resend if is_back else None, runs_on_s) as attempts:
+        if not is_back:
+            await resend()
+        await stage.clients.read(PAGE, "west")  # It fills the caches.
+        stage.clients.record.reads.clear()  # The operator has accepted that it may find a deleted page.
+    for site in ("west", "east", "west"):
+        found, last = (await stage.clients.read(PAGE, site)).found, attempts[-1].change
+        assert (head(stage).deleted and not found) if last.deleted else found.data == last.data
+        await stage.clients.write(attempts[0].change, "west", resend=True)
+    assert {line.state for line in stage.world.storage.sites["west"].findings(each=True)} <= {"restored", "removed"}
+    await asyncio.sleep(10)
 
 
-@pytest.mark.parametrize("runs_on_s", [5, 0.1], ids=["the put was collected", "the put was kept"])
-def test_an_unseen_delete_that_a_resend_undid_becomes_a_conflict(runs_on_s):
-    assert holds(partial(resend_a_deleted_put, runs_on_s), Layout())
+@pytest.mark.parametrize("is_back", [False, True], ids=["alone", "with the others back"])
+@pytest.mark.parametrize("runs_on_s", [5, 0.1], ids=["collected", "kept"])
+@pytest.mark.parametrize(
+    "unseen",
+    [["put", "delete"], ["put", "put"], ["put", "delete", "put"], ["delete if", "put"], ["delete", "put"]],
+    ids="-".join,
+)
+def test_a_resend_before_the_rejoin_undoes_nothing_that_followed_its_first_try(unseen, runs_on_s, is_back):
+    assert run_script(partial(resend_before_the_rejoin, unseen, runs_on_s, is_back), Layout()).offences == []
+
+
+async def resend_a_delete_of_an_unseen_key(kind, *cast):
+    stage = Stage(*cast)
+
+    async def resend():
+        assert (await stage.clients.write(delete.change, "west", resend=True)).outcome == "unknown"
+
+    async with alone_after(stage, "west", ["put", kind], once_back=resend) as (_, delete):
+        pass
+    assert (await stage.clients.write(delete.change, "west", resend=True)).version == delete.version
+
+
+@pytest.mark.parametrize("kind", ["delete", "delete if"])
+def test_a_resent_delete_is_not_refused_by_a_site_that_never_saw_its_key(kind):
+    assert run_script(partial(resend_a_delete_of_an_unseen_key, kind), Layout()).offences == []
 
 
 async def repair_beneath_an_unseen_write(unseen, give_up, *cast):
@@ -84,8 +119,6 @@ async def repair_beneath_an_unseen_write(unseen, give_up, *cast):
     await stage.strand(PAGE)
     async with alone_after(stage, "east", [unseen]) as (last,):
         await stage.order(Reconcile(give_up_on="west" if give_up else None))
-    if give_up:
-        await stage.order(Resolve(PAGE, "stranded"))
     found = (await stage.clients.read(PAGE, "east")).found
     return head(stage).deleted if unseen == "delete" else found.data == last.change.data
 
@@ -95,34 +128,5 @@ def test_no_replay_is_made_beneath_writes_that_only_the_other_site_knows(unseen)
     assert holds(partial(repair_beneath_an_unseen_write, unseen, False), Layout())
 
 
-def test_an_unseen_delete_becomes_a_conflict_if_its_site_returns_after_such_a_replay():
+def test_an_unseen_delete_stands_if_its_site_returns_after_such_a_replay():
     assert holds(partial(repair_beneath_an_unseen_write, "delete", True), Layout())
-
-
-async def leave_the_conflict_unsettled(*cast):
-    stage = Stage(*cast)
-    async with alone_after(stage, "west", ["put", "delete"]) as (put, _):
-        await stage.clients.write(put.change, "west", resend=True)
-    return head(stage).deleted
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The page is served until an operator keeps the delete.")
-def test_the_rejoin_itself_deletes_what_a_resend_brought_back():
-    assert holds(leave_the_conflict_unsettled, Layout())
-
-
-async def resend_a_delete_before_the_rejoin(*cast):
-    stage = Stage(*cast)
-    await send(stage, "east")
-
-    async def resend():
-        await stage.clients.write(delete.change, "west", resend=True)
-
-    async with alone_after(stage, "west", ["delete if", "put"], once_back=resend) as (delete, _):
-        pass
-    return not head(stage).deleted
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The re-creation becomes a conflict beneath the resend.")
-def test_a_conditional_delete_that_is_resent_before_the_rejoin_spares_an_unseen_re_creation():
-    assert holds(resend_a_delete_before_the_rejoin, Layout())

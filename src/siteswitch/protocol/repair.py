@@ -63,7 +63,11 @@ class Plan(NamedTuple):
 
 
 def needs_history(findings: Iterable[Finding], evidence: Evidence) -> bool:
-    return any(not is_row(f.key) and (f.restored_at or _rollbacks(f.version, evidence)) for f in findings)
+    def needs_it(finding: Finding) -> bool:
+        overwritten = evidence.is_voided(finding.version) and evidence.head and evidence.head.version > finding.version
+        return bool(overwritten or finding.restored_at or _rollbacks(finding.version, evidence))
+
+    return any(needs_it(finding) for finding in findings if not is_row(finding.key))
 
 
 def given_up(version: Version, evidence: Evidence) -> Iterator[Revision]:
@@ -110,7 +114,7 @@ def decide(finding: Finding, evidence: Evidence) -> Ending | Plan:
         return OPEN
     intent, basis = lineage.intent(version) or Intent(finding.key, version), lineage.basis(version)
     origin = (intent.request and intent.origin) or intent.first_version
-    waived = tuple(sorted(lost for lost in _accounted_for(evidence) if lost > basis))
+    waived = tuple(sorted(one for one in _accounted_for(evidence) | _resends_below(basis, evidence) if one > basis))
     revision = replace(revision, version=version, request=intent.request, origin=intent.origin, basis=basis)
     write = Write(revision, None, intent.request or replaying(origin), origin, basis=basis, waived=waived)
     return Plan(write, intent, contested, without_body)
@@ -140,6 +144,13 @@ def _turn(version: Version, evidence: Evidence) -> tuple[Version, Version]:
 def _accounted_for(evidence: Evidence) -> set[Version]:
     """The losses that a replay may pass. Each has ended, or has a finding and becomes a conflict in its own turn."""
     return {version for version in evidence.losses if version in evidence.ends or evidence.known.of_write(version)}
+
+
+def _resends_below(basis: Version, evidence: Evidence) -> set[Version]:
+    """The revisions that a site took for new writes, though they only repeat voided ones from before this basis."""
+    lost = (evidence.lineage.intent(one) for one in evidence.losses if one < basis and evidence.is_voided(one))
+    requests = {intent.request for intent in lost if intent and intent.request}
+    return {revision.version for revision in evidence.history if revision.request in requests and not revision.basis}
 
 
 def _needs_no_replay(case: Case, evidence: Evidence) -> Ending | None:

@@ -43,8 +43,9 @@ class Custody:
                 return True  # A transaction that had seen it has replaced it.
         later = [w.revision for v, w in self._storage.committed.items() if v > write.version]
         later = [revision for revision in later if revision.key == write.key]
+        first = self._storage.first_try(write.version)
         return (
-            any(key == write.key and version > write.version for key, version in self._storage.tombstones)
+            any(key == write.key and version > first for key, version in self._storage.tombstones)
             or any(self._replaces(write, other) and self._is_safe(other) for other in later)
             or self._was_let_go(write)
         )
@@ -97,7 +98,7 @@ class Custody:
 
     def _replays_cross_nothing(self) -> Iterator[tuple[str, str]]:
         for version, beneath in self._storage.made_over.items():
-            if (first := self._first_version(version)) < beneath < version:
+            if (first := self._first_version(version)) < self._storage.first_try(beneath) and beneath < version:
                 yield _RULE, f"{show(version)} replayed {show(first)} over the later write {show(beneath)}"
 
     def _guesses_cross_nothing(self) -> Iterator[tuple[str, str]]:
@@ -140,7 +141,8 @@ class Custody:
         if (head := rows.head(key)) and head.version in own:
             return True
         later = [self._first_version(write.version) for write in writes if write.version not in own]
-        if any(version > attempt.version for version in (*later, *(v for k, v in storage.tombstones if k == key))):
+        first = storage.first_try(attempt.version)
+        if any(version > first for version in (*later, *(v for k, v in storage.tombstones if k == key))):
             return True
         lines = [line for line in storage.sites[writer].findings(each=True) if line.version in own]
         return any(line.state in ("open", "conflict", "given_up", "discarded") for line in lines)
