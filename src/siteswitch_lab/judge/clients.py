@@ -104,7 +104,7 @@ async def _sweep(target: Target, site: str, phase: Phase, keys: list[Key], deadl
             calls.append(call)
 
     try:
-        await asyncio.gather(*(read_some() for _ in range(SWEEP_WIDTH)))
+        await asyncio.gather(*(read_some() for _ in range(max(SWEEP_WIDTH, 3 * target.cells))))
     finally:
         await client.close()
     return calls

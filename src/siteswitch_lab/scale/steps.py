@@ -20,6 +20,7 @@ from siteswitch_lab.bench.base import Figures
 from siteswitch_lab.bench.pause import switch_to_and_fro
 from siteswitch_lab.drills.backdoor import Backdoor
 from siteswitch_lab.drills.base import stall, unstall
+from siteswitch_lab.judge.client import TIMEOUT_SECONDS
 from siteswitch_lab.judge.record import Key, Step
 from siteswitch_lab.judge.trial import RECOVERY_SECONDS, Trial
 from siteswitch_lab.judge.workload import key_at
@@ -42,6 +43,7 @@ _WARM_UP_S = 10
 _APART_S = 5
 _AFTER_FAILOVER_S = 10
 _PLANTING_S = 2
+_RECORDING_S = 2
 _RESTARTING_S = 300
 PLANTED = 5
 """So many of the last files are removed from the survivor. The edits leave them alone, and list none of them."""
@@ -190,6 +192,8 @@ class Steps:
             if self._plan.options.lags:
                 with control.holding(trial.lab.folder, [old]):
                     pass  # What the dead site sent, and the links still hold, is lost.
+            # The survey takes its keys from the record, which has a write only once its client has given up on it.
+            time.sleep(max(0, failover.end + TIMEOUT_SECONDS + _RECORDING_S - trial.now()))
             trial.survey(failover)
             self._restore_power()
             unstall(trial, *stalled)
