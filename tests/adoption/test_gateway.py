@@ -23,6 +23,7 @@ CREATE TABLE notes (name text PRIMARY KEY, n int UNIQUE INITIALLY DEFERRED);
 CREATE TABLE codes (code char(8) PRIMARY KEY, n int);
 CREATE TABLE digests (digest bytea PRIMARY KEY, n int);
 CREATE TABLE links (code bpchar, digest bytea, target text, n int, PRIMARY KEY (code, digest, target));
+CREATE TABLE early (n int);
 CREATE TABLE lines (line text, n int);
 CREATE TABLE lines_half_done (line text)"""
 KEYED = ("codes", "digests", "links", "lines")
@@ -58,12 +59,13 @@ class Gateways:
 @pytest.fixture(scope="module")
 def gateways(app):
     asyncio.run(app.everywhere(TABLES))
-    app.configure('\n[adopt]\ntables = ["halves", "notes"]\n')
-    app.must("adopt")
+    app.configure('\n[adopt]\ntables = ["halves", "notes", "early"]\n')
     gateways, processes = Gateways(app), []
     try:
         for site, host in gateways.hosts.items():
             command = [sys.executable, "-m", "siteswitch", "-c", app.path_of(site), "gateway", "--site", site]
+            if site == "west":
+                command += ["--cert-file", app.lab.folder.cert_file, "--key-file", app.lab.folder.key_file]
             with app.lab.log(f"gateway-{site}").open("ab") as log:
                 processes.append(subprocess.Popen([*command, f"--sql={host}:6432", f"--http={host}:7600"], stderr=log))
         for site in SITES:
@@ -76,6 +78,22 @@ def gateways(app):
             process.terminate()
         assert [process.wait() for process in processes] == [0, 0]
     assert not any("Traceback" in app.lab.log(f"gateway-{site}").read_text() for site in SITES)
+
+
+async def test_it_serves_before_an_adoption_and_through_a_change_of_schema(app, gateways):
+    with gateways.connect("east", autocommit=True) as writer:
+        writer.execute("INSERT INTO early VALUES (1)")
+        app.must("adopt", "--observe", "--add-keys")
+        writer.execute("INSERT INTO early VALUES (2)")
+        assert app.must("adopt", "--observe")["bypasses"] == []
+        app.must("adopt")
+        with gateways.connect("west", autocommit=True, sslmode="require") as standby:
+            for connection in (standby, writer):
+                connection.execute("ALTER TABLE early ADD twice int")
+                connection.execute("CREATE INDEX CONCURRENTLY ON early (twice)")
+        writer.execute("UPDATE early SET twice = 2 * n")
+    app.must("adopt")
+    assert await app.agree("early") == ["(1,1,2)", "(2,2,4)"]
 
 
 async def test_psql_pgbench_and_psycopg_write_to_both_sites(app, gateways):
