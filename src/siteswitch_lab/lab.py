@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any, Self
 
@@ -109,6 +110,10 @@ class Lab:
     def pause(self, *targets: str) -> None:
         """Freeze nodes or whole places."""
         self._targets(targets).pause()
+
+    def fitful(self, target: str, stopped_s: float, running_s: float) -> AbstractContextManager[None]:
+        """For the length of the block, a node is frozen and runs in turn. It is left frozen."""
+        return self._targets((target,)).fitful(stopped_s, running_s)
 
     def resume(self, *targets: str) -> None:
         """Wake what was paused."""

@@ -1,6 +1,8 @@
 """Faults on processes and disks. Each acts on all its nodes at the same instant, and returns once it is in force."""
 
 import signal
+import threading
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -51,6 +53,26 @@ class Nodes:
 
     def resume(self) -> None:
         processes.send(processes.family(self._roots()), signal.SIGCONT)
+
+    @contextmanager
+    def fitful(self, stopped_s: float, running_s: float) -> Iterator[None]:
+        def alternate() -> None:
+            while True:
+                began = time.monotonic()
+                family = processes.freeze(self._roots)  # It takes a while to find them all.
+                if ended.wait(stopped_s - (time.monotonic() - began)):
+                    return
+                processes.send(family, signal.SIGCONT)
+                time.sleep(running_s)
+                processes.send(family, signal.SIGSTOP)
+
+        ended, thread = threading.Event(), threading.Thread(target=alternate)
+        thread.start()
+        try:
+            yield
+        finally:
+            ended.set()
+            thread.join()
 
     def kill(self) -> None:
         running = [server for server in self.servers if server.roots()]

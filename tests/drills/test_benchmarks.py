@@ -3,6 +3,9 @@
 They share a lab, so `report` comes last: it leaves a site dead.
 """
 
+import os
+import shutil
+
 import pytest
 
 from siteswitch_lab.link import conditions
@@ -55,11 +58,14 @@ def test_away_times_each_stores_return(bench, module_lab):
     assert [gap["fault"] for gap in result["write_gaps"]] == [f"kill {standby}"]
 
 
-def test_death_counts_the_requests_that_a_dead_web_process_failed(bench):
-    result = bench("death", *SMALL_LOAD, "--role", "web", "--down-s", "2")
-    assert set(result["without"]) == {"nothing", "web"}
-    assert 0 < result["without"]["web"]["writes_failed"] < result["without"]["web"]["writes"]
-    assert set(result["without"]["web"]["write_latency_ms"]) == PERCENTILES
+@pytest.mark.skipif(not shutil.which("haproxy", path=f"{os.environ['PATH']}:/usr/sbin"), reason="needs HAProxy")
+def test_death_measures_the_gaps_that_a_dead_or_slow_web_process_leaves_behind_the_balancer(bench):
+    result = bench("death", *SMALL_LOAD, "--role", "web", "--fault", "killed", "--fault", "slow", "--down-s", "2")
+    assert set(result["without"]) == {"nothing", "web killed", "web slow"}
+    for [row] in result["without"].values():
+        assert row["writes_failed"] < row["writes"] and row["reads_failed"] < row["reads"]
+        assert all(row["gap_seconds"][kind][0] > 0 for kind in ("page", "media", "delete"))
+    assert result["without"]["web slow"][0]["slowest_write_seconds"] > 0.4
 
 
 def test_sizes_writes_large_pages_and_a_file(bench):

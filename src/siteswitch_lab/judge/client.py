@@ -29,6 +29,8 @@ class Target:
     """With these, a key goes to the first that takes a connection: two members of its cell, and one of another."""
     absent: frozenset[str] = frozenset()
     """The URLs of a cell's members that never came, which a load balancer would pass over."""
+    balancers: dict[str, str] | None = None
+    """By site. With these, every request goes through one, and either site may answer it."""
 
     def now(self) -> float:
         return round(time.monotonic() - self.origin, 6)
@@ -67,6 +69,8 @@ class Client:
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0),
             timeout=aiohttp.ClientTimeout(total=TIMEOUT_SECONDS),
+            # Without this, a balancer would send all reads from this address to the writer.
+            headers={"Sec-Fetch-Site": "same-origin"} if target.balancers else None,
             cookie_jar=aiohttp.DummyCookieJar(),
             middlewares=[_never_resend],
         )
@@ -109,7 +113,7 @@ class Client:
                 call.flaw = f"a redirect to {location}, which is not this key at either site"
                 return
             url, call.site = location, self._site_at[location.origin()]
-            url = self._url(call) if str(url.origin()) in self._target.absent else url
+            url = self._url(call) if self._target.balancers or str(url.origin()) in self._target.absent else url
             call.redirects += 1
         if call.acknowledged and (epoch := answer.get("Lorewiki-Epoch", "")).isdecimal():
             call.epoch = int(epoch)
@@ -118,6 +122,7 @@ class Client:
 
     def _url(self, call: Call, web: str | None = None) -> URL:
         folder = "pages" if call.kind == "page" else "media"
+        web = web or (self._target.balancers or {}).get(call.site)
         web = web or (self._homes(call)[0] if self._target.cells else next(self._next_url[call.site]))
         return URL(f"{web}/{folder}/{quote(call.key, safe='')}", encoded=True)
 
@@ -147,6 +152,10 @@ class Client:
             return {}, b""
         finally:
             call.end = self._target.now()
+        if self._target.balancers:
+            if "Lorewiki-Site" not in response.headers:  # The balancer's own error says nothing of the outcome.
+                return {}, b""
+            call.site = response.headers["Lorewiki-Site"]
         call.status = response.status
         if call.acknowledged:
             call.version = parse_version(response.headers.get("ETag", ""))

@@ -20,6 +20,13 @@ READ_BACK_SHARE = 0.1
 HTML_SHARE = 0.2
 NEEDLESS_RESEND_SHARE = 0.2
 MAX_RESENDS = 3
+PROMPT_RESENDS, PROMPT_RESEND_SECONDS = 20, 0.2
+
+
+async def _waited_to_try_again(call: Call) -> bool:
+    if again := not (call.acknowledged or 400 <= call.status < 500) and call.attempt < PROMPT_RESENDS:
+        await asyncio.sleep(PROMPT_RESEND_SECONDS)
+    return again
 
 
 class Worker:
@@ -86,7 +93,11 @@ class Worker:
                 await self._after_acknowledgement(call)
             unanswered = not call.acknowledged and (unanswered or not call.refused)
             again = unanswered or (call.acknowledged and choose.chance(NEEDLESS_RESEND_SHARE))
-            if not (idempotent and again and call.attempt < MAX_RESENDS and await self._waited_to_resend()):
+            if workload.resends_promptly:
+                again = await _waited_to_try_again(call)
+            else:
+                again = idempotent and again and call.attempt < MAX_RESENDS and await self._waited_to_resend()
+            if not (idempotent and again):
                 return
             fresh = Call(method, *key, self._writer, start=self._target.now(), attempt=call.attempt + 1, size=call.size)
             call = msgspec.structs.replace(fresh, write=call.write, media=call.media, expects=call.expects)
@@ -109,13 +120,15 @@ class Worker:
         if self._choose.chance(READ_BACK_SHARE):
             await self._read(key, call.site)
 
-    async def _read(self, key: Key, site: str) -> None:
-        call = Call("GET", *key, site, start=self._target.now())
+    async def _read(self, key: Key, site: str, attempt: int = 0) -> None:
+        call = Call("GET", *key, site, start=self._target.now(), attempt=attempt)
         await self._send(call, lambda sent: self._client.read(sent, as_html=self._choose.chance(HTML_SHARE)))
         if call.status == 200:
             self._versions[key] = call.version
         elif call.status == 404:
             self._versions.pop(key, None)
+        elif self._workload.resends_promptly and await _waited_to_try_again(call):
+            await self._read(key, site, attempt + 1)
 
     async def _send(self, call: Call, request: Callable[[Call], Coroutine[Any, Any, None]]) -> None:
         site = call.site

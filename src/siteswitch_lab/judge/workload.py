@@ -54,6 +54,7 @@ class Workload:
     zipf: float | None = 0.8  # None: each key is written once, in order.
     conditional_share: float = 0.0
     idempotent_share: float = 0.0  # These are resent when unanswered, and sometimes when acknowledged.
+    resends_promptly: bool = False  # Those, and reads, are instead resent at once whenever they fail.
     stray_share: float = 0.05  # Sent to the site that the client does not believe to be the writer.
     max_seconds: float = 1800
     max_writes: int = 4_000_000
