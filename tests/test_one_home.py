@@ -35,3 +35,14 @@ HOMES = {
 def test_a_job_is_done_only_in_its_home(job):
     does_it, *homes = HOMES[job]
     assert {path for path, call in calls() if does_it(call)} == set(homes)
+
+
+def test_auditors_are_chosen_only_in_their_home():
+    """So nothing else may read a place's list of them."""
+    readers = {
+        str(path.relative_to(ROOT))
+        for path in ROOT.rglob("*.py")
+        for node in ast.walk(ast.parse(path.read_text(encoding="utf-8")))
+        if isinstance(node, ast.Attribute) and node.attr == "auditors" and not ast.unparse(node.value).endswith("site")
+    }
+    assert {path for path in readers if not path.startswith("config/")} == {"site/auditors.py"}

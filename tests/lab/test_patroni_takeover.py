@@ -272,6 +272,8 @@ async def test_writes_go_on_without_a_frozen_node_which_wakes_as_a_replica(clust
         await cluster.detect_quickly(other)
         await writers.until_acknowledged(other)
         await cluster.until_logged(other, sign)
+        await cluster.until_logged(other, "no action", times=cluster.log(other).count("no action") + 3)
+        assert f"status to ['{frozen}']" not in cluster.log(other).partition(sign)[2]
         cluster.signal(frozen, signal.SIGCONT)
         await cluster.until(other, "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync'")
         await writers.expect_all_at(other)

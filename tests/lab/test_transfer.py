@@ -101,7 +101,7 @@ async def test_a_stall_holds_the_copies_of_its_own_store_alone(lab, sites, store
     finally:
         lab.unstall(store)
     await held
-    assert not any(breaker.is_open for breaker in west.breakers.values())
+    assert len(west.auditors["east"].able(0)) == len(west.auditors["east"])
 
 
 async def test_a_lag_holds_the_copies(lab, sites):

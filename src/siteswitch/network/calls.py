@@ -19,6 +19,10 @@ class Restarting(NotDelivered):
     """The node stopped in good order a moment ago, so it is expected back."""
 
 
+class Declined(Unreachable):
+    """The node did nothing, and leaves the call to another."""
+
+
 class Failed(Unreachable):
     """The node answered that the call failed. So it is running, and may have done part of the work."""
 
@@ -31,7 +35,12 @@ class StoreBusy(StoreFailed, Busy):
     pass
 
 
-_FAILURES = {"busy": (Busy, StoreBusy), "store": (StoreError, StoreFailed), "failed": (Exception, Failed)}
+_FAILURES: dict[str, tuple[type[Exception], type[Unreachable]]] = {
+    "declined": (Declined, Declined),
+    "busy": (Busy, StoreBusy),
+    "store": (StoreError, StoreFailed),
+    "failed": (Exception, Failed),
+}
 """Nothing that says "it had no effect" crosses, since that was true only of the callee's last step."""
 
 

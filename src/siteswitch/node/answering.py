@@ -2,6 +2,7 @@
 
 from typing import Any
 
+from siteswitch.auditor.declining import declining
 from siteswitch.auditor.probes import Prober
 from siteswitch.config import Config
 from siteswitch.network.calls import Handler, Network
@@ -28,4 +29,4 @@ def probing(handler: Handler, site: Site, name: str) -> Handler:
     def handle(call: Call[Any]) -> Any:
         return prober.handle(call) if isinstance(call, Probe) else handler(call)
 
-    return describing(handle, site.config, name, site.network)
+    return describing(declining(handle, site, name), site.config, name, site.network)

@@ -18,6 +18,7 @@ from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
+from siteswitch.site.auditors import in_turn
 
 _DURABLE: tuple[Lane, ...] = ("tombstones", "rows", "content", "blobs")
 _STRAGGLERS_S = 3.0
@@ -44,7 +45,7 @@ async def usable_cells(run: Run, standings: tuple[str, ...] = ("member",)) -> se
 
 async def is_silent(site: Site) -> bool:
     """Whether none of the other site's nodes answers, nor any of its stores."""
-    place = site.config.places[site.peer_name]
+    place, auditors = site.config.places[site.peer_name], in_turn(site.config, site.peer_name)
 
     async def answers(call: Awaitable[object]) -> bool:
         with contextlib.suppress(*FAULTS):
@@ -54,7 +55,7 @@ async def is_silent(site: Site) -> bool:
         return False
 
     def calls() -> Iterator[Awaitable[object]]:
-        yield from (site.network.call(name, Ping(), _STRAGGLERS_S) for name in (*place.controllers, *place.auditors))
+        yield from (site.network.call(name, Ping(), _STRAGGLERS_S) for name in (*place.controllers, *auditors))
         yield from (site.network.call(name, Peek(), _STRAGGLERS_S) for name in place.keepers)
         yield from (rows.marks() for rows in site.peer.rows)
         yield from (bodies.beacon() for bodies in site.peer.bodies.values())
@@ -129,7 +130,7 @@ def _not_catching_up(site: Site, lanes: Iterable[Lane]) -> str:
 
 async def why_stuck(site: Site, name: str) -> str:
     """What that site's auditors say of their lanes that stand still, if any does."""
-    told = await site.journal.ask(Troubles(), 1.0, nodes=list(site.config.places[name].auditors))
+    told = await site.journal.ask(Troubles(), 1.0, nodes=in_turn(site.config, name))
     if not told:
         return "none of its auditors answers"
     # The later lanes may only be waiting for the earlier.

@@ -25,6 +25,7 @@ from siteswitch.runtime.latest import Latest
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
+from siteswitch.site.auditors import in_turn
 from siteswitch.site.introspection import ANSWER_S, describe
 from siteswitch.site.layouts import has_adopted, table_divergences
 from siteswitch.site.trials import Part, parts_of
@@ -183,10 +184,8 @@ class Survey:
 
     def _probers(self, of: str, turn: int = 0) -> list[str]:
         """The auditors take the cells in turn. The controllers stand in when none of them answers."""
-        place = self._site.config.places[of]
-        auditors = list(place.auditors)
-        first = turn % len(auditors) if auditors else 0
-        return self._able([*auditors[first:], *auditors[:first], *place.controllers])
+        config = self._site.config
+        return self._able([*in_turn(config, of, turn), *config.places[of].controllers])
 
     async def ask(self, of: str, depth: Depth) -> Answers:
         await together(self._nodes[node].get(LONGEST_S, 0, _FIRST_S) for node in self._roles(of))

@@ -4,15 +4,11 @@ Any auditor can work for any cell. If none answers, the caller does the work its
 """
 
 import asyncio
-import logging
-import math
 import secrets
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from siteswitch.guard.errors import WrongSite
-from siteswitch.network.calls import Unreachable
-from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.recovery import Promote, Repair, Report, Share, Tally, Work
 from siteswitch.recovery.promote import Promotion
 from siteswitch.recovery.repair.cell import repair_share
@@ -20,14 +16,12 @@ from siteswitch.recovery.report.cell import report_share
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS, Fault, in_plain_words
 from siteswitch.site import Site
+from siteswitch.site.auditors import Auditors
 
-log = logging.getLogger(__name__)
 _POLL_S = 0.25
 _ANSWER_S = 4.0
-_PING_S = 0.2
 _UNASKED_S = 2 * _ANSWER_S
 _PASSED_OVER_S = 30.0
-_AUDITORS_TRIED = 3
 _MOST_PARTS = 4
 """More workers for one cell would only queue in its stores, ahead of the application's own requests."""
 
@@ -84,9 +78,8 @@ class Workers:
     def __init__(self, site: Site, *, takes_a_share: bool = False) -> None:
         """The caller `takes_a_share` only of a site's single cell, where it is one more core beside very few."""
         self._site, self._here = site, CellWorker(site)
-        self._auditors = list(site.config.places[site.name].auditors)
+        self._auditors = Auditors(site, site.name, _PASSED_OVER_S)
         self._takes_a_share = takes_a_share and len(site.stores.cells) == 1
-        self._failed_at = dict.fromkeys(self._auditors, -math.inf)
 
     def shares(self, cell: int) -> list[Share]:
         cells = len(self._site.stores.cells)
@@ -96,31 +89,16 @@ class Workers:
         self, share: Share, task: Promote | Report | Repair, hear: Callable[[Tally], object], attempt: str = ""
     ) -> Tally:
         """One attempt, to its end. After a fault, the next passes over an auditor that did not answer."""
-        call, auditor = Work(attempt or new_attempt(), share, task), await self._choose(share)
+        call = Work(attempt or new_attempt(), share, task)
+        is_own = self._takes_a_share and share.part == len(self._auditors)
+        auditor = "" if is_own else await self._auditors.choose(share.turn)
         while True:
-            try:
-                tally = await (
-                    self._site.network.call(auditor, call, _ANSWER_S) if auditor else self._here.handle(call)
-                )
-            except Unreachable as error:
-                log.warning("going on without %s: %s", auditor, error)
-                self._failed_at[auditor] = clock.now()
-                raise
+            tally = await (self._auditors.call(auditor, call, _ANSWER_S) if auditor else self._here.handle(call))
             hear(tally)
             if tally.finished:
                 return tally
             if tally.failed:
                 raise Fault(tally.obstacle or "the work ended in an error, which its log shows")
-
-    async def _choose(self, share: Share) -> str:
-        """The first that answers, in an order of this share's own. Empty if none does."""
-        if self._takes_a_share and share.part == len(self._auditors):
-            return ""
-        turn = (share.part * share.cells + share.cell) % max(len(self._auditors), 1)
-        in_turn = self._auditors[turn:] + self._auditors[:turn]
-        tried = [name for name in in_turn if clock.now() - self._failed_at[name] > _PASSED_OVER_S][:_AUDITORS_TRIED]
-        ready = await self._site.journal.ask(Ping(), _PING_S, lambda ready: tried[0] in ready, tried) if tried else {}
-        return next((name for name in tried if name in ready), "")
 
 
 def new_attempt() -> str:

@@ -6,6 +6,7 @@ from collections import deque
 from siteswitch.protocol.messages.transfers import Copied, Left, WhatIsLeft
 from siteswitch.runtime import clock
 from siteswitch.site import Site
+from siteswitch.site.auditors import in_turn
 
 _RATE_S = 5.0
 """Long enough to span the bursts in which a lagging link lets data through."""
@@ -52,7 +53,7 @@ def in_words(store: Copied, left: Left) -> str:
 async def what_is_left(site: Site, at: str, timeout_s: float = 1.0) -> dict[Copied, Left]:
     """By store. The shares of auditors that do not answer are missing until others take them over, so it is an estimate
     and proves nothing. A store for which no auditor speaks is left out."""
-    calls = (site.network.call(auditor, WhatIsLeft(), timeout_s) for auditor in site.config.places[at].auditors)
+    calls = (site.network.call(auditor, WhatIsLeft(), timeout_s) for auditor in in_turn(site.config, at))
     total: dict[Copied, Left] = {}
     for answer in await asyncio.gather(*calls, return_exceptions=True):
         for store, left in () if isinstance(answer, BaseException) else answer.items():

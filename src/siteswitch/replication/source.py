@@ -30,7 +30,6 @@ _READS_ACROSS_THE_LINK = {"content": 128, "blobs": 16}
 """Each file in flight takes a connection, and so as large a share of the link as the journal has."""
 _HELD_S = 20.0
 _POLL_S = 0.01
-_AUDITORS_TRIED = 2
 _PATIENCE_S = 300.0
 """Replies queue for the link. The network itself notices an auditor that has died."""
 
@@ -136,24 +135,16 @@ class Sender:
 
 async def _fetch(site: Site, call: Fetch | FetchStranded) -> list[Part | Absent] | None:
     """None if no auditor answers."""
-    auditors = list(site.config.places[site.peer_name].auditors)
-    turn = call.cell % max(len(auditors), 1)
-    tried = (auditors[turn:] + auditors[:turn])[:_AUDITORS_TRIED]
+    auditors = site.auditors[site.peer_name]
     # Where auditors outnumber cells the stores share the work. All the pieces of a body come from the same one.
-    shared = call.channel == "content" and len(auditors) > len(site.stores.cells)
-    for auditor in tried[:: -1 if shared else 1]:
-        if (breaker := site.breakers[auditor]).allows():
-            try:
-                reply = await site.network.call(auditor, call, _PATIENCE_S)
-            except StoreFailed:
-                breaker.succeeded()
-                raise
-            except Unreachable:
-                breaker.failed()
-                continue
-            breaker.succeeded()
-            return _decode_parts(zstandard.decompress(reply))
-    return None
+    shared = call.channel == "content" and len(auditors) > (cells := len(site.stores.cells))
+    try:
+        reply = await auditors.ask(call.cell + cells if shared else call.cell, call, _PATIENCE_S, (StoreFailed,))
+    except StoreFailed:
+        raise
+    except Unreachable:
+        return None
+    return _decode_parts(zstandard.decompress(reply))
 
 
 class _PeerSource:

@@ -22,6 +22,7 @@ from siteswitch.scribe.drain import SiteDrain
 from siteswitch.scribe.fences import try_fence
 from siteswitch.scribe.move import GaveUp, Move
 from siteswitch.site import Site
+from siteswitch.site.auditors import in_turn
 
 log = logging.getLogger(__name__)
 _TICK_S = 0.3
@@ -172,7 +173,7 @@ class Approaching:
         """The auditors put off their chores. In the rounds they leave the copying to the drain, or both would copy."""
         if self._in_rounds or self._waited_s < _SWEEPS_WAIT_S:
             call = StandAside(2 * _TICK_S, keep_copying=not self._in_rounds)
-            for auditor in (name for place in self._site.config.places.values() for name in place.auditors):
+            for auditor in (name for place in self._site.config.sites for name in in_turn(self._site.config, place)):
                 self._tasks.spawn(self._site.network.call(auditor, call, 1.0))
 
     def _explain(self) -> None:

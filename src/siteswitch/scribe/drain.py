@@ -4,7 +4,7 @@ It touches no store unless no auditor answers, and then it drains that cell itse
 """
 
 import asyncio
-import logging
+import math
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.messages.moves import Amount, Reach, Reached
@@ -14,12 +14,11 @@ from siteswitch.recovery.drain import ANSWER_S, Drains
 from siteswitch.recovery.worker import Workers
 from siteswitch.runtime.tasks import Signal, Tasks
 from siteswitch.site import Site
+from siteswitch.site.auditors import Auditors
 
-log = logging.getLogger(__name__)
 _SILENT_S = 1.5
 _PATIENCE_S = 5.0
 """Before the fence, passing over an auditor that is only busy would cost more than waiting for it."""
-_AUDITORS_TRIED = 3
 _AGAIN_S = 0.05
 
 
@@ -28,8 +27,7 @@ class SiteDrain:
         self._site, self._operation, self._tasks, self._here = site, operation, tasks, Drains(site)
         workers = Workers(site)
         self._shares = [share for cell in site.stores.cells for share in workers.shares(cell.index)]
-        self._auditors = list(site.config.places[site.name].auditors)
-        self._silent: set[str] = set()
+        self._auditors = Auditors(site, site.name, rest_s=math.inf)
         self._wanted: tuple[Version, bool] = 0, False
         self._answers: dict[Share, Reached] = {}
         """The latest of each."""
@@ -91,12 +89,7 @@ class SiteDrain:
 
     async def _ask(self, call: Reach) -> Reached:
         timeout_s = _PATIENCE_S if call.share in self._unfinished and not call.final else _SILENT_S
-        turn = (call.share.part * call.share.cells + call.share.cell) % max(len(self._auditors), 1)
-        for auditor in (self._auditors[turn:] + self._auditors[:turn])[:_AUDITORS_TRIED]:
-            try:
-                if auditor not in self._silent:
-                    return await self._site.network.call(auditor, call, timeout_s)
-            except Unreachable as error:
-                log.warning("draining without %s: %s", auditor, error)
-                self._silent.add(auditor)
-        return await self._here.handle(call)
+        try:
+            return await self._auditors.ask(call.share.turn, call, timeout_s)
+        except Unreachable:
+            return await self._here.handle(call)

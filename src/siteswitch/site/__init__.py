@@ -1,6 +1,5 @@
 """One site as a harness process sees it: its own stores, the other site's, and the journal."""
 
-from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
@@ -11,8 +10,8 @@ from siteswitch.journal.feed import Feed
 from siteswitch.network.calls import Network
 from siteswitch.protocol.election import Candidate, Mandate
 from siteswitch.protocol.tips import Tips
-from siteswitch.runtime.breaker import Breaker
 from siteswitch.runtime.tasks import Tasks
+from siteswitch.site.auditors import Auditors
 from siteswitch.stores.connect import SiteStores
 from siteswitch.stores.sharded import Stores
 
@@ -36,9 +35,9 @@ class Site:
         return cls(config, name, Stores(own), Stores(peer), Journal(config, name, network, tasks), network, tasks)
 
     @cached_property
-    def breakers(self) -> defaultdict[str, Breaker]:
-        """By node."""
-        return defaultdict(Breaker)
+    def auditors(self) -> dict[str, Auditors]:
+        """By site."""
+        return {place: Auditors(self, place) for place in self.config.sites}
 
     @cached_property
     def feed(self) -> Feed:

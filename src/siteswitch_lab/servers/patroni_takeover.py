@@ -40,6 +40,7 @@ _CALM_S = 2.0
 """A replica is not made synchronous again until it has been above suspicion for this long."""
 _FLIPS, _FLIPS_WITHIN_S = 2, 600.0
 """A node that has taken over this often lately waits twice as long before each further takeover."""
+_NOSYNC = {"nosync": True, "sync_priority": 0}
 _REPLAYED = """SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'startup'
                AND wait_event IN ('RecoveryRetrieveRetryInterval', 'RecoveryWalStream')"""
 
@@ -197,7 +198,7 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
         if self._applies and self.state_handler.role == PostgresqlRole.REPLICA and not self.is_leader():
             is_same_server = self.state_handler.is_running() == self._server
             if not (is_same_server and self.cluster.sync.leader_matches(self._caught_up_with)):
-                tags |= {"nosync": True, "sync_priority": 0}  # A replica that is called synchronous can take over.
+                tags |= _NOSYNC  # A replica that is called synchronous can take over.
             if is_same_server and self._replayed and self.cluster.is_unlocked() and not self._async_executor.busy:
                 tags["log_replayed"] = True  # The position that it reports is final, and no promotion is under way.
         return tags
@@ -234,8 +235,8 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
     def process_healthy_cluster(self) -> Any:
         if self._applies:
             self._gather_evidence()
-            if self._should_take_over() and self._is_fit():
-                self._take_over()
+            if self._should_take_over() and self._is_fit() and self._take_over():
+                return self.enforce_primary_role("took over", "promoted self to leader by taking over")
         return super().process_healthy_cluster()
 
     def _should_take_over(self) -> bool:
@@ -246,12 +247,15 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
             return False
         return self._has_every_commit() and not (cluster.failover and not cluster.failover.scheduled_at)
 
-    def _take_over(self) -> None:
-        if self.dcs.write_sync_state(self._name, None, 0, version=self.cluster.sync.version):
-            log.warning("%s does not answer, so this replica takes over.", self.cluster.leader.name)
-            self._takeovers = [*self._takeovers[-9:], time.monotonic()]
-            self.dcs.take_leader()
-            self.load_cluster_from_dcs()
+    def _take_over(self) -> bool:
+        if not self.dcs.write_sync_state(self._name, None, 0, version=self.cluster.sync.version):
+            return False
+        log.warning("%s does not answer, so this replica takes over.", self.cluster.leader.name)
+        self._takeovers = [*self._takeovers[-9:], time.monotonic()]
+        self.dcs.take_leader()
+        self.load_cluster_from_dcs()
+        self.set_is_leader(self.has_lock(False))
+        return bool(self.is_leader())
 
     def process_sync_replication_prepromote(self) -> bool:
         """Every promotion comes here, and sets /sync if that is still as it was when the evidence was weighed."""
@@ -272,7 +276,7 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
         else:
             since = time.monotonic() - _CALM_S
             suspects = {name for name, peer in self._peers.items() if peer.suspected_at > since}
-            self.cluster = _with(cluster, members=[each for each in cluster.members if each.name not in suspects])
+            self.cluster = _with(cluster, members=[_nosync(m) if m.name in suspects else m for m in cluster.members])
             try:
                 if self._drop_from_key():
                     super().process_sync_replication()
@@ -322,6 +326,10 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
 def _login(url: str, account: dict[str, Any]) -> dict[str, Any]:
     options = {"user" if name == "username" else name: value for name, value in account.items()}
     return {"host": urlsplit(url).hostname, "port": urlsplit(url).port or 5432, **options}
+
+
+def _nosync(member: Any) -> Any:
+    return member._replace(data={**member.data, "tags": {**member.tags, **_NOSYNC}})
 
 
 def _with(cluster: Any, **changes: object) -> Any:

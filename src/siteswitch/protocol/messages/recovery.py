@@ -16,9 +16,14 @@ class Share(Struct, frozen=True, array_like=True):
     part: int = 0
     parts: int = 1
 
+    @property
+    def turn(self) -> int:
+        """Its number among the site's shares, which chooses its auditor."""
+        return self.part * self.cells + self.cell
+
     def has(self, key: Key) -> bool:
         whole = self.cells * self.parts
-        return whole == 1 or key_hash(key) % whole == self.part * self.cells + self.cell
+        return whole == 1 or key_hash(key) % whole == self.turn
 
     def split(self, ways: int) -> list["Share"]:
         return [Share(self.cell, self.cells, self.part + n * self.parts, self.parts * ways) for n in range(ways)]

@@ -1,0 +1,69 @@
+"""An auditor that is stopped for 450 ms in every 500 holds up no move, and no watermark."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from siteswitch.protocol.operations import Failover, Switch
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
+
+CELLS = Layout(shards=2, auditors=3)
+
+
+async def crawl(world, name):
+    while True:
+        world.loop.pause(world.process(name))
+        try:
+            await asyncio.sleep(0.45)
+        finally:
+            world.loop.resume(world.process(name))
+        await asyncio.sleep(0.05)
+
+
+async def keep_writing(clients, operator, attempts):
+    for number in range(10_000):
+        change = clients.new_put((("page", "media")[number % 2], f"n{number}"))
+        attempts.append(asyncio.create_task(clients.write(change, operator.writer)))
+        await asyncio.sleep(0.05)
+
+
+async def beside_slow_auditors(names, move, world, clients, faults, operator):
+    await asyncio.sleep(3)
+    work = [keep_writing(clients, operator, attempts := []), *(crawl(world, name) for name in names)]
+    tasks = [asyncio.create_task(each) for each in work]
+    await asyncio.sleep(4)
+    await move(world, faults, operator)
+    for task in tasks:
+        task.cancel()
+    await asyncio.wait([*tasks, *attempts])
+
+
+async def switch(most_s, world, faults, operator):
+    switch = await operator.order(Switch("west"))
+    assert switch.outcome == "done" and switch.write_pause_seconds < most_s
+
+
+async def fail_over(world, faults, operator):
+    with faults.lagging("rows", 2):
+        await asyncio.sleep(1)
+        with faults.stopped("east"):
+            failover, began = asyncio.create_task(operator.order(Failover("west"))), world.loop.now
+            while not all(rows.tables.writable for rows in world.storage.sites["west"].rows):
+                assert world.loop.now - began < 2
+                await asyncio.sleep(0.02)
+            assert (await failover).outcome == "done"
+
+
+@pytest.mark.parametrize("name", ["west-auditor-0", "west-auditor-1", "east-auditor-0", "east-auditor-2"])
+def test_a_switch_passes_over_a_slow_auditor(name):
+    assert run_script(partial(beside_slow_auditors, [name], partial(switch, 0.4)), CELLS).offences == []
+
+
+def test_a_failover_passes_over_a_slow_auditor():
+    assert run_script(partial(beside_slow_auditors, ["west-auditor-0"], fail_over), CELLS).offences == []
+
+
+def test_a_sites_only_auditor_keeps_its_work_however_slow():
+    assert run_script(partial(beside_slow_auditors, ["east-auditor-0"], partial(switch, 5)), Layout()).offences == []
