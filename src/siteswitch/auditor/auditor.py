@@ -31,6 +31,7 @@ from siteswitch.scrub.copy import full_copy
 from siteswitch.scrub.scrubber import Scrubber
 from siteswitch.scrub.stamps import record_stamps
 from siteswitch.site import Site
+from siteswitch.site.auditors import in_turn
 from siteswitch.site.ownership import claim_stores
 from siteswitch.stores.cell import Cell
 
@@ -115,7 +116,7 @@ def _of_site(site: Site, publisher: upkeep.Publisher) -> list[_Duty]:
 class Auditor:
     def __init__(self, site: Site, name: str) -> None:
         self._site, self._name = site, name
-        everyone = list(site.config.places[site.name].auditors)
+        everyone = in_turn(site.config, site.name)
         self._place = everyone.index(name)
         self._sender, self._scrubber = Sender(site), Scrubber(site)
         self._lanes: list[Follower] = []

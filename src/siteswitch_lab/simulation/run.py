@@ -96,7 +96,7 @@ def _run(layout: Layout | None, script: Script, verbosity: int, seed: int) -> Ou
     warnings.simplefilter("ignore", RuntimeWarning)  # Killed processes leave coroutines that never began.
     logging.basicConfig(level=logging.INFO, handlers=[events], force=True)
     sys.set_asyncgen_hooks(finalizer=lambda generator: _kept.append(loop.create_task(generator.aclose())))
-    clock.now, time.time = loop.time, lambda: loop.now
+    clock.now, clock.processor_s, time.time = loop.time, lambda: 0.0, lambda: loop.now
     story = _story(loop, events, seed, layout, script)
     _kept.append(loop)
     try:
