@@ -4,9 +4,11 @@ It touches no store unless no auditor answers, and then it drains that cell itse
 """
 
 import asyncio
+import contextlib
 import math
 
 from siteswitch.network.calls import Unreachable
+from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.moves import Amount, Reach, Reached
 from siteswitch.protocol.messages.recovery import Share
 from siteswitch.protocol.versions import Version
@@ -74,6 +76,8 @@ class SiteDrain:
         return {node for answer in self._answers.values() for node in answer.failed_caches}
 
     async def _keep_asking(self, share: Share) -> None:
+        with contextlib.suppress(Unreachable):  # A frozen auditor must not be given the patience due to a busy one.
+            await self._auditors.ask(share.turn, Ping(), _SILENT_S)
         while True:
             wanted = self._wanted
             answer = self._answers[share] = await self._ask(Reach(self._operation, share, *wanted))
