@@ -105,9 +105,7 @@ async def take_refusals(site: Site, rows: Rows, source: Rows, page: int) -> None
     after = 0
     while versions := await source.list_undone(after, page):
         held = await rows.revisions(sorted(set(versions).difference(await source.sizes(versions))))
-        losses = [
-            Loss(Intent(r.key, r.version, r.deleted, r.body), False, True, refused_by=site.peer_name) for r in held
-        ]
+        losses = [Loss(replace(intent_of(r), request=None), False, True, refused_by=site.peer_name) for r in held]
         await set_aside(site.stores, await applicable(site, losses))
         await rows.note_undone(versions)
         after = versions[-1]
