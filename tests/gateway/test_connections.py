@@ -78,6 +78,7 @@ async def test_a_server_that_the_authority_has_not_signed_gets_no_login(server_l
         (True, b"Q\0\0\0\3", "08P01"),
         (True, b"Q\xff\xff\xff\xff", "08P01"),
         (True, b"Q" + (MAX_SQL_BYTES + 1).to_bytes(4), "54000"),
+        pytest.param(True, wire.query(b"SELECT;" * 50_001), "54000", id="too many statements"),
         (True, b"B\x7f\0\0\0", "54000"),
         (True, wire.message(wire.QUERY, b"COMMIT"), "08P01"),
         (True, wire.message(wire.BIND, b"a"), "08P01"),
@@ -126,6 +127,15 @@ async def test_a_statement_that_took_the_name_of_a_commit_commits_nothing(gatewa
         raw.send(wire.bind(b"", b"s"), wire.execute(b""), SYNC)
         assert [reply[5:] for reply in await raw.until()] == [b"", b"INSERT 0 1\0", b"T"]
         assert gateway.commits == before
+
+
+async def test_a_request_that_failed_or_was_skipped_leaves_a_prepared_commit_as_it_was(gateway):
+    async with connect(gateway.port) as raw:
+        raw.send(wire.parse(b"s", b"COMMIT"), wire.parse(b"s", b"SELECT 1"), wire.close_statement(b"s"), SYNC)
+        assert errors(await raw.until()) == ["ERROR 42P05"]
+        await raw.ask(b"BEGIN; INSERT INTO t VALUES (1)")
+        raw.send(wire.bind(b"", b"s"), wire.execute(b""), SYNC)
+        assert [reply[5:] for reply in await raw.until()] == [b"", b"COMMIT\0", b"I"]
 
 
 async def test_an_error_at_the_commit_takes_the_place_of_success(gateway):

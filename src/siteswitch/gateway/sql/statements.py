@@ -10,6 +10,11 @@ from enum import Enum, auto
 from itertools import islice
 from typing import NamedTuple
 
+from siteswitch.gateway.sql.wire import Fatal
+
+MAX_STATEMENTS = 50_000
+"""In one query. Every other session waits while they are scanned, and so does the renewal of the lease."""
+
 
 class Verb(Enum):
     OTHER = auto()
@@ -108,7 +113,9 @@ def parts_of(sql: bytes, dialect: Dialect) -> list[Part]:
         return [Part(verb_of(sql), 0, len(sql))]
     parts: list[Part] = []
     start, in_body = 0, False
-    for end in _ends(sql, dialect):
+    for count, end in enumerate(_ends(sql, dialect)):
+        if count > MAX_STATEMENTS:
+            raise Fatal("54000", f"A query may have {MAX_STATEMENTS:,} statements. Send them in several.")
         statement = sql[start:end]
         if first := next(_words(statement), b""):
             verb = Verb.OTHER if in_body else verb_of(statement)
