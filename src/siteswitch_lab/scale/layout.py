@@ -40,7 +40,7 @@ def _packed(cells: int) -> list[Machine]:
 
 
 def _thin(cells: int) -> list[Machine]:
-    cell = Machine(2, ("web", "web", "web", "reader", "cache", "rows", "auditor", "content", "blobs"))
+    cell = Machine(4, ("web", "web", "web", "reader", "cache", "rows", "auditor", "content", "blobs"))
     return _central(cells) + [cell] * cells
 
 
