@@ -90,7 +90,7 @@ def _environment_of(commit, tmp_path_factory):
 SLOW = ("packaging", "drills", "model", "test_seeds", "test_vanished_bodies", "adoption", "lab")
 WITHOUT_LABS = ("simulation", "protocol", "judge", "fuzz")
 LOSS_PATH = (
-    *("adoption", "api", "cli", "deletes", "drills", "readiness", "test_fleet", "test_scale"),
+    *("adoption", "api", "cli", "deletes", "drills", "readiness", "test_fleet", "test_keepers", "test_scale"),
     *("test_restored_bucket", "test_restored_database", "test_transfer", "test_upgrade", "test_whole_lab"),
 )
 """These need writes to trail or be lost, which carried puts would hide. The variable overrides this for every test."""

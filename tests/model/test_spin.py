@@ -9,7 +9,20 @@ import pytest
 
 MODELS = Path(__file__).parents[2] / "model"
 SOUND = [("epochs",), ("epochs", "WIPE"), ("epochs", "ALONE"), ("epochs", "SNAPSHOT"), ("leases",), ("takeover",)]
+SOUND += [("carried",), ("carried", "KEYED=0")]
 BROKEN = [
+    ("carried", "RESEND_ACKNOWLEDGED_EARLY"),
+    ("carried", "ACKNOWLEDGED_BEFORE_ITS_PARCEL"),
+    ("carried", "REFUSED_BEFORE_THAT_IS_SAFE"),
+    ("carried", "CONDITIONAL_PUT_EARLY"),
+    ("carried", "TWO_TRIES_EARLY"),
+    ("carried", "COMMITTED_TRY_IGNORED"),
+    ("carried", "LOST_TRY_IGNORED"),
+    ("carried", "LATER_CONDITION_IGNORED"),
+    ("carried", "DELETE_NOT_OVERRULED"),
+    ("carried", "OPEN_PUT_NOT_APPLIED"),
+    ("carried", "PUT_NOT_OVERRULED"),
+    ("carried", "PARCEL_SENT_WITH_THE_INTENT"),
     ("epochs", "NO_SEAL"),
     ("epochs", "PROMISED_TWICE"),
     ("epochs", "ONE_PROMISE_IS_ENOUGH"),

@@ -4,6 +4,7 @@ import sys
 
 import pytest
 
+from siteswitch_lab.simulation.layout import ALL, MIXED
 from siteswitch_lab.simulation.run import run_seeds
 
 
@@ -11,6 +12,13 @@ from siteswitch_lab.simulation.run import run_seeds
 def test_the_promises_hold_and_the_sites_recover(seed):
     """To see why a seed fails: python -m siteswitch_lab.simulation --seeds SEED --trace"""
     [outcome] = run_seeds([seed])
+    assert not outcome.offences, outcome.offences[0]
+
+
+@pytest.mark.parametrize("seed", range(200, 240))
+def test_they_hold_with_carried_puts(seed):
+    """Add `--carry all` for an odd seed, and `--carry some` for an even one."""
+    [outcome] = run_seeds([seed], carry_bytes=ALL if seed % 2 else MIXED)
     assert not outcome.offences, outcome.offences[0]
 
 

@@ -46,6 +46,7 @@ class _StatusGauges(Collector):
         for name, help_, value in (
             ("epoch", "The current epoch.", status.epoch),
             ("at_risk_keys", "Keys that a failover would lose now.", status.at_risk_keys),
+            ("carried_share", "The share of recent puts whose data rode in the journal.", status.carried_share),
             ("unprotected_tables", "Tables whose rows nothing copies.", len(status.unprotected_tables)),
             ("open_findings", "Findings that are not yet repaired.", status.open_findings),
             ("conflicts", "Stranded writes that wait for an operator's choice.", status.conflicts),

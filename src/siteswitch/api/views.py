@@ -68,6 +68,7 @@ class Status(Struct):
     places_answering: list[str]
     seen_from: str
     writes: cases.Writes | None
+    carried_share: float | None
     unprotected_tables: list[str]
 
     @classmethod

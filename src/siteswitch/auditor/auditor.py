@@ -85,6 +85,7 @@ class _Other:
 
 def _of_cell(site: Site, cell: Cell, publisher: upkeep.Publisher, scrubber: Scrubber) -> list[_Duty]:
     shard = shard_name(cell.index)
+    seals_puts = cell.index and site.config.carry_bytes  # The first shard's keys are the site's too.
     return [
         _Duty(f"removing old revisions in {shard}", partial(upkeep.retire, site, cell.index), 0.5),
         _Duty(f"watching the database of {shard}", partial(publisher.watch, cell), 0.1),
@@ -99,6 +100,11 @@ def _of_cell(site: Site, cell: Cell, publisher: upkeep.Publisher, scrubber: Scru
                 ("reading", partial(scrubber.read_slowly, cell, store), 1),
                 ("comparing", partial(scrubber.compare, cell, store), 1),
             )
+        ),
+        *(
+            [_Duty(f"sharing the sealing keys of {shard}", partial(share_keys, site, cell.index), 2)]
+            if seals_puts
+            else []
         ),
     ]
 

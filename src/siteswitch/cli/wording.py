@@ -127,6 +127,7 @@ def status(status: Json) -> str:
     summary = [
         ("Writer", writer(status)),
         ("A failover would lose", loss),
+        *([("Puts carried", f"{share:.1%}")] if (share := status.get("carried_share")) is not None else []),
         ("Open findings", count(status["open_findings"])),
         ("Conflicts", count(status["conflicts"])),
         ("Operation", doing),

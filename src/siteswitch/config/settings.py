@@ -207,6 +207,8 @@ class Retention(Section, frozen=True):
     """Revisions kept for each key, the current one included."""
     journal_records: Annotated[int, Meta(ge=100_000, le=10**12)] = 1_000_000
     """Records kept after both sites have verified them, so that a restored store can catch up without a full copy."""
+    carried_bytes: Annotated[int, Meta(ge=1 << 20, le=1 << 40)] = 4 << 30
+    """The most that a keeper holds of puts' data, as while a site is away. New puts then go bare."""
 
 
 class Bucket(Section, frozen=True):

@@ -19,7 +19,7 @@ from siteswitch.operations.run import notable, site_running
 from siteswitch.operations.survey import Survey
 from siteswitch.protocol import quorum
 from siteswitch.protocol.cases import SiteStatus, Status, StoreLag
-from siteswitch.protocol.journal import DURABLE, STORES, Intent, Lane, State, Store, whole_through
+from siteswitch.protocol.journal import DURABLE, STORES, Carriage, Intent, Lane, State, Store, whole_through
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.transfers import Copied, Left
 from siteswitch.protocol.operations import Operation
@@ -39,18 +39,19 @@ _WRITES_KEPT = 200_000
 _MOST_UNREAD = 20_000
 _SILENT_S = 2.0
 _FEW_SHARDS = 3
-_CARRIED = b"carried"
+_SHARE_MS = 10_000
 
 
-def _writes_of(batch: Batch) -> list[Intent]:
-    carried = [replace(row, request=_CARRIED) for one in batch.transactions for row in rows_of(one.intent)]
-    return batch.committed + carried
+def _writes_of(batch: Batch, delivered: Version) -> list[Intent]:
+    """A store that has gone backwards may lack a put that was `delivered`, and whose parcel has been erased."""
+    rows = [replace(row, carriage=Carriage.CARRIED) for one in batch.transactions for row in rows_of(one.intent)]
+    return [replace(i, carriage=Carriage.BARE) if i.version <= delivered else i for i in batch.committed] + rows
 
 
 def _hash(intent: Intent) -> int:
-    """It is odd for a row whose value is in the journal. The standby may trail by that, but no failover loses it,
+    """It is odd for a write whose data is in the journal. The standby may trail by that, but no failover loses it,
     unless the writer is alone with the journal."""
-    return hash(intent.key) & ~1 | (intent.request == _CARRIED)
+    return hash(intent.key) & ~1 | (intent.carriage >= Carriage.CARRIED)
 
 
 class _Backlog:
@@ -62,8 +63,8 @@ class _Backlog:
         """Of its writes, oldest first. Keeping the keys themselves would take ten times the memory."""
         self._batches: deque[tuple[Version, int]] = deque()
         """Each one's newest version and its time."""
-        self._spilled: deque[tuple[Version, int]] = deque()
-        self.spilled = 0
+        self._spilled: deque[tuple[Version, int, int]] = deque()
+        """Each lot's newest version, its keys, and those of them that are bare."""
         self.mark: Version = 0
         self.moved_at = clock.now()
 
@@ -76,8 +77,8 @@ class _Backlog:
             self._batches.append((intents[-1].version, elapsed_ms))
         if len(self._hashes) > _WRITES_KEPT:
             oldest = slice(_WRITES_KEPT // 10)
-            self._spilled.append((max(self._versions[oldest]), keys := len(set(self._hashes[oldest]))))
-            self.spilled += keys
+            keys = set(self._hashes[oldest])
+            self._spilled.append((max(self._versions[oldest]), len(keys), sum(key % 2 == 0 for key in keys)))
             del self._versions[oldest], self._hashes[oldest]
 
     def prune(self, mark: Version) -> None:
@@ -88,19 +89,22 @@ class _Backlog:
         while self._batches and self._batches[0][0] <= mark:
             self._batches.popleft()
         while self._spilled and self._spilled[0][0] <= mark:
-            self.spilled -= self._spilled.popleft()[1]
+            self._spilled.popleft()
+
+    def spilled(self, *, carried_too: bool = True) -> int:
+        return sum(keys if carried_too else bare for _, keys, bare in self._spilled)
 
     def keys(self, latest: list[Intent]) -> set[int]:
         return {_hash(i) for i in latest if i.version > self.mark and _concerns(i, self._store)}.union(self._hashes)
 
     def lag(self, keys: set[int], now_ms: float) -> StoreLag:
-        behind = len(keys) + self.spilled
+        behind = len({key | 1 for key in keys}) + self.spilled()
         oldest_ms = self._batches[0][1] if self._batches else now_ms
         return StoreLag(behind, round(max(0.001, (now_ms - oldest_ms) / 1000), 3) if behind else 0)
 
 
 def _concerns(intent: Intent, store: Store) -> bool:
-    if intent.request == _CARRIED:
+    if intent.part and intent.carriage:
         return store == "rows"
     return store in ("rows", "cache") or (intent.body is not None and intent.body.store == store)
 
@@ -125,6 +129,8 @@ class Observer:
         self._left: dict[str, dict[Copied, Left]] = {}
         self._lost_track: dict[str, set[Store]] = {}
         """Each site's stores that have lost a part, as far as their databases last said."""
+        self._puts: deque[tuple[int, int, int]] = deque(maxlen=1_000)
+        """For each recent batch, its time, its clients' puts, and those of them that were carried."""
         self._own_marks: tuple[float, dict[Lane, Version]] = (-_SILENT_S, {})
 
     def start(self) -> None:
@@ -187,7 +193,9 @@ class Observer:
         async for batch in self._journal.follow(self._ledger, pace_s=0.1):
             if not self._prune():
                 return
-            writes = _writes_of(batch)
+            if puts := [i.carriage >= Carriage.CARRIED for i in batch.committed if not (i.deleted or i.basis)]:
+                self._puts.append((batch.elapsed_ms, len(puts), sum(puts)))
+            writes = _writes_of(batch, max((tip.delivered_through for tip in self._journal.tips.values()), default=0))
             for store in STORES:
                 intents = [intent for intent in writes if _concerns(intent, store)]
                 for backlogs in self._backlogs.values():
@@ -228,6 +236,9 @@ class Observer:
         if not (self._prune() and self._ledger is ledger):
             latest = None
         status.epoch, status.writer = state.epoch, state.writer
+        since_ms = journal.tip.elapsed_ms - _SHARE_MS
+        if recent := [(puts, carried) for at_ms, puts, carried in self._puts if at_ms > since_ms]:
+            status.carried_share = round(sum(carried for _, carried in recent) / sum(puts for puts, _ in recent), 4)
         keys = None if latest is None else cache(lambda name, store: self._backlogs[name][store].keys(latest))
         status.sites = {name: _judged(self._site_status(name, state, keys), verdicts[name]) for name in verdicts}
         if status.sites[state.writer].state == "unreachable":
@@ -241,7 +252,9 @@ class Observer:
             and all(self._marks(standby).get(store, 0) >= journal.tip.start for store in DURABLE)
         ):
             at_risk = {key for store in DURABLE for key in keys(standby, store) if key % 2 == 0 or state.alone}
-            status.at_risk_keys = len(at_risk) + max(self._backlogs[standby][store].spilled for store in DURABLE)
+            status.at_risk_keys = len(at_risk) + max(
+                self._backlogs[standby][store].spilled(carried_too=state.alone) for store in DURABLE
+            )
         return status
 
     def _is_running(self, operation: Operation) -> bool:
@@ -259,7 +272,7 @@ class Observer:
                     return None
                 if sequence_of(newest(tips).last) - sequence_of(ledger.read) < _MOST_UNREAD:
                     while ledger.read < newest(tips).last:
-                        committed += _writes_of(await journal.read_toward(ledger, tips))
+                        committed += _writes_of(await journal.read_toward(ledger, tips), 0)
                     return [*committed, *ledger.open.values()]
         return None
 

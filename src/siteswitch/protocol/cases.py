@@ -110,6 +110,8 @@ class Status(Struct):
     writes: Writes | None = None
     unprotected_tables: list[str] = field(default_factory=list)
     """Nothing copies their rows, and `at_risk_keys` does not count them."""
+    carried_share: float | None = None
+    """Of the puts of the last ten seconds, those whose data was safe in the journal. None if there were none."""
 
 
 class LaggingWrite(Struct, gc=False):

@@ -84,6 +84,8 @@ class Ledger:
                     self._end_transaction(settled, fate, batch)
                 elif settled and fate != Fate.UNKNOWN:
                     settled = replace(settled, origin=UNCONFIRMED) if fate == Fate.PRESUMED else settled
+                    if version in records.carried:
+                        settled = replace(settled, carriage=records.carried[version])
                     (batch.refused if fate == Fate.REFUSED else batch.committed).append(settled)
             batch.elapsed_ms = batch.elapsed_ms or entry.elapsed_ms
             batch.losses += records.losses

@@ -21,7 +21,7 @@ from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.trust import Trust
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.backlog import Backlogs
-from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of
+from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of, undo_deletes
 from siteswitch.replication.transactions import apply_transactions
 from siteswitch.replication.trust import watch
 from siteswitch.runtime import clock
@@ -172,6 +172,7 @@ class Drain:
             batch = self._own_part(whole)
             if batch.committed or batch.losses or batch.transactions:
                 self._pending[id(batch)] = batch
+                await persist(partial(undo_deletes, self._site, batch), math.inf)
                 self.tasks.spawn(self._verify(batch))
             self._backlogs.forget(batch.refused)
             if self._ledger.read >= journal.tip.last and self._behind < _PREFETCH_BEHIND:

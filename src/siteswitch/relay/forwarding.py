@@ -9,8 +9,9 @@ from contextlib import suppress
 from itertools import accumulate, pairwise
 
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol.journal import Fate, Intent
+from siteswitch.protocol.journal import Carriage, Fate, Intent
 from siteswitch.protocol.leases import Holder
+from siteswitch.protocol.messages.parcels import Parcel, Ship, bytes_in
 from siteswitch.protocol.messages.scribes import Admitted, Confirm, Intend, Settle
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import Batcher
@@ -24,14 +25,30 @@ class Forwarder:
     def __init__(self, site: Site, holder: Holder) -> None:
         self._site, self._holder = site, holder
         self._scribes = list(site.config.places[site.name].scribes)
-        self._intents = Batcher(
-            site.tasks, self._intend, at_once=500, apart_s=_INTENTS_APART_S, weigh=len, max_bytes=2_000
+        self._bare, self._carried = (
+            Batcher(site.tasks, self._intend, at_once=500, apart_s=_INTENTS_APART_S, weigh=len, max_bytes=2_000)
+            for _ in range(2)
         )
+        self._parcels = Batcher(site.tasks, self._ship, at_once=500, apart_s=_INTENTS_APART_S, weigh=bytes_in)
         self._fates = Batcher(site.tasks, self._settle, at_once=500, apart_s=_FATES_APART_S)
         self._confirmations = Batcher(site.tasks, self._confirm, at_once=500, apart_s=_FATES_APART_S)
 
     async def intend(self, call: Intend) -> Admitted:
-        return await self._intents.submit(call.intents)
+        return await (self._carried if call.intents and call.intents[0].carriage else self._bare).submit(call.intents)
+
+    async def ship(self, call: Ship) -> list[Carriage | None] | None:
+        return await self._parcels.submit(call.parcels)
+
+    async def _ship(self, calls: list[list[Parcel]]) -> Sequence[list[Carriage | None] | None]:
+        shipped = None
+        with suppress(Unreachable):
+            parcels = [parcel for call in calls for parcel in call]
+            shipped = await self._site.network.call(self._in_office() or self._scribes[0], Ship(parcels), _CALL_S)
+        return [shipped and shipped[start:end] for start, end in pairwise(accumulate(map(len, calls), initial=0))]
+
+    def _in_office(self) -> str:
+        state = self._holder.state
+        return state.scribe if state and state.scribe in self._scribes else ""
 
     def settle(self, call: Settle) -> None:
         self._fates.submit(call.fates)
@@ -48,10 +65,8 @@ class Forwarder:
         return [recorded and recorded[start:end] for start, end in pairwise(accumulate(map(len, calls), initial=0))]
 
     async def _intend(self, calls: list[list[Intent]]) -> Sequence[Admitted]:
-        state = self._holder.state
         # At the standby, the first scribe is the one that a switch is given to. It keeps the writes until it opens.
-        ours = state is not None and state.scribe in self._scribes
-        scribe, timeout_s = (state.scribe, _CALL_S) if state and ours else (self._scribes[0], _CALL_S / 2)
+        scribe, timeout_s = (ours, _CALL_S) if (ours := self._in_office()) else (self._scribes[0], _CALL_S / 2)
         try:
             reply = await self._site.network.call(scribe, Intend([i for call in calls for i in call]), timeout_s)
         except Unreachable:

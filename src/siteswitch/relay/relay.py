@@ -11,6 +11,7 @@ from siteswitch.protocol.leases import Holder, Sublessor
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.keepers import Grant, Renew
+from siteswitch.protocol.messages.parcels import Ship
 from siteswitch.protocol.messages.relays import AwaitReaders
 from siteswitch.protocol.messages.scribes import Confirm, Intend, Settle
 from siteswitch.relay.forwarding import Forwarder
@@ -50,6 +51,8 @@ class Relay:
                 return await self._renew(call)
             case Intend():
                 return await self._forwarder.intend(call)
+            case Ship():
+                return await self._forwarder.ship(call)
             case Settle():
                 return self._forwarder.settle(call)
             case Confirm():

@@ -12,11 +12,14 @@ from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from contextlib import aclosing
 
-from siteswitch.protocol.journal import Intent
+from msgspec import structs
+
+from siteswitch.protocol.journal import Carriage, Intent
 from siteswitch.protocol.messages.scrubbing import Suspect
 from siteswitch.protocol.messages.transfers import Copied, Wanted
 from siteswitch.protocol.versions import Version, show
 from siteswitch.replication.bodies import is_superseded, record_dangling, uncollected
+from siteswitch.replication.parcels import restore
 from siteswitch.replication.prefetch import Prefetch
 from siteswitch.replication.progress import Tally
 from siteswitch.replication.rendering import Rendering, is_rendered_here
@@ -55,6 +58,7 @@ _ROTTED = 60
 _SUSPECT_S = 30.0
 _SETTLED_AT_ONCE = 2
 """Groups of absent rows. More would wait for the connections to the other site until all their calls timed out."""
+_RESTORED_AT_ONCE = {"rows": 2, "content": 4, "blobs": 8}
 _OLD_S = 2.0
 _FOLDED_FROM = 1_000
 """With so many bodies waiting, only the newest of each key is copied."""
@@ -93,6 +97,7 @@ class Backlog:
         """How many are looked for at once. It doubles after a success."""
         self._breaker = Breaker(poll_s or 0.05, _MOST_REST_S)
         self._settling = asyncio.Semaphore(_SETTLED_AT_ONCE)
+        self._restoring = asyncio.Semaphore(_RESTORED_AT_ONCE[store])
         self._added = Signal()
         self.changed = Signal()
         self.failure = ""
@@ -326,6 +331,10 @@ class Backlog:
 
     def _to_copy(self, writes: list[Queued], missing: dict[Version, bool], tasks: Tasks) -> list[Wanted]:
         site, writes = self._site, [write for write in writes if write.intent.version in missing]
+        if carried := [write for write in writes if write.intent.carriage]:
+            self._copying.update(write.intent.version for write in carried)
+            tasks.spawn(self._restore(carried, {version for version, corrupt in missing.items() if corrupt}))
+            writes = [write for write in writes if not write.intent.carriage]
         standing = site.journal.state.sites[site.peer_name].standing
         # A failover does not wait for the old site's rows, and nor does a writer that is restored before that rejoins.
         if writes and standing == "fenced" and not (self._store == "rows" and site.journal.state.writer == site.name):
@@ -333,9 +342,28 @@ class Backlog:
         elif writes and standing in ("fenced", "abandoned"):
             tasks.spawn(self._settle(writes))
         else:
-            self._copying.update(missing)
+            self._copying.update(write.intent.version for write in writes)
             return [self._wanted(write.intent, missing[write.intent.version]) for write in writes]
         return []
+
+    async def _restore(self, writes: list[Queued], corrupt: set[Version]) -> None:
+        """From the journal. Those that it lacks are then copied like any other."""
+        try:
+            async with self._restoring:
+                intents = [write.intent for write in writes if write.intent.version in self._writes]
+                restored = await restore(self._site, self._cell, self._store, intents, corrupt)
+        except BaseException as error:
+            self._fail(writes, error)
+            raise
+        if self._finish(sorted(restored), whole=True):
+            self._breaker.succeeded()
+            self._stream.note_reply()
+        for write in reversed(writes):
+            if write.intent.version in self._writes:
+                self._copying.discard(write.intent.version)
+                write.intent = structs.replace(write.intent, carriage=Carriage.BARE)
+                self._queue.appendleft(write)
+        self._added.notify()
 
     async def _settle(self, writes: list[Queued]) -> None:
         """The other site has no copy of these, or may not be asked."""
@@ -401,7 +429,7 @@ class Backlogs:
 
     def expect(self, undecided: Iterable[Intent]) -> None:
         for intent in undecided:
-            if intent.body and intent.body.store == "blobs":
+            if intent.body and intent.body.store == "blobs" and not intent.carriage:
                 self._prefetches[self._site.stores.shard_index(intent.key)].expect(intent)
 
     def forget(self, intents: Iterable[Intent]) -> None:

@@ -50,14 +50,14 @@ async def _stop_serving(site: Site, lacking: Sequence[Intent], through: Version)
         await watch.owe(rows, record, through)
 
 
-async def share_keys(site: Site) -> None:
+async def share_keys(site: Site, shard: int = 0) -> None:
     """Gives this site the other's sealing keys. The writer makes the first, which both have before either uses it.
 
     That goes for a fenced site too, since a failover may choose it before it has rejoined.
     """
     if not can_carry(site.stores):
         return
-    own, theirs, state = carrying(site.stores), carrying(site.peer), site.journal.state
+    own, theirs, state = carrying(site.stores, shard), carrying(site.peer, shard), site.journal.state
     standing = state.sites[site.peer_name].standing
     if standing == "fenced" and sealing.agreed(await own.sealing_keys()):
         return

@@ -1,4 +1,4 @@
-"""Seals a transaction's values, so that the keepers, and the witness above all, hold nothing that they can read.
+"""Seals puts' data and transactions' values, so that no keeper, the witness above all, can read them.
 
 The keys are kept in the two sites' databases, and nowhere else.
 """
@@ -9,6 +9,7 @@ import zlib
 from collections.abc import Iterable, Sequence
 
 import msgspec
+import zstandard
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 
@@ -30,15 +31,33 @@ def agreed(keys: Iterable[bytes]) -> bytes:
 
 
 def seal(key: bytes, names: bytes, values: Sequence[bytes]) -> bytes:
-    """They open only together with these `names`. GCM-SIV stays safe if one of billions of random nonces repeats."""
-    nonce = os.urandom(_NONCE_BYTES)
-    return nonce + AESGCMSIV(key).encrypt(nonce, zlib.compress(msgspec.msgpack.encode(values), 1), names)
+    """They open only together with these `names`."""
+    return _encrypt(key, names, zlib.compress(msgspec.msgpack.encode(values), 1))
 
 
 def unseal(keys: Iterable[bytes], names: bytes, sealed: bytes) -> list[bytes] | None:
     """None if they have been erased or damaged, or none of the keys fits."""
+    packed = _decrypt(keys, names, sealed)
+    return msgspec.msgpack.decode(zlib.decompress(packed), type=list[bytes]) if packed else None
+
+
+def seal_parcel(key: bytes, version: int, contents: bytes) -> bytes:
+    return _encrypt(key, b"put %d" % version, zstandard.compress(contents, 1))
+
+
+def unseal_parcel(keys: Iterable[bytes], version: int, sealed: bytes) -> bytes | None:
+    packed = _decrypt(keys, b"put %d" % version, sealed)
+    return zstandard.decompress(packed) if packed else None
+
+
+def _encrypt(key: bytes, name: bytes, plain: bytes) -> bytes:
+    """GCM-SIV stays safe if one of billions of random nonces repeats."""
+    nonce = os.urandom(_NONCE_BYTES)
+    return nonce + AESGCMSIV(key).encrypt(nonce, plain, name)
+
+
+def _decrypt(keys: Iterable[bytes], name: bytes, sealed: bytes) -> bytes | None:
     for key in keys if len(sealed) > _NONCE_BYTES else ():
         with contextlib.suppress(InvalidTag):
-            packed = AESGCMSIV(key[:_KEY_BYTES]).decrypt(sealed[:_NONCE_BYTES], sealed[_NONCE_BYTES:], names)
-            return msgspec.msgpack.decode(zlib.decompress(packed), type=list[bytes])
+            return AESGCMSIV(key[:_KEY_BYTES]).decrypt(sealed[:_NONCE_BYTES], sealed[_NONCE_BYTES:], name)
     return None

@@ -116,5 +116,6 @@ class Promotions:
             failover=replace(failover, since=min(failover.since, call.since), doubt=failover.doubt or call.doubt)
         )
         term.lose([loss for loss in call.losses if loss.certain or loss.intent.version in term.open])
+        term.apply(call.applied)
         term.decide(call.fates)
         return term.amend()

@@ -1,4 +1,4 @@
-"""What the transactions of adopted tables ask of a site's database, besides `Rows`."""
+"""What carried puts and the transactions of adopted tables ask of a site's database, besides `Rows`."""
 
 from collections.abc import Sequence
 from typing import Protocol, cast
@@ -20,5 +20,5 @@ def can_carry(stores: Stores) -> bool:
     return hasattr(stores.rows[0], "apply_whole")
 
 
-def carrying(stores: Stores) -> Carrying:
-    return cast(Carrying, stores.rows[0])
+def carrying(stores: Stores, shard: int = 0) -> Carrying:
+    return cast(Carrying, stores.rows[shard])

@@ -19,12 +19,13 @@ from siteswitch.guard.writes import Writer
 from siteswitch.network.caller import TlsNetwork
 from siteswitch.payload import Payload
 from siteswitch.protocol.journal import LANES
-from siteswitch.protocol.keys import Body, Key, Result, Revision, Verdict, Write
+from siteswitch.protocol.keys import Body, Head, Key, Result, Revision, Verdict, Write
 from siteswitch.protocol.messages.keepers import Read
 from siteswitch.protocol.messages.scribes import Marks, marks_every_s
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.site import Site
+from siteswitch.stores.base import Floors
 from siteswitch.stores.connect import SiteStores, connect
 from siteswitch_lab.plan import SITES
 
@@ -48,6 +49,15 @@ class _Nowhere:
 
     async def put(self, *_: object) -> None:
         await asyncio.sleep(random.uniform(*_STORING_S))
+
+    async def apply_whole(self, *_: object) -> None:
+        pass
+
+    async def sealing_keys(self) -> list[bytes]:
+        return [bytes(32)]
+
+    async def heads(self, *_: object) -> tuple[Floors, dict[Key, Head]]:
+        return Floors(NEWER_THAN_ANY, NEWER_THAN_ANY), {}
 
     async def preview(self, *_: object) -> Verdict:
         return Verdict(Result.REPLACED)
@@ -74,7 +84,7 @@ def write(path: Path, guards: int, begin: float, end: float) -> list[Written]:
         payload = None if deleted else Payload(random.randbytes(2000))
         body, version, error = Body("blobs", payload.size, payload.digest) if payload else None, 0, ""
         try:
-            version = (await writer.write(Write(Revision(key, 0, deleted, body=body)), payload)).version
+            version = (await writer.write(Write(Revision(key, 0, deleted, body=body)), payload, carry=True)).version
         except (Refused, OutcomeUnknown) as failure:
             error = str(failure)
         written.append(Written(key, deleted, due, time.monotonic() - due, version, error))

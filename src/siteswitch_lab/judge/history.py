@@ -107,6 +107,8 @@ class History:
     def __init__(self, record: Record) -> None:
         self.record = record
         self.pages_are_adopted = any(step.result.get("page_table") for step in record.steps if step.role == "plan")
+        given = next((step.result.get("carry_bytes", 0) for step in record.steps if step.role == "plan"), 0)
+        self._carry_bytes: int = 256 << 10 if given is None else given  # The manual's default.
         self.keys: dict[Key, KeyHistory] = {}
         # For each epoch, when each site was first seen to write in it.
         self.claims: defaultdict[int, dict[str, float]] = defaultdict(dict)
@@ -140,6 +142,9 @@ class History:
         self.failovers = self._failovers()
         self.writer_of = cache(self._writer_of)
         self.last_sent_before_epoch = cache(self._last_sent_before_epoch)
+
+    def may_be_carried(self, put: Call) -> bool:
+        return max(put.size, 1) <= self._carry_bytes
 
     def _take_the_unread_as_loaded(self) -> None:
         plan = next((step.result for step in self.record.steps if step.role == "plan"), {})

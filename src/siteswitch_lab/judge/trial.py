@@ -76,6 +76,7 @@ class Trial:
     def running(self, name: str, untested: Collection[Promise]) -> Iterator[None]:
         """Read every key before the block, watch the lag during it, and read every key at both sites after it."""
         plan: dict[str, Any] = {"untested": [promise.name for promise in untested], "seed": self.workload.seed}
+        plan["carry_bytes"] = self.lab.folder.plan.options.carry_bytes
         plan["page_table"] = self._adopted.page_table
         plan["quorums"] = list(quorums_of(self.lab.folder.plan))
         if self.workload.on_loaded_keys:

@@ -3,8 +3,11 @@ from collections import Counter
 
 import click
 
+from siteswitch_lab.simulation.layout import ALL, MIXED
 from siteswitch_lab.simulation.paths import declared
 from siteswitch_lab.simulation.run import run_seeds
+
+_CARRY = {"none": 0, "some": MIXED, "all": ALL}
 
 
 def _seeds(text: str) -> range:
@@ -18,12 +21,13 @@ def _seeds(text: str) -> range:
 @click.option("-v", "--trace", count=True, help="Print what happens. Twice adds every call.")
 @click.option("--paths", is_flag=True, help="End with how often each path was reached, and by how many seeds.")
 @click.option("--lose-data", is_flag=True, help="Have stores lose data in every seed, not only in one of five.")
-def main(seeds: range, jobs: int, trace: int, paths: bool, lose_data: bool) -> None:
+@click.option("--carry", type=click.Choice(list(_CARRY)), default="none", help="Which puts ride in the journal.")
+def main(seeds: range, jobs: int, trace: int, paths: bool, lose_data: bool, carry: str) -> None:
     """Run the harness under simulated faults, and exit 1 if a promise was broken."""
     started, simulated_seconds, failed = time.monotonic(), 0.0, 0
     times: Counter[str] = Counter()
     runs: Counter[str] = Counter()
-    for outcome in run_seeds(seeds, 1 if trace else jobs, trace, lose_data):
+    for outcome in run_seeds(seeds, 1 if trace else jobs, trace, lose_data, _CARRY[carry]):
         times += outcome.reached
         runs.update(outcome.reached.keys())
         simulated_seconds += outcome.simulated_seconds

@@ -9,7 +9,7 @@ from typing import Any, Literal
 from siteswitch.guard import Condition, Found, Guard, NotFound, OutcomeUnknown, Payload, Receipt, Refused, WrongSite
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version, show
-from siteswitch_lab.simulation.layout import SITES, render
+from siteswitch_lab.simulation.layout import MIXED, SITES, render
 from siteswitch_lab.simulation.world import Gone, World
 
 PAGES: list[Key] = [("page", f"p{number}") for number in range(12)]
@@ -30,10 +30,11 @@ class Change:
     links: tuple[Key, ...] = ()
     condition: Condition | None = None
     idempotent: bool = False
+    padding: int = 0
 
     @property
     def data(self) -> bytes:
-        return b"%d" % self.number
+        return b"%d" % self.number + b" " * self.padding
 
     @property
     def body(self) -> bytes:
@@ -50,6 +51,7 @@ class Attempt:
     end: float = math.inf
     outcome: Literal["acknowledged", "refused", "unknown"] = "unknown"
     version: Version = 0
+    carried: bool = False
 
 
 @dataclass
@@ -107,6 +109,7 @@ class Clients:
                 raise Refused("not connected")
             receipt = await world.ask(name, self._send(world.services[name], change), _PATIENCE_SECONDS)
             attempt.outcome, attempt.version, told = "acknowledged", receipt.version, show(receipt.version)
+            attempt.carried = receipt.carried
             world.note_write(receipt.version)
             self._writer, self._seen[change.key] = site, receipt.version
         except Refused as refusal:
@@ -129,7 +132,7 @@ class Clients:
         try:
             if name in world.services:
                 read.found = await world.ask(name, world.services[name].get(*key), _PATIENCE_SECONDS)
-                read.outcome, told = "found", f"#{read.found.data.decode()} {show(read.found.version)}"
+                read.outcome, told = "found", f"#{read.found.data.decode().strip()} {show(read.found.version)}"
                 self._seen[key] = read.found.version
         except NotFound:
             read.outcome = "absent"
@@ -155,7 +158,9 @@ class Clients:
         if dice.random() < 0.3:
             matching = Condition(one_of=(self._seen.get(key, 0),))
             condition = matching if deleted or dice.random() < 0.8 else Condition(exists=False)
-        return Change(next(self._numbers), key, deleted, links, condition, idempotent=dice.random() < 0.5)
+        number = next(self._numbers)
+        padding = MIXED if self._world.layout.carry_bytes == MIXED and number % 3 == 0 else 0
+        return Change(number, key, deleted, links, condition, dice.random() < 0.5, padding)
 
     async def _edit(self, key: Key) -> None:
         dice, change = self._dice, self._draw(key)

@@ -1,11 +1,34 @@
 """A keeper's disk: the production log on an in-memory database, with the ways in which a disk can fail."""
 
 import sqlite3
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from siteswitch.journal.bookmark import Bookmark, Position
 from siteswitch.journal.log import Facts, Log
 from siteswitch.protocol.journal import Entry
+from siteswitch.protocol.messages.parcels import Parcel
+from siteswitch.protocol.versions import Version
+
+_PARCELS_IN_A_REPLY = 20
+
+
+class MemoryShelf:
+    def __init__(self, before_sync: Callable[[], bool]) -> None:
+        self._before_sync = before_sync
+        self.parcels: dict[Version, bytes] = {}
+        self.size = 0
+
+    async def put(self, parcels: Sequence[Parcel]) -> None:
+        if self._before_sync():
+            self.parcels.update(parcels)
+            self.size += sum(len(sealed) for _, sealed in parcels)
+
+    async def get(self, versions: Sequence[Version], most_bytes: int) -> list[bytes | None]:
+        return [self.parcels.get(version) for version in versions[:_PARCELS_IN_A_REPLY]]
+
+    async def erase(self, through: Version) -> None:
+        self.parcels = {version: sealed for version, sealed in self.parcels.items() if version > through}
+        self.size = sum(map(len, self.parcels.values()))
 
 
 class _Bookmark(Bookmark):
@@ -32,6 +55,10 @@ class Disk(Log):
         super().__init__(":memory:")
         self._before_sync, self.bookmark = before_sync, _Bookmark()
         self.bytes_left = 1 << 40
+        self.shelf = MemoryShelf(before_sync)
+
+    def open_shelf(self) -> MemoryShelf:
+        return self.shelf
 
     def newest_with_state(self) -> Entry | None:
         """The judge asks many times for each change."""

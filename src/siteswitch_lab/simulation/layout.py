@@ -8,6 +8,8 @@ from typing import Self
 from siteswitch.config import Config, Kind, Node, Place, Retention, RowsConfig, Secret, Tls
 
 SITES = ("east", "west")
+MIXED, ALL = 1_000, 256 << 10
+"""Values of `carry_bytes`. The clients pad a third of their puts beyond the first."""
 
 
 def render(data: bytes) -> bytes:
@@ -31,6 +33,7 @@ class Layout:
     revisions: int = 3
     journal_records: int = 1_000_000
     relays: int = 0
+    carry_bytes: int = 0
 
     @property
     def caches_by_shard(self) -> bool:
@@ -78,5 +81,6 @@ class Layout:
             kinds={"page": Kind(body="content", render=f"{__name__}:render"), "media": Kind(body="blobs")},
             tls=Tls(ca_file=Path()),
             slices=self.slices,
+            carry_bytes=self.carry_bytes,
             retention=Retention(revisions=self.revisions, journal_records=self.journal_records),
         )

@@ -5,13 +5,14 @@ import gc
 import hashlib
 import logging
 import multiprocessing
+import random
 import sys
 import time
 import warnings
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 from siteswitch.protocol.journal import LANES
@@ -76,10 +77,14 @@ async def storm(world: World, clients: Clients, faults: Faults, operator: Operat
         task.cancel()
 
 
-def run_seeds(seeds: Iterable[int], jobs: int = 1, verbosity: int = 0, lose_data: bool = False) -> Iterator[Outcome]:
+def run_seeds(
+    seeds: Iterable[int], jobs: int = 1, verbosity: int = 0, lose_data: bool = False, carry_bytes: int = 0
+) -> Iterator[Outcome]:
     """Each seed draws its layout and its storm. The outcomes come in the order of the seeds."""
     with multiprocessing.get_context("fork").Pool(jobs, maxtasksperchild=1) as pool:
-        yield from pool.imap(partial(_run, None, partial(storm, lose_data=lose_data), verbosity), seeds)
+        yield from pool.imap(
+            partial(_run, None, partial(storm, lose_data=lose_data), verbosity, carry_bytes=carry_bytes), seeds
+        )
 
 
 def run_script(script: Script, layout: Layout, verbosity: int = 1) -> Outcome:
@@ -88,7 +93,9 @@ def run_script(script: Script, layout: Layout, verbosity: int = 1) -> Outcome:
         return pool.submit(_run, layout, script, verbosity, 0).result()
 
 
-def _run(layout: Layout | None, script: Script, verbosity: int, seed: int) -> Outcome:
+def _run(layout: Layout | None, script: Script, verbosity: int, seed: int, carry_bytes: int = 0) -> Outcome:
+    if carry_bytes:
+        layout = replace(Layout.draw(random.Random(f"{seed} layout")), carry_bytes=carry_bytes)
     loop = VirtualLoop()
     events = Events(loop, verbosity)
     paths.count_endings(events)

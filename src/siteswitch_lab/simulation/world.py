@@ -5,11 +5,14 @@ import random
 from collections.abc import Coroutine
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from siteswitch.guard import Guard
 from siteswitch.journal.keeper import Keeper
 from siteswitch.node.answering import describing, probing
 from siteswitch.node.services import SERVICES, Service
-from siteswitch.protocol.journal import State
+from siteswitch.protocol.journal import Carriage, Fate, State
+from siteswitch.protocol.keys import Revision, Write
 from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.site import Site
 from siteswitch_lab.simulation.disks import Disk
@@ -39,6 +42,7 @@ class World:
         self.links = Links(loop, self.dice("links"), layout.round_trip_seconds)
         self.network = SimulatedNetwork(loop, self.links, events)
         self.storage = Storage(layout, loop, self.links, events, self.dice("storage"))
+        self.storage.on_uncommitted = self._note_if_applied
         self.network.lag_seconds = lambda store: self.storage.weather.lag_seconds.get(store, 0)
         self.nodes: dict[str, tuple[str, str]] = {
             name: (place_name, role)
@@ -94,6 +98,20 @@ class World:
         if (epoch := epoch_of(version)) not in self.opened_by:
             states = (entry.state for disk in self.disks.values() for entry in disk.entries(0))
             self.opened_by[epoch] = next((s.operation for s in states if s and s.epoch == epoch), "")
+
+    def _note_if_applied(self, revision: Revision) -> None:
+        """An early put counts as committed once a recovery has recorded that it applies it."""
+        storage, version = self.storage, revision.version
+        for disk in self.disks.values():
+            for records in (entry.records() for entry in disk.entries(version)):
+                if records.carried.get(version) == Carriage.APPLIED:
+                    storage.committed[version] = Write(replace(revision, request=None), request=revision.request)
+                    if (before := disk.last(at_most=version, with_state=True)) and before.state:
+                        storage.committed_at[version] = before.state.writer
+                    if (version, Fate.PRESUMED) in records.fates:
+                        storage.presumed.add(version)
+        if version in storage.committed:
+            self.events.reach("an early put was applied that no database had committed")
 
     def new_disk(self) -> Disk:
         def has_power() -> bool:

@@ -19,11 +19,12 @@ function tiles(session, status) {
   const { writer, epoch, at_risk_keys: risk, open_findings: open, conflicts, places_answering: places } = status ?? {};
   const silent = silentPlaces(session, status);
   const bare = status?.unprotected_tables.join(", ");
+  const carried = status?.carried_share == null ? "" : `. The journal carries ${Math.floor(100 * status.carried_share)}% of puts`;
   const { tone, text } = writer ? aboutWrites(status) : { tone: "bad" };
   return [
     tile("Writer", writer ?? "unknown", `epoch ${epoch ?? "unknown"}${text ? `, ${WRITES[status.writes] ?? "out of reach"}` : ""}`, tone ?? "good"),
     tile("A failover now would lose", risk == null ? "unknown" : risk ? `up to ${plural(risk, "key")}` : bare ? "no key" : "nothing",
-      bare ? `And all that was written to ${bare}` : risk == null ? "Acknowledged writes may be lost" : "As of this second", risk == null || bare ? "warn" : ""),
+      bare ? `And all that was written to ${bare}` : risk == null ? "Acknowledged writes may be lost" : `As of this second${carried}`, risk == null || bare ? "warn" : ""),
     tile("Open findings", count(open), conflicts == null ? "conflicts unknown" : plural(conflicts, "conflict"),
       open === 0 && !conflicts ? "" : "warn"),
     tile("Places answering", places ? `${places.length} of ${session.places.length}` : "unknown",

@@ -8,6 +8,7 @@ from siteswitch.protocol.messages import (
     controllers,
     keepers,
     moves,
+    parcels,
     readiness,
     recovery,
     relays,
@@ -17,7 +18,20 @@ from siteswitch.protocol.messages import (
     transfers,
 )
 
-_MODULES = (auditors, controllers, keepers, moves, readiness, recovery, relays, scribes, scrubbing, sequels, transfers)
+_MODULES = (
+    auditors,
+    controllers,
+    keepers,
+    moves,
+    parcels,
+    readiness,
+    recovery,
+    relays,
+    scribes,
+    scrubbing,
+    sequels,
+    transfers,
+)
 
 CALLS: tuple[type[Call[Any]], ...] = tuple(
     call

@@ -1,4 +1,4 @@
-"""Holds one page of a report's keys against the stores. It changes nothing."""
+"""Holds one page of a report's keys against the stores. It changes only what it takes from the journal."""
 
 from collections.abc import Collection, Sequence
 
@@ -7,14 +7,16 @@ from msgspec.structs import replace
 from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import Finding, newest_by_key, promotion_notes
 from siteswitch.protocol.findings import by_key
-from siteswitch.protocol.journal import STORES, Intent, Loss, Store
+from siteswitch.protocol.journal import STORES, Carriage, Intent, Loss, Store
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.lost_writes import Dossier, is_moot, is_outdated, newest_by_epoch
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.report.actions import with_actions
 from siteswitch.recovery.report.window import Window
-from siteswitch.replication.bodies import intents_of, missing_bodies
+from siteswitch.replication.bodies import intents_of, missing_bodies, uncollected
 from siteswitch.replication.losses import finding_of, transaction_note
+from siteswitch.replication.parcels import restore
+from siteswitch.replication.tombstones import undeleted
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
@@ -71,6 +73,16 @@ async def _vanished_among(site: Site, operation: str, keys: set[Key]) -> list[Fi
     return [Finding(operation, i.key, i.version, "dangling", (i.body.store,)) for i in current if i.body]
 
 
+async def _restore_listed(site: Site, keys: set[Key]) -> None:
+    """Their own part of the report may not have come to them yet."""
+    heads = (await site.stores.heads(sorted(keys))).values()
+    for store in site.stores.bodies:
+        lacking = await missing_bodies(site.stores, store, intents_of(heads, store))
+        for cell in site.stores.cells:
+            puts = [replace(i, carriage=Carriage.SENT) for i in lacking if site.stores.shard_index(i.key) == cell.index]
+            await restore(site, cell, store, puts)
+
+
 async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -> list[Finding]:
     """The lines of these keys of one cell. Losses that turn out not to matter are added to the window's `moot`."""
     stores = site.stores
@@ -98,7 +110,14 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
 
     async def check_bodies(store: BodyStore) -> None:
         intents = [intent for intent in newest.values() if intent.body and intent.body.store == store]
-        flawed = await flaws(stores.cell(keys[0]).at(Priority.RECOVERY).bodies[store], intents)
+        # One beneath a bare write is what the key falls back to, if that is lost.
+        carried = [put for put in map(window.carried.get, keys) if put and put.body and put.body.store == store]
+        cell = stores.cell(keys[0]).at(Priority.RECOVERY)
+        flawed = await flaws(cell.bodies[store], intents + [put for put in carried if put is not newest.get(put.key)])
+        if lacking := [put for put in carried if put.version in flawed]:
+            needed = await uncollected(site, await undeleted(stores, lacking))
+            for version in await restore(site, cell, store, needed, {v for v in flawed if flawed[v] != "absent"}):
+                del flawed[version]
         # A report may end long after writes have opened, and a delete since then has removed the bytes by rights.
         now = await stores.heads(intent.key for intent in intents if intent.version in flawed)
         for intent in intents:
@@ -112,6 +131,9 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
             head, links=tuple(k for k in head.links if stores.shard_index(k.key) not in window.waiting)
         )
     broken = await with_broken_links(stores, (h for key, h in whole.items() if h.version == newest[key].version))
+    if window.carried and broken:
+        await _restore_listed(site, {link.key for key in broken for link in whole[key].links})
+        broken = await with_broken_links(stores, (whole[key] for key in broken))
     faults |= broken
     findings = await _vanished_among(site, operation, {link.key for key in broken for link in whole[key].links})
     for key, intent in newest.items():

@@ -30,6 +30,8 @@ class Window:
     beneath: dict[Key, list[Intent]] = field(default_factory=dict)
     """Older ones for which the newest cannot vouch, being conditional or of another epoch. And deletes, whose
     tombstones a restore may have taken since the promotion."""
+    carried: dict[Key, Intent] = field(default_factory=dict)
+    """The newest for each key whose body the journal may have."""
     lost: dict[Key, list[Loss]] = field(default_factory=dict)
     moot: dict[Version, Loss] = field(default_factory=dict)
     """What this report has found not to matter."""
@@ -45,6 +47,8 @@ class Window:
             yield page
 
     def add_write(self, intent: Intent) -> None:
+        if intent.carriage and self.carried.get(intent.key, intent).version <= intent.version:
+            self.carried[intent.key] = intent
         older = self.written.setdefault(intent.key, intent)
         if older is not intent:
             older, newer = (older, intent) if older.version < intent.version else (intent, older)

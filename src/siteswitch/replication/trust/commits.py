@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 
-from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.journal import Carriage, Intent
 from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.transactions import rows_of
 from siteswitch.protocol.trust import Record
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
+from siteswitch.replication.parcels import restore
 from siteswitch.replication.tombstones import objects_of
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import each
@@ -62,12 +63,24 @@ class CommitSearch:
     async def _lacks(self, batch: Batch) -> bool:
         rows, writer, through = self._cell.rows, self._is_writer(), self._owed_through()
         commits = [*batch.committed, *(row for one in batch.transactions for row in rows_of(one.intent))]
-        # The other site's failover applies deletes that may never have committed here.
-        owed = [i for i in commits if self._is_here(i) and i.version <= through and (writer or not i.deleted)]
+        # The other site's failover applies deletes and early puts that may never have committed here.
+        owed = [i for i in commits if self._is_here(i) and i.version <= through]
+        owed = [i for i in owed if writer or not (i.deleted or i.carriage == Carriage.APPLIED)]
         held = await rows.holds(objects_of(owed)) if owed else set()
+        if applied := [i for i in owed if i.carriage == Carriage.APPLIED and i.version not in held]:
+            held |= await self._apply(applied)
         missing = await self._unexcused([intent for intent in owed if intent.version not in held])
         # A row that a follower has passed meanwhile may have been collected.
         return bool(missing) and max(missing) > min((await rows.marks())["rows"])
+
+    async def _apply(self, puts: list[Intent]) -> set[Version]:
+        """They were in flight when the database restarted. Their bodies are left to the followers if need be."""
+        with contextlib.suppress(*FAULTS):
+            async with asyncio.timeout(_ASK_S):
+                for store in self._cell.bodies:
+                    await restore(self._site, self._cell, store, [i for i in puts if i.body and i.body.store == store])
+        await self._cell.rows.apply([put for put in puts if put.request])
+        return await restore(self._site, self._cell, "rows", puts)
 
     async def _unexcused(self, missing: list[Intent]) -> list[Version]:
         """A switch moves no mark, and goes on without a row that the old site lacks too, if a later one is here."""

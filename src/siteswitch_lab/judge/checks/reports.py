@@ -63,7 +63,7 @@ def _nothing_can_arrive(history: History, failover: Failover, survey: Step) -> s
 def _check_stalled_writes(history: History, failover: Failover, ledger: Ledger) -> None:
     """What was written while its store was stalled cannot have arrived, even if a later write now hides the loss.
 
-    Content is left out, since a site may render it again from the row.
+    Content is left out, since a site may render it again from the row. So is a put that the journal may have carried.
     """
     stalled = _stalls(history, failover.step.end)
     rows = stalled.get("rows", math.inf)
@@ -76,7 +76,7 @@ def _check_stalled_writes(history: History, failover: Failover, ledger: Ledger) 
         last = next((c for c in reversed(key_history.acknowledged) if failover.exposes(c.version)), None)
         if last is None or last.method != "PUT" or history.writer_of(epoch_of(last.version)) == failover.site:
             continue
-        began = key_history.writes[last.write].began
+        began = -math.inf if history.may_be_carried(last) else key_history.writes[last.write].began
         if began > since[last.kind] and not key_history.may_be_absent(last.version, failover.step.end):
             known += 1
             if key not in failover.lines or parse_version(failover.lines[key].version) < last.version:

@@ -1,0 +1,219 @@
+/*
+ * The writes of one key, and failovers that decide those with no outcome. A database's restart is decided alike.
+ * It follows protocol/early.py, protocol/promotion.py and guard/writes.py.
+ *
+ * A record enters the journal as it becomes safe. Answers are not steps: every answer that a guard may give counts as
+ * given, even after a failover. Each macro that is tested with #ifdef or #ifndef removes one safeguard.
+ */
+
+#ifndef WRITES
+#define WRITES 3
+#endif
+#ifndef KEYED /* whether a write's tries share an idempotency key */
+#define KEYED 1
+#endif
+#ifndef FAILOVERS
+#define FAILOVERS 2
+#endif
+
+mtype = { none, commits, fails, committed, presumed, refused, unknown };
+
+typedef Write {
+    bool deletes;
+    bool conditional;
+    byte expected; /* the version that its condition names; the key begins at version 0 */
+    byte client;   /* the version of its first try */
+    bool retried;
+    bool parcel;   /* is safe */
+    bool early;
+    bool stray;    /* a copy of an intent, whose version no guard was told */
+    mtype verdict = none;
+    bool resent;
+    mtype fate = none;
+    bool row;      /* is in the writer's database */
+    bool lost;
+    bool overruled;
+    bool after_loss; /* its first try had been lost when it was sent */
+};
+
+Write w[WRITES + 1];
+byte last, failovers;
+byte deciding;     /* in a failover, the next write whose row may be missing */
+hidden byte v, u, head, first, put, applied;
+hidden byte one, two, three;
+
+#define EACH(i) for (i : 1 .. last)
+#define TRIES(a, b) (KEYED && w[a].client == w[b].client)
+#define COUNTS(i) (w[i].fate == committed || w[i].fate == presumed)
+
+#ifdef RESEND_ACKNOWLEDGED_EARLY
+#define FRESH(i) true
+#else
+#define FRESH(i) !w[i].resent
+#endif
+#ifdef ACKNOWLEDGED_BEFORE_ITS_PARCEL
+#define SHIPPED(i) true
+#else
+#define SHIPPED(i) w[i].parcel
+#endif
+#define ACKNOWLEDGED(i) (w[i].verdict == commits && (w[i].fate == committed || (w[i].early && SHIPPED(i) && FRESH(i))))
+
+#ifdef REFUSED_BEFORE_THAT_IS_SAFE
+#define TOLD_REFUSED(i) (w[i].verdict == fails && (!w[i].deletes || w[i].fate == refused))
+#else
+#define TOLD_REFUSED(i) (w[i].verdict == fails && \
+    (w[i].stray || !(w[i].early || w[i].deletes) || w[i].fate == refused || w[i].fate == unknown))
+#endif
+
+/* A resend would be told that it succeeded, now or once a repair has replayed it. */
+#define CONFIRMED(i) (ACKNOWLEDGED(i) || w[i].fate == committed || \
+    (w[i].fate == unknown && w[i].verdict == commits && !w[i].overruled && !w[i].resent))
+
+inline check() {
+    EACH(v) {
+        assert(!(ACKNOWLEDGED(v) && (w[v].parcel || w[v].fate != committed) && !w[v].row)); /* only a bare put is lost */
+        assert(!(TOLD_REFUSED(v) && w[v].row));
+        for (u : 1 .. v - 1) {
+            assert(!(w[u].row && w[v].row && w[u].client == w[v].client)); /* it takes effect once */
+            /* No write succeeds over a put that its condition excludes. */
+            one = w[v].conditional && w[v].expected < u && w[u].row && !w[u].deletes && CONFIRMED(u);
+            assert(!(one && (CONFIRMED(v) || (w[v].deletes && w[v].row))));
+            /* The resend of a lost put undoes no delete. */
+            one = w[v].row && !w[v].deletes && w[u].row && w[u].deletes && w[u].verdict == commits && KEYED;
+            assert(!(one && w[v].client < u && w[v].after_loss));
+        }
+    }
+}
+
+/* The guard has filled in the write. The scribe says whether it is early. */
+inline intend(carried) {
+    w[last].early = carried && !w[last].deletes;
+#ifndef CONDITIONAL_PUT_EARLY
+    w[last].early = w[last].early && !w[last].conditional;
+#endif
+#ifndef TWO_TRIES_EARLY
+    for (u : 1 .. last - 1) {
+        w[last].early = w[last].early && !(TRIES(u, last) && w[u].fate == none);
+    }
+#endif
+    w[last].parcel = carried && !w[last].deletes && !w[last].early;
+}
+
+inline again(i, carried) {
+    last++;
+    w[last].deletes = w[i].deletes; w[last].conditional = w[i].conditional; w[last].expected = w[i].expected;
+    w[last].client = w[i].client; w[i].retried = true; w[last].after_loss = w[w[i].client].lost;
+    intend(carried);
+}
+
+/* `judge` in sql/commits.sql. */
+inline judge(i) {
+    head = 0; first = 0; one = true;
+    EACH(u) {
+        head = (w[u].row -> u : head);
+        first = (!first && w[u].lost && TRIES(u, i) -> u : first);
+        one = one && !(w[u].row && TRIES(u, i));
+        one = one && !(first && u > first && (w[u].row || (w[u].lost && !TRIES(u, i))));
+        one = one && !(w[u].row && u > i && (w[i].conditional || w[u].conditional || w[u].resent));
+    }
+    one = one && (!w[i].conditional || (head == w[i].expected && !w[head].deletes));
+    w[i].verdict = (one -> commits : fails); w[i].row = one; w[i].resent = one && first;
+}
+
+/* `rule_on`, and `decide_outcomes` for the rest. */
+inline decide() {
+    EACH(v) {
+        if
+        :: w[v].fate == none && w[v].row -> w[v].fate = committed
+        :: COUNTS(v) && !w[v].row -> w[v].lost = true
+        :: else
+        fi
+    }
+    put = 0; applied = 0;
+    EACH(v) {
+        one = false;   /* another try stands in its way */
+        two = false;   /* a later write with a condition has committed */
+        three = false; /* a commit lies above the version that it expected */
+        EACH(u) {
+#ifndef COMMITTED_TRY_IGNORED
+            one = one || (u != v && TRIES(u, v) && COUNTS(u));
+#endif
+#ifndef LOST_TRY_IGNORED
+            one = one || (u < v && TRIES(u, v) && w[u].lost);
+#endif
+#ifndef LATER_CONDITION_IGNORED
+            two = two || (u > v && COUNTS(u) && (w[u].conditional || w[u].resent || w[u].lost));
+#endif
+            three = three || (w[v].expected < u && u < v && COUNTS(u) && !(applied & 1 << u));
+        }
+        if
+        :: w[v].fate != none
+        :: w[v].fate == none && w[v].deletes ->
+#ifndef DELETE_NOT_OVERRULED
+            three = three || w[v].expected < put;
+#endif
+            w[v].row = !one && !(w[v].conditional && three);
+            w[v].fate = (w[v].row -> committed : refused)
+        :: else ->
+#ifndef OPEN_PUT_NOT_APPLIED
+            w[v].row = w[v].early && w[v].parcel && !one;
+#endif
+            w[v].fate = (w[v].row -> (two -> presumed : committed) : unknown);
+            w[v].lost = !w[v].row;
+#ifndef PUT_NOT_OVERRULED
+            w[v].overruled = put && !w[v].early;
+#endif
+            put = (w[v].row -> v : put); applied = applied | w[v].row << v
+        fi
+    }
+}
+
+#define MAY_RETRY(i) (!w[i].retried && (KEYED || TOLD_REFUSED(i)))
+#define STEPS(i) \
+    :: d_step { !deciding && i <= last && w[i].fate == none && w[i].verdict == none && w[i].early && !w[i].parcel; \
+                w[i].parcel = true } \
+    :: d_step { !deciding && i <= last && w[i].fate == none && w[i].verdict == none; judge(i); check(); skip } \
+    :: d_step { !deciding && i <= last && w[i].fate == none && w[i].verdict == none; w[i].verdict = fails } \
+    :: d_step { !deciding && i <= last && w[i].fate == none && w[i].verdict != none; \
+                w[i].fate = (w[i].verdict == commits -> committed : refused); check(); skip } \
+    :: d_step { !deciding && i <= last && last < WRITES && MAY_RETRY(i); again(i, true) } \
+    :: d_step { !deciding && i <= last && last < WRITES && MAY_RETRY(i); again(i, false) }
+
+active proctype site() {
+end:
+    do
+    :: atomic {
+        !deciding && last < WRITES;
+        last++;
+        w[last].client = last;
+        if :: w[last].deletes = true :: skip fi;
+        if
+        :: skip
+        :: w[last].conditional = true;
+           do :: w[last].expected < last - 1 -> w[last].expected++ :: break od
+        fi;
+        if
+        :: d_step { intend(false) }
+        :: d_step { intend(true) }
+        :: d_step {
+            !w[last].deletes; intend(true); w[last].stray = true; w[last].verdict = fails;
+#ifdef PARCEL_SENT_WITH_THE_INTENT
+            w[last].parcel = true;
+#endif
+        }
+        fi
+    }
+    STEPS(1) STEPS(2) STEPS(3)
+#if WRITES > 3
+    STEPS(4)
+#endif
+    :: d_step { !deciding && failovers < FAILOVERS && last; failovers++; deciding = 1 }
+    /* The journal gives back each committed delete and carried put. Any other row may be missing. */
+    :: d_step { deciding && deciding <= last; deciding++ }
+    :: d_step {
+        deciding && deciding <= last && !(COUNTS(deciding) && (w[deciding].parcel || w[deciding].deletes));
+        w[deciding].row = false; deciding++
+    }
+    :: d_step { deciding > last; decide(); deciding = 0; check(); skip }
+    od
+}

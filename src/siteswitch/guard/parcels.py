@@ -1,0 +1,67 @@
+"""Chooses the puts whose data rides in the journal, and seals it."""
+
+import asyncio
+import math
+
+from msgspec.structs import replace
+
+from siteswitch.payload import Payload
+from siteswitch.protocol.early import allows_early
+from siteswitch.protocol.journal import Carriage, State
+from siteswitch.protocol.keys import Write
+from siteswitch.protocol.versions import Version
+from siteswitch.replication.bodies import body_size
+from siteswitch.replication.parcels import Contents, pack
+from siteswitch.runtime import clock, sealing
+from siteswitch.site import Site
+from siteswitch.stores.carrying import can_carry, carrying
+
+_RENDERED_TIMES = 8
+"""A rendered body may be so many times larger. It repeats its row, so the two compress to little more than the row."""
+_KEY_S, _NO_KEY_S, _FIRST_KEY_S = 5.0, 0.5, 0.25
+
+
+class Packer:
+    def __init__(self, site: Site) -> None:
+        self._site, self._most_bytes = site, site.config.carry_bytes if can_carry(site.stores) else 0
+        self._keys: dict[int, bytes] = {}
+        """By shard. Both sites' databases have them."""
+        self._asking: dict[int, asyncio.Task[None]] = {}
+        self._asked_at: dict[int, float] = {}
+
+    async def wish(self, put: Write, state: State | None) -> Carriage:
+        """The scribe may grant less."""
+        revision = put.revision
+        times = _RENDERED_TIMES if self._site.config.kinds[revision.key[0]].render else 1
+        small = max(len(revision.data), body_size(revision) / times, 1) <= self._most_bytes
+        if not small or (state and state.alone) or not await self._has_key(self._site.stores.shard_index(revision.key)):
+            return Carriage.BARE
+        return (
+            Carriage.EARLY
+            if put.condition is None and not put.basis and state and allows_early(state)
+            else Carriage.CARRIED
+        )
+
+    def pack(self, put: Write, version: Version, body: Payload | None) -> bytes:
+        revision = replace(
+            put.revision,
+            version=version,
+            conditional=bool(put.condition or put.basis),
+            request=put.request,
+            basis=put.basis,
+        )
+        key = self._keys[self._site.stores.shard_index(revision.key)]
+        return pack(key, Contents(revision, body.read() if body else b""))
+
+    async def _has_key(self, shard: int) -> bool:
+        asking, age_s = self._asking.get(shard), clock.now() - self._asked_at.get(shard, -math.inf)
+        if not asking or (asking.done() and age_s > (_KEY_S if shard in self._keys else _NO_KEY_S)):
+            asking = self._asking[shard] = self._site.tasks.spawn(self._read_key(shard))
+            self._asked_at[shard], age_s = clock.now(), 0
+        if shard not in self._keys and age_s < _FIRST_KEY_S:
+            await asyncio.wait([asking], timeout=_FIRST_KEY_S - age_s)
+        return shard in self._keys
+
+    async def _read_key(self, shard: int) -> None:
+        if key := sealing.agreed(await carrying(self._site.stores, shard).sealing_keys()):
+            self._keys[shard] = key

@@ -1,0 +1,142 @@
+"""Parcels among the keepers: holding them, and finding them again.
+
+A parcel is safe once two places hold it. A keeper refuses those of a sealed epoch, so any quorum that has promised a
+later one has every parcel that was ever safe, until both sites have verified its put.
+"""
+
+import logging
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from typing import TypeVar
+
+from siteswitch.config import Config
+from siteswitch.journal.chain import Chain
+from siteswitch.journal.client import Journal
+from siteswitch.journal.parcel_files import Shelf
+from siteswitch.network.calls import Unreachable
+from siteswitch.protocol import quorum
+from siteswitch.protocol.messages.parcels import FetchParcels, Keep, Kept, Parcel
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
+from siteswitch.runtime import metrics
+from siteswitch.runtime.batcher import Batcher
+from siteswitch.runtime.tasks import Tasks
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+_REPLY_BYTES = 1 << 20
+_ANSWER_S = 15.0
+_PASS_ON_S = 2.0
+_REFILLED_AT_ONCE = 500
+
+
+async def fetch_parcels(
+    journal: Journal,
+    voters: tuple[str, ...],
+    versions: Iterable[Version],
+    opened: Callable[[Version, bytes], T | None],
+    promised: int = 0,
+) -> tuple[dict[Version, T], set[Version]]:
+    """What is `opened` of each that any keeper has, and those of the rest that may have been safe all the same.
+
+    It raises unless it has found them all, or has heard from a quorum that has `promised` that epoch.
+    """
+    missing, found, unreadable = sorted(versions), dict[Version, T](), set[Version]()
+    forgot: dict[str, Version] = {}
+
+    def is_denied(version: Version) -> bool:
+        return quorum.is_quorum(journal.places, voters, {keeper for keeper in forgot if forgot[keeper] < version})
+
+    async def ask(keeper: str, left: list[Version]) -> None:
+        sealed_off, forgot_through = True, 0
+        while left:
+            kept = await journal.network.call(keeper, FetchParcels(left), _ANSWER_S)
+            sealed_off &= kept.promised >= promised
+            forgot_through = max(forgot_through, kept.forgot_through)
+            for version, sealed in zip(left, kept.sealed, strict=False):
+                if sealed and (contents := opened(version, sealed)) is not None:
+                    found[version] = contents
+                elif sealed:
+                    unreadable.add(version)
+            left = left[len(kept.sealed) :]
+        if sealed_off:
+            forgot[keeper] = forgot_through
+
+    for keeper in journal.likeliest():
+        if not missing or (is_denied(missing[0]) and unreadable.isdisjoint(missing)):
+            break
+        try:
+            await ask(keeper, missing)
+        except Unreachable:
+            journal.note_failure(keeper)
+        missing = [version for version in missing if version not in found]
+    if missing and not is_denied(NEWER_THAN_ANY):
+        raise Unreachable("too few keepers say whether they have the data of some puts")
+    return found, {version for version in missing if version in unreadable or not is_denied(version)}
+
+
+class Depot:
+    """One keeper's parcels."""
+
+    def __init__(self, config: Config, name: str, journal: Journal, chain: Chain, shelf: Shelf, tasks: Tasks) -> None:
+        self._name, self._journal, self._chain, self._shelf, self._tasks = name, journal, chain, shelf, tasks
+        self._neighbours = [other for other in journal.places[config.find(name)[0]] if other != name]
+        self._budget = self._most_bytes = config.retention.carried_bytes
+        self._writes = Batcher(tasks, self._write, at_once=1)
+
+    async def keep(self, call: Keep, *, voting: bool) -> list[str]:
+        facts, journal = self._chain.facts, self._journal
+        if not (call.parcels and voting) or call.epoch < facts.promised or self._shelf.size >= self._most_bytes:
+            return []
+
+        def holders(replies: dict[str, list[str]]) -> list[str]:
+            return [self._name, *(keeper for keeper, held in replies.items() if held)]
+
+        def enough(replies: dict[str, list[str]]) -> bool:
+            return bool(quorum.holding(journal.places, holders(replies)))
+
+        writing, replies = self._writes.submit(call.parcels), {}
+        if call.pass_on and self._neighbours:
+            replies = await journal.ask(Keep(call.epoch, call.parcels), _PASS_ON_S, enough, self._neighbours)
+        # A failover may have looked for them while they were being written.
+        return holders(replies) if await writing and call.epoch >= facts.promised else []
+
+    async def _write(self, calls: list[list[Parcel]]) -> Sequence[bool]:
+        try:
+            await self._shelf.put([parcel for call in calls for parcel in call])
+        except OSError as error:
+            log.warning("this keeper cannot hold puts' data: %s", error)
+            return [False] * len(calls)
+        return [True] * len(calls)
+
+    async def fetch(self, call: FetchParcels, *, voting: bool) -> Kept:
+        facts = self._chain.facts
+        promised, forgot_through = facts.promised, facts.forgot_through if voting else NEWER_THAN_ANY
+        if facts.refilled_through >= forgot_through:
+            forgot_through = 0
+        try:
+            return Kept(await self._shelf.get(call.versions, _REPLY_BYTES), promised, forgot_through)
+        except OSError as error:
+            raise Unreachable(f"its disk has failed: {error}") from error
+
+    async def tidy(self, room: int) -> None:
+        """Parcels leave at least as much `room` for intents as they take."""
+        facts, self._most_bytes = self._chain.facts, min(self._budget, room)
+        if (state := self._chain.safe_state()) and not state.failover:
+            through = min(state.verified_everywhere(), state.settled)
+            facts.delivered_through = max(facts.delivered_through, through)
+            if self._shelf.size:
+                with suppress(OSError):
+                    await self._shelf.erase(through)
+        metrics.CARRIED_BYTES.labels(self._name).set(self._shelf.size)
+
+    async def refill(self) -> None:
+        """Fetches the parcels that an empty or an old disk has lost."""
+        chain, facts = self._chain, self._chain.facts
+        while chain.state and facts.refilled_through < facts.forgot_through:
+            after = max(facts.refilled_through, facts.delivered_through, chain.start)
+            entries = chain.read(after, facts.forgot_through, _REFILLED_AT_ONCE)
+            wanted = [i.version for entry in entries for i in entry.records().intents if i.carriage]
+            found, unsure = await fetch_parcels(self._journal, chain.state.voters, wanted, lambda _, sealed: sealed)
+            if unsure or (found and not await self._writes.submit(list(found.items()))):
+                raise Unreachable("some puts' data cannot be had yet")
+            facts.refilled_through = entries[-1].version if entries else facts.forgot_through

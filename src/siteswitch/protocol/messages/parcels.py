@@ -1,0 +1,55 @@
+"""A parcel is a put's row and body, sealed. It travels beside the journal's entries, on connections of its own."""
+
+from msgspec import Struct
+
+from siteswitch.protocol.journal import Carriage
+from siteswitch.protocol.messages import Call
+from siteswitch.protocol.versions import Version
+
+Parcel = tuple[Version, bytes]
+_CHANNEL = "parcels"
+
+
+def bytes_in(parcels: list[Parcel]) -> int:
+    return sum(len(sealed) for _, sealed in parcels)
+
+
+class Ship(Call[list[Carriage | None] | None]):
+    """To the scribe that numbered these puts. It replies once their intents are safe, with how each is carried, or None
+    for one that must not be written. The whole reply is None from a scribe that is out of office."""
+
+    parcels: list[Parcel]
+
+    @property
+    def channel(self) -> str:
+        return _CHANNEL
+
+
+class Keep(Call[list[str]]):
+    """To a keeper. The reply names those that have the parcels on disk."""
+
+    epoch: int
+    parcels: list[Parcel]
+    pass_on: bool = False
+    """To the other keepers of its place."""
+
+    @property
+    def channel(self) -> str:
+        return _CHANNEL
+
+
+class Kept(Struct, array_like=True):
+    sealed: list[bytes | None]
+    """For the first few that were asked for, and at least one."""
+    promised: int
+    """It will take no parcel of an earlier epoch."""
+    forgot_through: Version
+    """It may once have had parcels up to here that it now lacks."""
+
+
+class FetchParcels(Call[Kept]):
+    versions: list[Version]
+
+    @property
+    def channel(self) -> str:
+        return _CHANNEL

@@ -1,0 +1,117 @@
+"""Takes carried puts from the journal: a site needs nothing of the other for those."""
+
+from collections.abc import Container, Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from siteswitch.journal.parcels import fetch_parcels
+from siteswitch.protocol.early import Known, Rulings, may_apply, rule_on
+from siteswitch.protocol.journal import Carriage, Fate, Intent, Loss, State
+from siteswitch.protocol.keys import Key, Revision
+from siteswitch.protocol.messages.transfers import Absent, Copied, Part, Wanted
+from siteswitch.protocol.versions import Version
+from siteswitch.replication.bodies import body_size
+from siteswitch.replication.tombstones import undeleted
+from siteswitch.replication.transfer import copy
+from siteswitch.runtime import sealing
+from siteswitch.runtime.batcher import runs_of
+from siteswitch.runtime.faults import Fault
+from siteswitch.runtime.tasks import each
+from siteswitch.site import Site
+from siteswitch.stores.carrying import carrying
+from siteswitch.stores.cell import Cell
+
+_RUN_BYTES, _ROW_BYTES = 8 << 20, 16 << 10
+"""An intent does not give its row's size."""
+
+
+class Contents(NamedTuple):
+    revision: Revision
+    body: bytes
+
+
+_decode = msgpack.Decoder(Contents).decode
+
+
+def pack(key: bytes, contents: Contents) -> bytes:
+    return sealing.seal_parcel(key, contents.revision.version, msgpack.encode(contents))
+
+
+async def _unpack(
+    site: Site, cell: Cell, state: State, puts: Sequence[Intent], promised: int = 0
+) -> tuple[dict[Version, Contents], set[Version]]:
+    keys = await carrying(site.stores, cell.index).sealing_keys()
+
+    def opened(version: Version, sealed: bytes) -> Contents | None:
+        return _decode(plain) if (plain := sealing.unseal_parcel(keys, version, sealed)) else None
+
+    return await fetch_parcels(site.journal, state.voters, (put.version for put in puts), opened, promised)
+
+
+class _Unpacked:
+    def __init__(self, found: Mapping[Version, Contents]) -> None:
+        self._found = found
+
+    async def read(self, wanted: Sequence[Wanted], max_bytes: int) -> list[Part | Absent]:
+        found = (self._found[item.version] for item in wanted)
+        return [one.revision if wanted[0].store == "rows" else one.body for one in found]
+
+
+async def restore(
+    site: Site, cell: Cell, store: Copied, committed: Iterable[Intent], corrupt: Container[Version] = ()
+) -> set[Version]:
+    """Gives the store its part of those of these puts whose parcels can be had, and returns their versions."""
+    carried, restored = (put for put in committed if put.carriage), set[Version]()
+    for run in runs_of(carried, lambda put: _ROW_BYTES + body_size(put), _RUN_BYTES):
+        found, _ = await _unpack(site, cell, site.journal.state, run)
+        puts = [put for put in run if put.version in found]
+        if store == "rows":
+            await _expect_decided(site, [put.version for put in puts if put.carriage == Carriage.APPLIED])
+            await copy(_Unpacked(await _as_stored(cell, found)), cell, [Wanted.row(put) for put in puts])
+        else:
+            await copy(_Unpacked(found), cell, [Wanted.body(put, replace=put.version in corrupt) for put in puts])
+            await undeleted(site.stores, puts)  # A delete may have overtaken the copy.
+        restored.update(found)
+    return restored
+
+
+async def _expect_decided(site: Site, applied: list[Version]) -> None:
+    """A switch reads outcomes before they are safe. These are no facts until then, since no database gave them."""
+    safe = await site.journal.outcomes(applied)
+    if sum(fate in (Fate.COMMITTED, Fate.PRESUMED) for fate, _ in safe.values()) < len(applied):
+        raise Fault("the journal has not yet settled a put that was in flight when its database restarted")
+
+
+async def _as_stored(cell: Cell, found: dict[Version, Contents]) -> dict[Version, Contents]:
+    """The database gives the resend of a lost write a basis: see `basis_of` in sql/commits.sql."""
+    keyed = [one for one in found.values() if one.revision.request and not one.revision.basis]
+    losses = await cell.rows.losses_above(list({(one.revision.key, 0): None for one in keyed}))
+    first = {(loss.intent.key, loss.intent.request): loss.intent.version for loss in reversed(losses)}
+    for revision, body in keyed:
+        if 0 < (basis := first.get((revision.key, revision.request), 0)) < revision.version:
+            found[revision.version] = Contents(replace(revision, basis=basis, conditional=True), body)
+    return found
+
+
+async def rule_on_early(
+    site: Site, cell: Cell, state: State, absent: Sequence[Intent], elsewhere: Iterable[Loss]
+) -> tuple[Rulings, set[Version]]:
+    """Gathers the evidence for `rule_on`. `elsewhere` has the commits and losses of which the database knows nothing.
+
+    It also returns the puts that may have been acknowledged, and whose parcels have gone with a keeper's disk.
+    """
+    if not (early := [intent for intent in absent if may_apply(intent, state)]):
+        return Rulings({}, {}), set()
+    found, unsure = await _unpack(site, cell, state, early, promised=state.epoch)
+    first = await cell.rows.remembered([put.request for put in early if put.request])
+    puts = [put for put in early if put.version in found and first.get(put.request or b"", put.version) == put.version]
+    known: dict[Key, list[Known]] = {put.key: [] for put in puts}
+    for history in await each(known, lambda key: cell.rows.history(key, data=False), at_once=6):
+        for one in history:
+            known[one.key].append(Known(one.version, one.request, True, one.conditional))
+    for loss in (*await cell.rows.losses_above([(key, 0) for key in known]), *elsewhere):
+        if loss.intent.key in known:
+            known[loss.intent.key].append(Known(loss.intent.version, loss.intent.request, loss.certain))
+    return rule_on(absent, {put.version for put in puts}, known), unsure

@@ -1,0 +1,419 @@
+"""A put whose data rides in the journal survives its site. Each safeguard is shown to be needed, by taking it out."""
+
+import asyncio
+import contextlib
+from dataclasses import replace
+from functools import partial
+
+import pytest
+from steps import FILE, PAGE, until
+
+from siteswitch.guard import Condition, writes
+from siteswitch.guard.admission import Admission
+from siteswitch.journal.parcels import Depot
+from siteswitch.network.calls import Unreachable
+from siteswitch.protocol import early
+from siteswitch.protocol.journal import Carriage, State
+from siteswitch.protocol.messages.parcels import Keep, Ship
+from siteswitch.protocol.messages.scribes import Confirm, Intend, Settle
+from siteswitch.protocol.operations import Failover, Rejoin, Switch
+from siteswitch.replication import parcels
+from siteswitch.scribe import term
+from siteswitch_lab.simulation.clients import FILES, PAGES
+from siteswitch_lab.simulation.layout import ALL, MIXED, Layout
+from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.sequences import Stage
+
+CARRYING = Layout(carry_bytes=MIXED)
+BARE = {"padding": MIXED}
+
+
+class Scene:
+    def __init__(self, *cast):
+        self.cast = self.world, self.clients, self.faults, self.operator = cast
+        self.ending = contextlib.ExitStack()
+
+    def put(self, key=FILE, site="east", **changes):
+        return asyncio.create_task(self.clients.write(replace(self.clients.new_put(key), **changes), site))
+
+    def resend(self, attempt, site="west"):
+        return asyncio.create_task(self.clients.write(attempt.change, site, resend=True))
+
+    def stall(self):
+        for store in ("rows", "content", "blobs"):
+            self.ending.enter_context(self.faults.lagging(store, 20))
+
+    def intercept(self, kinds, handle):
+        """`handle` is given the node, the message and the real call."""
+        network, call = self.world.network, self.world.network.call
+
+        async def intercepted(node, message, timeout_s):
+            real = partial(call, node, message, timeout_s)
+            return await (handle(node, message, real) if isinstance(message, kinds) else real())
+
+        network.call = intercepted
+        self.ending.callback(setattr, network, "call", call)
+
+    def lose_outcomes(self, of=lambda version: True):
+        async def lose(node, message, real):
+            if any(of(version) for version, _ in message.fates):
+                raise Unreachable
+            return await real()
+
+        self.intercept(Confirm | Settle, lose)
+
+    def hold_next_put(self, seconds):
+        """Between its parcel's being safe and its commit. Returns a list that gets its version."""
+        held = []
+
+        async def hold(node, message, real):
+            if first := not held:
+                held.append(message.parcels[0][0])
+            reply = await real()
+            await asyncio.sleep(seconds * first)
+            return reply
+
+        self.intercept(Ship, hold)
+        return held
+
+    @contextlib.asynccontextmanager
+    async def failed_over(self, old="east", new="west", **options):
+        with self.faults.stopped(old):
+            self.ending.close()
+            failover = await self.operator.order(Failover(new, **options))
+            assert failover.outcome == ("done" if self.world.layout.witness else "needs_attention")
+            yield
+
+    async def shown(self, key=FILE, site="west"):
+        read = await self.clients.read(key, site)
+        return read.found.version if read.found else read.outcome
+
+    async def status(self):
+        return await self.world.ask("east-controller-0", self.world.services["east-controller-0"].status(), 5)
+
+    def findings(self, site="west"):
+        return [(f.key, f.finding) for f in self.world.storage.sites[site].findings() if f.finding != "stale"]
+
+    def held_by(self):
+        return {name for name, disk in self.world.disks.items() if disk.shelf.parcels}
+
+
+async def play(script, *cast):
+    await asyncio.sleep(4)
+    with (scene := Scene(*cast)).ending:
+        await script(scene)
+
+
+def offences(script, layout=CARRYING):
+    return run_script(partial(play, script), layout).offences
+
+
+async def destroy_the_writer(trouble, scene):
+    world, faults = scene.world, scene.faults
+    if trouble == "stalled":
+        scene.stall()
+    elif trouble == "cut apart":
+        scene.ending.enter_context(faults.cut([("east", "west"), ("west", "east")]))
+    else:
+        scene.stall()
+        scene.ending.enter_context(faults._down(faults._servers("west")))
+    file = await scene.put(FILE)
+    puts = [file, await scene.put(PAGE, links=(FILE,)), await scene.put(PAGES[2], condition=Condition(exists=False))]
+    assert all(put.carried for put in puts)
+    async with scene.failed_over(confirm_down=() if world.layout.witness else ("east",)):
+        assert [await scene.shown(put.change.key) for put in puts] == [put.version for put in puts]
+        assert scene.findings() == []
+
+
+@pytest.mark.parametrize(
+    ("trouble", "shape"),
+    [
+        *((trouble, {}) for trouble in ("stalled", "cut apart", "stores down")),
+        ("stores down", {"keepers": 3, "shards": 2, "relays": 1}),
+        ("stores down", {"witness": False}),
+    ],
+)
+def test_a_failover_loses_no_carried_put(trouble, shape):
+    assert offences(partial(destroy_the_writer, trouble), replace(CARRYING, **shape)) == []
+
+
+async def lose_a_large_put_over_a_small_one(scene):
+    scene.world.kill("west-auditor-0")
+    scene.ending.callback(scene.world.start, "west-auditor-0")
+    scene.stall()
+    await scene.put(PAGE)
+    small, large = await scene.put(), await scene.put(**BARE)
+    await asyncio.sleep(0.5)
+    status = await scene.status()
+    assert (small.carried, large.carried, status.at_risk_keys, status.carried_share) == (True, False, 1, 0.6667)
+    async with scene.failed_over():
+        assert (await scene.shown(), scene.findings()) == (small.version, [(FILE, "lost")])
+
+
+def test_only_a_bare_put_is_at_risk_and_its_key_falls_back_to_the_carried_one():
+    assert offences(lose_a_large_put_over_a_small_one) == []
+
+
+async def time_puts(scene):
+    first = await scene.put()
+    puts = [await scene.put(condition=Condition(one_of=(first.version,))), await scene.put(**BARE), await scene.put()]
+    await scene.operator.order(Switch("west"))
+    puts.append(await scene.put(site="west", idempotent=True))
+    assert [int((put.end - put.start) / 0.25) for put in puts] == [2, 2, 1, 1]
+
+
+def test_an_unconditional_carried_put_takes_one_round_trip():
+    assert offences(time_puts, replace(CARRYING, round_trip_seconds=0.25)) == []
+
+
+async def squeeze(how, scene):
+    async def trickle(node, message, real):
+        await asyncio.sleep(0 if node.startswith("east") else 3)
+        return await real()
+
+    if how == "a thin link":
+        scene.intercept(Keep, trickle)
+    else:
+        scene.world.kill("west-auditor-0")
+        scene.ending.callback(scene.world.start, "west-auditor-0")
+        for disk in scene.world.disks.values():
+            disk.bytes_left = 1
+            scene.ending.callback(setattr, disk, "bytes_left", 1 << 40)
+    await scene.put()
+    await asyncio.sleep(1.2)
+    puts = [await scene.put() for _ in range(5)]
+    assert {(put.outcome, put.carried, put.end - put.start < 0.25) for put in puts} == {("acknowledged", False, True)}
+    scene.ending.close()
+    await asyncio.sleep(3)
+    assert (await scene.put()).carried
+
+
+@pytest.mark.parametrize("how", ["a thin link", "full keepers"])
+def test_puts_go_bare_while_there_is_no_room_and_are_then_carried_again(how):
+    assert offences(partial(squeeze, how)) == []
+
+
+async def follow_a_parcel(scene):
+    crossed, world = [], scene.world
+
+    async def note(node, message, real):
+        if message.parcels and world.nodes[node][0] != world.loop.current.place:
+            crossed.append((world.nodes[node][0], message.parcels[0][1]))
+        return await real()
+
+    scene.intercept(Keep, note)
+    world.kill("west-auditor-0")
+    await scene.put(PAGES[11])
+    await asyncio.sleep(10)
+    assert sorted(place for place, _ in crossed) == ["west", "witness"]
+    assert not any(b"<p>" in sealed or b"p11" in sealed for _, sealed in crossed)
+    assert scene.held_by() == set(world.disks)
+    world.start("west-auditor-0")
+    await until(lambda: not scene.held_by())
+
+
+def test_a_parcel_crosses_once_for_each_place_sealed_and_stays_until_both_sites_have_its_put():
+    assert offences(follow_a_parcel, Layout(keepers=3, carry_bytes=ALL)) == []
+
+
+# Each of these scripts fails without one safeguard.
+
+
+async def lose_the_outcome(scene):
+    scene.stall()
+    scene.lose_outcomes()
+    put = await scene.put(idempotent=True)
+    assert put.outcome == "acknowledged"
+    async with scene.failed_over():
+        assert await scene.shown() == put.version == (await scene.resend(put)).version
+
+
+async def restore_with_the_guard_dead(scene):
+    restore = Stage(*scene.cast).back_up("east")
+    scene.stall()
+    scene.lose_outcomes()
+    put = await scene.put()
+    scene.world.kill("east-web-0")
+    await restore()
+    scene.world.start("east-web-0")
+    await asyncio.sleep(15)
+    assert (put.outcome, await scene.shown(site="east"), scene.findings("east")) == ("acknowledged", put.version, [])
+
+
+async def cut_the_power_before_the_commit(scene):
+    held = scene.hold_next_put(1)
+    put = scene.put(idempotent=True)
+    await asyncio.sleep(0.5)
+    with scene.faults.stopped("east"):
+        await asyncio.sleep(1)
+    await asyncio.sleep(10)
+    assert [await scene.shown(site="east")] == held == [(await scene.resend(await put, "east")).version]
+    assert scene.findings("east") == []
+
+
+async def refuse_a_put(scene):
+    scene.lose_outcomes()
+    with scene.faults._down(scene.faults._servers("east", "blobs")):
+        put = scene.put()
+        await asyncio.sleep(1)
+    async with scene.failed_over():
+        assert (await put).outcome == "unknown"
+
+
+async def copy_an_intent(scene):
+    copies = []
+
+    async def note(node, message, real):
+        copies.append(real)
+        return await real()
+
+    scene.intercept(Intend, note)
+    await scene.put()
+    await scene.put(deleted=True)
+    await copies[0]()
+    await asyncio.sleep(0.5)
+    async with scene.failed_over():
+        assert await scene.shown() == "absent"
+
+
+async def resend_while_the_first_try_is_open(scene):
+    scene.stall()
+    scene.lose_outcomes()
+    scene.hold_next_put(2)
+    first = scene.put(idempotent=True)
+    await asyncio.sleep(0.2)
+    second = scene.resend(scene.clients.record.attempts[-1], "east")
+    await asyncio.sleep(0.5)
+    async with scene.failed_over():
+        third = await scene.resend(await first)
+        assert (await second).version in (0, third.version)
+
+
+async def commit_the_second_try(scene):
+    held = scene.hold_next_put(2)
+    scene.put(idempotent=True)
+    await asyncio.sleep(0.2)
+    assert (await scene.resend(scene.clients.record.attempts[-1], "east")).outcome == "acknowledged"
+    with scene.faults.stopped("east"):
+        await asyncio.sleep(1)
+    await asyncio.sleep(10)
+    assert held[0] not in scene.world.storage.committed
+
+
+async def resend_a_lost_put(scene):
+    async def refuse(node, message, real):
+        return []
+
+    scene.stall()
+    scene.intercept(Keep, refuse)
+    lost = await scene.put(idempotent=True)
+    async with scene.failed_over():
+        await asyncio.sleep(3)
+    await asyncio.sleep(5)
+    scene.stall()
+    scene.lose_outcomes()
+    scene.resend(lost)
+    await asyncio.sleep(0.5)
+    async with scene.failed_over("west", "east"):
+        pass
+
+
+async def race_a_condition(safely, deleted, scene):
+    condition = Condition(one_of=((await scene.put()).version,))
+    await asyncio.sleep(1)
+    scene.stall()
+    held = scene.hold_next_put(2)
+    scene.lose_outcomes(lambda version: not safely or version in held)
+    put = scene.put(idempotent=True)
+    await asyncio.sleep(0.3)
+    rival = scene.put(condition=condition, deleted=deleted, idempotent=True)
+    await asyncio.sleep(0.5)
+    async with scene.failed_over():
+        told = await scene.resend(await put)
+        assert told.outcome != "acknowledged" or await scene.shown() == told.version
+    await asyncio.sleep(3)
+    await scene.operator.order(Rejoin("east"))
+    assert {told.outcome, (await scene.resend(await rival)).outcome} != {"acknowledged"}
+    await asyncio.sleep(1)
+    assert await scene.shown() == await scene.shown(site="east")
+
+
+async def deliver_a_parcel_after_the_seal(scene):
+    put = await scene.put()
+    async with scene.failed_over():
+        assert await scene.world.network.call("witness-keeper-0", Keep(1, [(put.version + 1, b"late")]), 1) == []
+
+
+async def replace_a_keeper(scene):
+    world = scene.world
+
+    async def only_the_witness(node, message, real):
+        return [] if node.startswith("west") else await real()
+
+    scene.stall()
+    scene.intercept(Keep, only_the_witness)
+    world.kill("west-auditor-0")
+    scene.ending.callback(world.start, "west-auditor-0")
+    assert (await scene.put(FILES[2])).carried
+    world.kill("witness-keeper-0")
+    world.disks["witness-keeper-0"] = world.new_disk()
+    world.start("witness-keeper-0")
+    await asyncio.sleep(6)
+    async with scene.failed_over():
+        pass
+
+
+def rule_on_but(change):
+    return lambda *evidence: change(early.rule_on(*evidence))
+
+
+def ignoring_conditions(absent, at_hand, known):
+    plain = {key: [one._replace(conditional=False) for one in others] for key, others in known.items()}
+    return early.rule_on(absent, at_hand, plain)
+
+
+def keep_unsealed(depot, call, *, voting, keep=Depot.keep):
+    return keep(depot, Keep(1 << 20, call.parcels), voting=voting)
+
+
+NOTHING_APPLIED = parcels, "may_apply", lambda *_: False
+NOTHING_OVERRULED = parcels, "rule_on", rule_on_but(lambda rulings: rulings._replace(overruled={}))
+SAFEGUARDS = {
+    "a failover applies an early put": (lose_the_outcome, *NOTHING_APPLIED),
+    "so does a restore": (restore_with_the_guard_dead, *NOTHING_APPLIED),
+    "and a restart": (cut_the_power_before_the_commit, *NOTHING_APPLIED),
+    "its refusal waits": (refuse_a_put, Admission, "revoke", lambda *_: asyncio.sleep(0, True)),
+    "one try is early": (resend_while_the_first_try_is_open, term, "may_be_early", lambda *_: True),
+    "another try rules it out": (
+        commit_the_second_try,
+        parcels,
+        "rule_on",
+        lambda absent, *_: early.rule_on(absent, {i.version for i in absent}, {}),
+    ),
+    "a lost put's resend waits": (resend_a_lost_put, writes, "is_early", lambda how, _: how == Carriage.EARLY),
+    "a later condition leaves it unconfirmed": (
+        partial(race_a_condition, True, False),
+        parcels,
+        "rule_on",
+        ignoring_conditions,
+    ),
+    "it overrules a put": (partial(race_a_condition, False, False), *NOTHING_OVERRULED),
+    "and a delete, which the old site undoes": (partial(race_a_condition, False, True), *NOTHING_OVERRULED),
+    "a seal stops parcels": (deliver_a_parcel_after_the_seal, Depot, "keep", keep_unsealed),
+    "an empty keeper refills": (replace_a_keeper, Depot, "refill", lambda _: asyncio.sleep(0)),
+    "a parcel outlives the lag": (replace_a_keeper, State, "verified_everywhere", lambda state: state.settled),
+}
+NEAR = replace(CARRYING, round_trip_seconds=0.01)
+
+
+@pytest.mark.parametrize("name", SAFEGUARDS)
+def test_a_safeguard_holds_and_is_needed(name, monkeypatch):
+    script, *removal = SAFEGUARDS[name]
+    assert offences(script, NEAR) == []
+    monkeypatch.setattr(*removal)
+    with pytest.raises(AssertionError):
+        assert offences(script, NEAR) == []
+
+
+def test_a_stray_copy_of_an_intent_is_never_applied():
+    assert offences(copy_an_intent) == []
