@@ -74,7 +74,7 @@ async def test_a_site_whose_stores_speak_only_tls_is_written_copied_and_moved(la
     shard = lab.config().places["east"].rows[0]
     connection = await asyncpg.connect(shard.primary, password=shard.password.reveal())
     try:
-        query = "SELECT count(*) FROM pg_stat_replication JOIN pg_stat_ssl USING (pid) WHERE ssl"
+        query = "SELECT count(*) FROM pg_stat_replication JOIN pg_stat_ssl USING (pid) WHERE ssl AND state <> 'startup'"
         async with asyncio.timeout(120):
             while await connection.fetchval(query) < 2:  # Its replica, and the other site.
                 await asyncio.sleep(0.2)

@@ -11,6 +11,7 @@ import pytest
 from siteswitch_lab.servers.patroni import Patroni
 
 pytestmark = pytest.mark.long
+SENDER = "SELECT pid FROM pg_stat_replication WHERE state = 'streaming'"
 
 
 async def query(lab, statement):
@@ -50,7 +51,7 @@ async def test_a_replica_takes_over_though_it_lacks_much_log(make_lab):
     lab = make_lab(size="ha", stores_only=True, content=False, cache=False)
     await query(lab, "CREATE TABLE kept AS SELECT 1")
     old, new = names(lab)
-    os.kill(await query(lab, "SELECT pid FROM pg_stat_replication"), signal.SIGSTOP)
+    os.kill(await query(lab, SENDER), signal.SIGSTOP)
     await query(lab, "SELECT pg_logical_emit_message(false, 'unsent', repeat('x', 20000000), true)")
     await asyncio.sleep(3)  # The leader publishes its position every second.
     lab.kill(old)
@@ -65,7 +66,7 @@ async def test_a_shard_outlives_the_loss_of_its_new_primary_while_the_old_one_is
         old, new = names(lab)
         seen = lab.log(old).stat().st_size
         # The old primary dies with 50 MB of log that the new one lacks.
-        os.kill(await query(lab, "SELECT pid FROM pg_stat_replication"), signal.SIGSTOP)
+        os.kill(await query(lab, SENDER), signal.SIGSTOP)
         await query(lab, "SELECT pg_logical_emit_message(false, 'unsent', repeat('x', 50000000), true)")
         lab.kill(old)
         lab.start(old)

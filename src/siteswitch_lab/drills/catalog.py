@@ -12,6 +12,7 @@ from siteswitch_lab.drills import (
     pressure,
     sites,
     starved,
+    takeovers,
     zombies,
 )
 from siteswitch_lab.drills.base import NO_FAILOVER, Drill
@@ -41,6 +42,7 @@ DRILLS = (
     Drill("wiped-nodes", nodes.wiped_nodes, NO_FAILOVER, HA),
     Drill("restored-nodes", nodes.restored_nodes, NO_FAILOVER, HA),
     Drill("restored-primary", nodes.restored_primary, NO_FAILOVER, HA),
+    Drill("database-takeovers", takeovers.database_takeovers, NO_FAILOVER, HA),
     Drill("stalled-replica", nodes.stalled_replica, NO_FAILOVER, HA),
     Drill("hasty-wipes", nodes.hasty_wipes, NO_FAILOVER, HA),
     Drill("filled-nodes", nodes.filled_nodes, NO_FAILOVER, HA),

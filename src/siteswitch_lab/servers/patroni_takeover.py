@@ -38,7 +38,7 @@ DETECTION_SECONDS = 0.7
 _TICK_S = 0.1
 _CALM_S = 2.0
 """A replica is not made synchronous again until it has been above suspicion for this long."""
-_FLIPS, _FLIPS_WITHIN_S = 2, 600.0
+_FLIPS, _FLIPS_WITHIN_S = 3, 600.0
 """A node that has taken over this often lately waits twice as long before each further takeover."""
 _NOSYNC = {"nosync": True, "sync_priority": 0}
 _REPLAYED = """SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'startup'

@@ -60,6 +60,9 @@ class Remote:
         self._server, self._loop, self._links, self._events = server, loop, links, events
         self._weather, self._random = weather, dice.random
 
+    find_primary = None
+    """A simulated database has one address."""
+
     def __getattr__(self, name: str) -> Any:
         label, store = f"{self._server.role}.{name}", self._server.store
         self.__dict__[name] = method = lambda *args, **options: self._call(label, getattr(store, name), args, options)

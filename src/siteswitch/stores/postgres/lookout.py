@@ -49,9 +49,9 @@ class Lookout:
             self._follow(url)
         self._primary = url
 
-    def begin(self, caller: object) -> None:
+    def begin(self, caller: object, waited_s: float = 0) -> None:
         """The other nodes are asked for as long as any caller is overdue."""
-        self._overdue[caller] = clock.now()
+        self._overdue[caller] = clock.now() - waited_s
         self._changed.notify()
         for url in self._urls if len(self._urls) > 1 else ():
             if url != self._primary and (url not in self._watches or self._watches[url].done()):
@@ -59,6 +59,11 @@ class Lookout:
 
     def end(self, caller: object) -> None:
         self._overdue.pop(caller, None)
+
+    def look(self) -> None:
+        """Asks the other nodes for a moment, in the background."""
+        self.begin(caller := object(), math.inf)
+        asyncio.get_running_loop().call_later(_ANSWER_S, self.end, caller)
 
     async def takeover(self, timeout_s: float) -> bool:
         """Whether one is found in this time."""
