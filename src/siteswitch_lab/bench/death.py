@@ -102,7 +102,7 @@ def death(
                         trial.premise(not roles, f"a lab that has a {role}")
                         continue
                     episodes.append(_go_without(trial, f"{role} {fault}", node, fault, down_s, move))
-                _mend(trial, node, episodes[-1].move)
+                _mend(trial, node, fault, episodes[-1].move)
 
     def figures(record: Record) -> Figures:
         rows = defaultdict(list)
@@ -155,7 +155,8 @@ def _go_without(trial: Trial, row: str, node: Node, fault: str, down_s: float, m
             moved = trial.failover()
         time.sleep(_AROUND_SECONDS if move else 0)
     span = start - _IN_FLIGHT_SECONDS, trial.now()
-    trial.fault("start" if fault == "killed" else "resume", node.name)
+    if move != "failover":
+        _cure(trial, node, fault)
     replaced = []
     if not move:
         replaced = sorted({*primaries} - {*_primaries(trial, trial.writer)})
@@ -163,9 +164,14 @@ def _go_without(trial: Trial, row: str, node: Node, fault: str, down_s: float, m
     return _Episode(row, span, node.name, replaced, moved)
 
 
-def _mend(trial: Trial, node: Node, moved: Step | None) -> None:
+def _cure(trial: Trial, node: Node, fault: str) -> None:
+    trial.fault("start" if fault == "killed" else "resume", node.name)
+
+
+def _mend(trial: Trial, node: Node, fault: str, moved: Step | None) -> None:
     if moved and moved.name == "failover":
-        trial.survey(moved)
+        trial.survey(moved)  # First, since an auditor that wakes may yet store a body that the report lists.
+        _cure(trial, node, fault)
         trial.fault("start", trial.standby)
         trial.rejoin()
     for site in trial.target.urls:
