@@ -39,7 +39,41 @@ So one rule catches a frozen node and one that is stopped for 450 ms in every 50
 We first meant to judge the replica by the progress of its flushes. A slow `fsync` on a busy machine would then drop it, which costs a copy just when the disk is in doubt.
 The price is that a node whose disk hangs, and whose processor does not, is still left to Patroni.
 
+## Leaving the old primary
+
+A dead machine closes no connection, so each call to it lasted 5 s however soon the replica was promoted.
+
+| Option | Verdict |
+| --- | --- |
+| A shorter timeout | It would fail calls to a database that is only busy, and leave their outcomes unknown. |
+| The journal tells everyone | Not enough alone: the auditor that would announce it is itself waiting for the old primary. |
+| Watch etcd | The harness would need its keys. |
+| **A call that is 0.3 s overdue has the other nodes asked whether they lead** | Chosen. It costs nothing at rest, and serves every process at both sites. A guard also asks when the journal announces an incarnation, since the old primary may still answer. |
+
+No reader believes the old primary after a write to the new one, by [the rule for incarnations](../docs/development/internals.md#a-database-that-restarts), which did not change.
+
+## Results
+
+`bench death` on `ha` with two cells, two relays and no Cassandra, at 80 writes and 230 reads a second, with a round trip of 80 ms. Each figure is one run: the longest gap in the shard's page writes, in seconds.
+With nothing wrong that gap was 0.1 to 0.2 s. No request failed for good, and the checker passed.
+
+| | Before | First build, at a load average of 44 | With the last three mistakes below mended, at 90 |
+| --- | --- | --- | --- |
+| Primary killed | 1.8 to 4.1 | 2.3 | 1.6 |
+| Primary frozen | 24 | 2.3 | 1.9 |
+| Primary slow | 1.7, and it stayed | 2.2, once | |
+| Replica killed | 1.5 | 0.7 | 0.5 |
+| Replica frozen | 21 | 2.4 | 0.9 |
+| Replica slow | 1.0, and it stayed | 0.7, once | |
+
+The first column is from another client, at `35bcc30`. The floor for a frozen primary is about 1.3 s: 0.7 to detect it, 0.15 for three writes to etcd and the promotion,
+three round trips to announce the incarnation, settle the open intents and clear the readers, and two for the first write.
+No node was given up wrongly in any run, though the load average reached 220 on 32 cores.
+
 ## What we got wrong
 
 - Psycopg 3 prepares a statement at its sixth use, which a replication connection refuses. The probe reconnected twice a second, and every test passed.
 - A replica could be called synchronous before it had its own evidence, so that one death would have needed an operator. It now carries Patroni's `nosync` tag until it has.
+- We hid a suspect from Patroni by leaving it out of the list of members. The detector read the same list, and forgot its suspicion. So a frozen replica was dropped, made synchronous again, and dropped again 2 s later.
+- The connection that asks a replica whether it leads itself demanded a primary, and tried again only after a second.
+- After taking the leader key, the replica renewed it and published its position before it promoted.
