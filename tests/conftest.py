@@ -92,6 +92,7 @@ WITHOUT_LABS = ("simulation", "protocol", "judge", "fuzz")
 LOSS_PATH = (
     *("adoption", "api", "cli", "deletes", "drills", "readiness", "test_fleet", "test_keepers", "test_scale"),
     *("test_restored_bucket", "test_restored_database", "test_transfer", "test_upgrade", "test_whole_lab"),
+    *("test_both_sites", "test_over_http"),
 )
 """These need writes to trail or be lost, which carried puts would hide. The variable overrides this for every test."""
 _CARRY_BYTES = os.environ.get(CARRY_VARIABLE, "")
