@@ -95,6 +95,7 @@ LOSS_PATH = (
     *("test_both_sites", "test_over_http"),
 )
 """These need writes to trail or be lost, which carried puts would hide. The variable overrides this for every test."""
+os.environ.setdefault("SITESWITCH_NO_REPAIR", "1")  # A repair would hide losses too. Its own tests turn it on.
 _CARRY_BYTES = os.environ.get(CARRY_VARIABLE, "")
 
 

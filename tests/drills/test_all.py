@@ -5,8 +5,9 @@ from siteswitch_lab.drills.catalog import DRILLS
 
 @pytest.mark.long
 @pytest.mark.parametrize("name", [drill.name for drill in DRILLS if drill.name != "famished-content"])
-def test_the_drill_passes(judged, name):
-    judged("drill", name)
+@pytest.mark.parametrize("flags", [(), ("--repair",)], ids=["no repair", "repair at once"])
+def test_the_drill_passes(judged, name, flags):
+    judged("drill", name, *flags)
 
 
 @pytest.mark.long

@@ -20,3 +20,8 @@ def test_bench_emergency_finds_and_repairs_dangling_rows(judged):
     assert result["findings"]["dangling"] > 0
     assert "open" not in result["findings_at_the_end"]
     assert sum(result["findings_at_the_end"].values()) >= sum(result["findings"].values())
+
+
+def test_a_failover_restores_pages_by_itself_while_the_old_site_is_gone(judged):
+    result = judged("bench", "emergency", "--rate", "50", "--stall-s", "5", "--stall", "content", "--repair")
+    assert result["restored_at_once"] > 0.8 * result["findings"]["dangling"]

@@ -107,6 +107,13 @@ def abort(session: Session, **order: Any) -> None:
     is_flag=True,
     help="The journal is lost: go on from SITE's restored data, and give up every later write and delete.",
 )
+@click.option(
+    "--no-repair",
+    is_flag=True,
+    envvar="SITESWITCH_NO_REPAIR",
+    show_envvar=True,
+    help="Leave every finding open until `reconcile` or `rejoin`.",
+)
 @_expect_epoch
 @_dry_run
 @why_option
@@ -115,7 +122,7 @@ def failover(session: Session, **order: Any) -> None:
     """Move the writer in an emergency, and report what may be lost."""
     if not set(order["confirm_down"]) <= set(session.config.places):
         raise click.BadParameter(f"The places are {', '.join(session.config.places)}.", param_hint="--confirm-down")
-    order = {name: value for name, value in order.items() if value or not name.startswith("accept_")}
+    order = {name: value for name, value in order.items() if value or not name.startswith(("accept_", "no_"))}
     give(session, "failover", order, confirm=order["to"])
 
 

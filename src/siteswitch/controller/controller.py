@@ -15,6 +15,7 @@ from siteswitch.controller.roll import Roll
 from siteswitch.network.calls import NotDelivered, Unreachable
 from siteswitch.operations import conflicts
 from siteswitch.operations.colleagues import CHANGES, Colleagues
+from siteswitch.operations.early_repair import repair_early
 from siteswitch.operations.run import Ended, Run, notable, site_running
 from siteswitch.operations.scrubbing import keep_repairing_damage
 from siteswitch.operations.status import Observer
@@ -66,6 +67,7 @@ class Controller:
             site.tasks.spawn(repeat("remembering the guards", self._roll.remember, 1))
             mending = partial(keep_repairing_damage, site, self._repairing, self._colleagues.leads)
             site.tasks.spawn(repeat("repairing damage", mending, 0))
+            site.tasks.spawn(repeat("repairing after a failover", partial(repair_early, site, self._is_free), 0.1))
             await self._orphans.run()
         finally:
             site.tasks.cancel()
@@ -218,8 +220,12 @@ class Controller:
 
         await asyncio.wait([self._site.tasks.spawn(insist())], timeout=1)
 
+    def _is_free(self) -> bool:
+        """It leads its site's controllers, and no order is repairing."""
+        return self._colleagues.leads() and not self._repairing.locked()
+
     async def _release_if_leading(self) -> None:
-        if self._colleagues.leads() and not self._repairing.locked():
+        if self._is_free():
             await self._releaser.release()
 
     async def _verify_if_leading(self) -> None:

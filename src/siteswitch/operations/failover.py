@@ -68,6 +68,8 @@ async def _fail_over(
     await start_over_if_unbegun(run)
     if not run.resumed:
         run.step(operations.CHECK)
+        if not order.no_repair:
+            operation.repair_at_once()
         site.tasks.spawn(watch.look_at_all(site))  # The stores connect while the keepers answer.
         if order.accept_backup and await _goes_on_from_backup(run, order):
             if order.dry_run:
@@ -159,6 +161,8 @@ async def _report(run: Run, reporting: Reporting, written: asyncio.Task[str | No
         await persist(lambda: site.journal.amend(Reported(site.name, operation.id)), 60)
     lines = sum((await run.count([operation.id], by="finding")).values())
     next_step = f"Comparing the stores with the rows may add more. {_after_the_report(site)}"
+    if lines and operation.repairs_at_once:
+        next_step = f"Whatever needs no rejoin is being repaired now. {next_step}"
     for id_ in sorted(await site.stores.casebook.unsettled() - {operation.id}):
         if any(state == "open" for _, state in await site.stores.casebook.counts(id_)):
             next_step += f" Findings of {id_} are still open too: see `report --operation {id_}`."

@@ -34,6 +34,8 @@ class Failover(Order, frozen=True):
     accept_missed_deletes: bool = False
     accept_backup: bool = False
     """The journal is gone. Whatever was written or deleted since the site's backup is given up."""
+    no_repair: bool = False
+    """Every finding stays open until a `reconcile` or a `rejoin`."""
 
 
 class Rejoin(Order, frozen=True):
@@ -151,6 +153,14 @@ class Operation(Struct):
 
     def leave_unchecked(self, shards: Iterable[int]) -> None:
         self.resume["unchecked"] = " ".join(map(str, sorted(shards)))
+
+    @property
+    def repairs_at_once(self) -> bool:
+        """A failover that a release up to 0.5.0 made does not, nor does one whose record was lost."""
+        return "repair" in self.resume
+
+    def repair_at_once(self) -> None:
+        self.resume["repair"] = "at once"
 
     @property
     def begun(self) -> bool:

@@ -45,6 +45,8 @@ class CellWorker:
             self._site.tasks.spawn(self._drop_once_unasked(call.attempt))
         job = self._jobs[call.attempt]
         job.asked_at = clock.now()
+        if isinstance(call.task, Repair):
+            self._site.repaired_at = job.asked_at
         if job.tally.done != job.told:
             job.told = job.tally.done
             self._on_headway()
@@ -94,6 +96,8 @@ class Workers:
         auditor = "" if is_own else await self._auditors.choose(share.turn)
         while True:
             tally = await (self._auditors.call(auditor, call, _ANSWER_S) if auditor else self._here.handle(call))
+            if isinstance(task, Repair):
+                self._site.repaired_at = clock.now()
             hear(tally)
             if tally.finished:
                 return tally

@@ -13,7 +13,8 @@ from siteswitch.runtime.batcher import Batcher
 from siteswitch.site import Site
 from siteswitch.site.auditors import ask_auditor
 
-_WAIT_S = 1.5
+_WAIT_S = {"member": 1.5, "rejoining": 1.5, "fenced": 0.5}
+"""By the other site's standing. After a failover, the body may be rendered again."""
 _CALL_S = 10.0
 _AGAIN_S = 2.0
 _MOST_KEYS = 1000
@@ -30,7 +31,7 @@ class Misses:
         """Oldest first. All the reads of a key share one answer, so a lost key that is popular costs little."""
 
     async def fetch(self, head: Head, state: State | None) -> bool:
-        """Whether the body is back. It waits only briefly, and only if the other site can be asked."""
+        """Whether the body is back. It waits only briefly, and not at all once the other site is given up."""
         site, now = self._site, clock.now()
         if not (state and head.body):
             return False
@@ -44,8 +45,8 @@ class Misses:
                 return False
             self._asked[head.key] = now, self._calls[site.stores.shard_index(head.key)].submit(head.key)
         asked_at, answer = self._asked[head.key]
-        if state.sites[site.peer_name].standing in ("member", "rejoining"):
-            await asyncio.wait([answer], timeout=max(asked_at + _WAIT_S - now, 0))
+        if wait_s := _WAIT_S.get(state.sites[site.peer_name].standing):
+            await asyncio.wait([answer], timeout=max(asked_at + wait_s - now, 0))
         return answer.done() and not answer.cancelled() and not answer.exception() and answer.result()
 
     async def _ask(self, cell: int, keys: list[Key]) -> list[bool]:

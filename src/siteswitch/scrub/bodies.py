@@ -115,7 +115,7 @@ async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDa
 
     while not cursor.startswith(_READING):
         inventory, keys, believed = await take_inventory(job, store, int(cursor or 0)), 0, True
-        pace = Pace(job.busy, len(job.site.stores.cells))
+        pace = Pace(job.busy, len(job.site.stores.cells), site=job.site)
         async for page in pages(job.cell.rows, None, job.page_size, headway):
             listed, absent = inventory.sort(judged(job, store, page))
             keys += (count := len(listed) + len(absent))
@@ -141,7 +141,7 @@ async def read_unstamped(job: Job, store: BodyStore, cursor: str, on_damage: OnD
     """A listing says nothing of the bytes of a body with no recorded stamp. Reading it records one."""
     if not has_stamps(job.cell, store):
         return
-    pace = Pace(job.busy, len(job.site.stores.cells))
+    pace = Pace(job.busy, len(job.site.stores.cells), site=job.site)
     async for page in pages(job.cell.rows, key_of(cursor), job.page_size):
         heads = judged(job, store, page)
         records = await job.cell.rows.stamps([head.version for head in heads])

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import STORES
 from siteswitch.protocol.keys import Head
+from siteswitch.scrub.pace import give_way
 from siteswitch.scrub.walk import Job, Walk, cursor_of, key_of, pages
 from siteswitch.stores.damage import record_damage
 from siteswitch.stores.wholeness import with_broken_links
@@ -15,6 +16,7 @@ async def check_links(job: Job, cursor: str) -> Walk:
     async for page in pages(job.cell.rows, key_of(cursor), job.page_size):
         if listing := [head for head in page if head.links and head.version <= job.horizon]:
             await _check(job, listing)
+        await give_way(job.site, job.busy)
         yield cursor_of(page[-1].key), len(page)
 
 

@@ -74,7 +74,7 @@ async def _tally(site: Site, cell: Cell, store: BodyStore, low: int, busy: float
     turns = len(sharing(site, cell, store)) // len(_listers(site, cell, store))
     if len(_listers(site, cell, store)) > 1 and busy != URGENT:
         busy = min(busy, MOST_WHEN_SHARED)
-    pace = Pace(busy, len(site.stores.cells) // turns, pieces)
+    pace = Pace(busy, len(site.stores.cells) // turns, pieces, site)
 
     async def take(page: list[ObjectId | str]) -> None:
         for item in page:

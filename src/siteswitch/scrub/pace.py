@@ -8,6 +8,7 @@ import asyncio
 import math
 
 from siteswitch.runtime import clock
+from siteswitch.site import Site
 
 URGENT = math.inf
 """For an audit, which has a rate of its own, and a full copy."""
@@ -25,11 +26,27 @@ _STRAINED = 2.0
 """A store that takes so many times its best is overloaded, perhaps by other processes, and the pace falls further."""
 _LONGEST_S = 2.0
 """A request that was stuck says no more about the store's load than one that took this long."""
+_GIVE_WAY_S = 2.0
+_REPAIRING_S, _REPORTING_MS = 0.5, 2_000
+
+
+async def give_way(site: Site, busy: float) -> None:
+    """After each page, it waits for a repair or a rejoin, which readers are waiting for. It never stops altogether."""
+
+    def is_recovering() -> bool:
+        peer = site.journal.state.sites[site.peer_name]
+        rejoining = peer.standing == "rejoining" and site.journal.tip.elapsed_ms - peer.reported_ms < _REPORTING_MS
+        return rejoining or clock.now() - site.repaired_at < _REPAIRING_S
+
+    deadline = clock.now() + _GIVE_WAY_S
+    while busy != URGENT and is_recovering() and clock.now() < deadline:
+        await asyncio.sleep(0.1)
 
 
 class Pace:
-    def __init__(self, busy: float, cells: int, streams: int = 1) -> None:
-        """`streams` is how many tasks make requests side by side."""
+    def __init__(self, busy: float, cells: int, streams: int = 1, site: Site | None = None) -> None:
+        """`streams` is how many tasks make requests side by side. It gives way to the recovery of a `site`."""
+        self._site = site
         self._busy, self._cells, self._streams = busy, cells, streams
         self._names, self._next_at = 0, clock.now()
         self._asked_at: dict[object, float] = {}
@@ -51,4 +68,6 @@ class Pace:
         if busy < self._streams:
             self._next_at = max(now, max(self._next_at, asked_at) + self._usual_s / busy)
             await asyncio.sleep(self._next_at - now)
+        if self._site:
+            await give_way(self._site, self._busy)
         self._asked_at[stream] = clock.now()

@@ -1,5 +1,6 @@
 """One site as a harness process sees it: its own stores, the other site's, and the journal."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
@@ -28,6 +29,8 @@ class Site:
     tasks: Tasks
     reconnect: Callable[[], SiteStores] | None = None
     """Gives its own stores again, with no connection open. Simulated stores have no connections."""
+    repaired_at: float = -math.inf
+    """When this process was last at work on a repair."""
 
     @classmethod
     def assemble(cls, config: Config, name: str, network: Network, own: SiteStores, peer: SiteStores) -> "Site":

@@ -12,12 +12,14 @@ from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.record import Record, Step
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.verdicts import PLANNED
+from siteswitch_lab.judge.watch import Watch
 from siteswitch_lab.judge.workload import named_load
 from siteswitch_lab.link.conditions import COPIED_STORES
 from siteswitch_lab.plan import BARE
 
 AROUND_SECONDS = 4
 SAMPLED_KEYS = 500
+EARLY_REPAIR_SECONDS = 120
 SPARE_SECONDS = 25  # Keys for the load that runs before the stall and during the failover.
 
 
@@ -47,6 +49,7 @@ def emergency(load: str, rate: float, stall_s: float, stall: tuple[str, ...]) ->
             time.sleep(stall_s)
             trial.fault("kill", trial.writer)
             failover = trial.failover()
+            early = _watch_early_repair(trial, failover) if not failover.result["order"]["no_repair"] else {}
             time.sleep(AROUND_SECONDS)
         survey_and_restart(trial, failover, stall)
         reported = [(line.kind, line.key) for line in trial.report(failover).findings]
@@ -58,10 +61,21 @@ def emergency(load: str, rate: float, stall_s: float, stall: tuple[str, ...]) ->
             trial.expect(set(statuses) <= {200, 404}, "the old site serves the repaired keys at once", statuses)
         stopped = trial.now()
         trial.settle(drained=True)
-        return {"drained_after_repair_seconds": round(trial.now() - stopped, 1)}
+        return {"drained_after_repair_seconds": round(trial.now() - stopped, 1), **early}
 
     workload = named_load(load, keys + others, files + others // 10, rate)
     return Benchmark(workload, script, emergency_figures, untested=(PLANNED,), lab_options=BARE)
+
+
+def _watch_early_repair(trial: Trial, failover: Step) -> Figures:
+    """It reads no key meanwhile, since a key that is read goes first. A page that lists a missing file stays open."""
+    watch, restored, risen_at = Watch(trial.info), 0, trial.now()
+    while trial.now() < min(risen_at + 10, failover.end + EARLY_REPAIR_SECONDS):
+        states = watch.get("report").get("states", {})
+        if states.get("restored", 0) > restored:
+            restored, risen_at = states["restored"], trial.now()
+        time.sleep(0.25)
+    return {"restored_at_once": restored, "restored_at_once_seconds": round(risen_at - failover.start, 1)}
 
 
 def survey_and_restart(trial: Trial, failover: Step, stalled: tuple[str, ...]) -> None:

@@ -43,6 +43,7 @@ def _course(steps: tuple[str, ...], **settings: Any) -> Course:
 @fleet.command()
 @join_options
 @carry_option(0)
+@options.repair
 @_OUT
 @click.option("--notice-s", type=Finite(0, 600), default=30, show_default=True, help="Before each power cut.")
 @click.option("--patience-s", type=Finite(1, 3600), default=120, show_default=True, help="For a cut that is late.")

@@ -1,6 +1,7 @@
 """The operator: runs `siteswitch` commands as subprocesses, and turns what they print into steps of the record."""
 
 import contextlib
+import os
 import subprocess
 import sys
 from collections.abc import Callable
@@ -13,6 +14,8 @@ from siteswitch_lab.judge.record import Finding, Step
 
 # Longer than anything that is promised: a switch may drain for 300 s and then pause for 60.
 HUNG_SECONDS = 420
+NO_REPAIR = "SITESWITCH_NO_REPAIR"
+"""A failover repairs nothing here unless this is 0, since most runs are about what stays lost until the rejoin."""
 
 
 class Operator:
@@ -64,4 +67,7 @@ class Operator:
         return Step("command", name, list(args), start, self._now(), printed.returncode, result), printed
 
     def _output(self, words: list[str], seconds: float) -> subprocess.CompletedProcess[bytes]:
-        return subprocess.run([*self._command, *words], stdin=subprocess.DEVNULL, capture_output=True, timeout=seconds)
+        env = {NO_REPAIR: "1", **os.environ}
+        return subprocess.run(
+            [*self._command, *words], stdin=subprocess.DEVNULL, capture_output=True, timeout=seconds, env=env
+        )

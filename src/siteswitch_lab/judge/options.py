@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -11,6 +12,7 @@ from typing import Any, NoReturn, TypeVar
 import click
 
 from siteswitch_lab.errors import LabError
+from siteswitch_lab.judge.operator import NO_REPAIR
 from siteswitch_lab.judge.record import RecordError
 from siteswitch_lab.judge.runs import EXIT_CODES
 from siteswitch_lab.judge.workload import LOADS
@@ -58,8 +60,22 @@ def rate(default: float | None) -> Callable[[Command], Command]:
     return click.option("--rate", type=Finite(20, 20_000), default=default, show_default=shown, help="Writes a second.")
 
 
+def _repair_at_once(_: click.Context, __: click.Parameter, wanted: bool) -> None:
+    if wanted:
+        os.environ[NO_REPAIR] = "0"
+
+
+repair = click.option(
+    "--repair",
+    is_flag=True,
+    expose_value=False,
+    callback=_repair_at_once,
+    help="Let each failover repair at once. By default it gets --no-repair, so that the rejoin meets the whole loss.",
+)
+
+
 def on_a_lab(command: Command) -> Command:
-    return existing_lab(size(runs_folder(as_json(command))))
+    return existing_lab(size(runs_folder(as_json(repair(command)))))
 
 
 def finish(result: dict[str, Any], *, as_json: bool) -> NoReturn:

@@ -14,10 +14,13 @@ class Watch:
         self._token = info["tokens"]["viewer"]
 
     def status(self) -> dict[str, Any]:
+        return self.get("status")
+
+    def get(self, path: str) -> dict[str, Any]:
         """Empty if no controller answers."""
         for address in list(self._addresses):
             with suppress(OSError):
-                return dict(http.call(f"https://{address}/api/status", token=self._token, tls=self._tls, seconds=4))
+                return dict(http.call(f"https://{address}/api/{path}", token=self._token, tls=self._tls, seconds=4))
             self._addresses = [other for other in self._addresses if other != address] + [address]
         return {}
 

@@ -6,6 +6,8 @@ import itertools
 import math
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from siteswitch.protocol import operations
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Fate
@@ -30,6 +32,7 @@ _FAILOVER_MOMENTS = (
     "casebook.findings",
     "Reported",
 )
+_REPAIR_MOMENTS = ("Work", "Suspect", "Fetch", "rows.stranded", "casebook.record")
 
 
 @dataclass
@@ -69,6 +72,8 @@ class Operator:
     world: World
     faults: Faults
     commands: list[Command] = field(default_factory=list)
+    repairs_at_once: bool = False
+    """Otherwise each failover is ordered with `no_repair`, so that a script meets what it has lost."""
 
     def __post_init__(self) -> None:
         self._dice = self.world.dice("operator")
@@ -102,6 +107,8 @@ class Operator:
     async def order(self, order: AnyOrder, patience_seconds: float = _PATIENCE_SECONDS) -> Operation | None:
         """Like the command line, it tries any controller, and repeats itself under one id."""
         world, id_ = self.world, f"op{next(self._ids)}"
+        if isinstance(order, operations.Failover) and not self.repairs_at_once:
+            order = replace(order, no_repair=True)
         self.commands.append(command := Command(id_, order, world.loop.now))
         world.events.say(f"operator: {id_} {order}")
         seen: Operation | None = None
@@ -206,6 +213,8 @@ class Operator:
             operation = await self.order(operations.Failover(new), self._draw_patience())
             if stopped and operation and operation.outcome == "refused":
                 await self.order(operations.Failover(new, confirm_down=(old,)))
+            if self.repairs_at_once and dice.random() < 0.5:
+                self.faults.ambush(dice.choice(_REPAIR_MOMENTS))
             await asyncio.sleep(4 * dice.random())
 
     async def _go_alone(self) -> None:

@@ -58,6 +58,7 @@ class Outcome:
 async def storm(world: World, clients: Clients, faults: Faults, operator: Operator, lose_data: bool = False) -> None:
     faults.draw_menu(lose_data)
     world.events.say(f"stores lose data: {faults.loses_data}")
+    operator.repairs_at_once = world.dice("early repair").random() < 0.5
     background = [asyncio.create_task(work) for work in (clients.run(), faults.run(), run_application(world))]
     dice, end = world.dice("detours"), world.loop.now + _STORM_SECONDS
     if dice.random() < 0.25:

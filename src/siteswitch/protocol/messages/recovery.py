@@ -50,6 +50,8 @@ class Repair(Struct, tag=True):
     """How far the caller knows the journal."""
     unlink: bool = False
     """The last pass, which writes again each row that lists a key that was given up on."""
+    early_from: tuple[str, ...] | None = None
+    """Set if no operator has asked for the pass. The other site has not rejoined, but these stores of it answer."""
 
 
 class Tally(Struct):

@@ -4,14 +4,17 @@ It adds only bytes that match the digest in a row of this site's, so it needs to
 Whatever it cannot mend is left to `page.py`, which goes key by key.
 """
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
+from dataclasses import dataclass
 
 from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.keys import Head
+from siteswitch.protocol.messages.transfers import Absent, Part
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.pace import Pace
-from siteswitch.replication.source import Source
+from siteswitch.replication.rendering import Rendering
+from siteswitch.replication.source import Nowhere, Source, peer_source
 from siteswitch.replication.tombstones import undeleted
 from siteswitch.replication.transfer import Wanted, copy
 from siteswitch.runtime.limiter import Priority
@@ -19,6 +22,20 @@ from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.wholeness import flaws
+
+
+@dataclass
+class _Only:
+    source: Source
+    stores: Container[str]
+
+    async def read(self, wanted: Sequence[Wanted], max_bytes: int) -> list[Part | Absent]:
+        return await (self.source if wanted[0].store in self.stores else Nowhere()).read(wanted, max_bytes)
+
+
+def source_for(site: Site, cell: Cell, stores: Container[str]) -> Source:
+    """It renders what it can, and asks only these stores of the other site for the rest."""
+    return Rendering(site.config, cell, _Only(peer_source(site, cell), stores), at_standby=False)
 
 
 def is_as_reported(finding: Finding, head: Head | None) -> bool:

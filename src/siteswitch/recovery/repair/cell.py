@@ -6,6 +6,7 @@ cell, but for the keys that a row lists.
 
 import asyncio
 import contextlib
+import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from functools import partial
 
@@ -15,20 +16,19 @@ from siteswitch.protocol.findings import Ending, by_key, end
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages.recovery import Repair, Share, Tally
 from siteswitch.protocol.transactions import is_row
-from siteswitch.recovery.repair.bulk import put_back
+from siteswitch.recovery.repair.bulk import put_back, source_for
+from siteswitch.recovery.repair.early import is_awaiting_rejoin
 from siteswitch.recovery.repair.links import unlink
 from siteswitch.recovery.repair.listing import Listing, WaitingRoom
 from siteswitch.recovery.repair.means import Means, repair_writer
 from siteswitch.recovery.repair.page import Repaired, found_elsewhere, restore_keys
 from siteswitch.recovery.repair.rows import repair_rows
 from siteswitch.replication.pace import Pace
-from siteswitch.replication.rendering import Rendering
-from siteswitch.replication.source import Nowhere, peer_source
 from siteswitch.replication.trust.watermarks import has_set_aside
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS, Fault, in_plain_words
 from siteswitch.runtime.retry import persist
-from siteswitch.runtime.tasks import each, each_streamed, together
+from siteswitch.runtime.tasks import each, each_streamed, first_to_end, together
 from siteswitch.site import Site
 from siteswitch.stores.base import Casebook
 
@@ -55,16 +55,18 @@ async def repair_share(site: Site, share: Share, task: Repair, tally: Tally) -> 
         if not await journal.changed.until(lambda: journal.tip.last >= task.seen, _CATCH_UP_S):
             raise Unreachable("this process is behind the journal")
     with repair_writer(site) as writer:
-        means = Means(site, writer, site.peer if task.with_peer else None, task.give_up)
-        await _Pass(means, share, task, tally).run()
+        means = Means(site, writer, site.peer if task.with_peer else None, task.give_up, task.early_from)
+        work: list[Awaitable[object]] = [_Pass(means, share, task, tally).run()]
+        if task.early_from is not None:  # A rejoin makes passes of its own.
+            work.append(journal.changed.until(lambda: not is_awaiting_rejoin(site), math.inf))
+        await first_to_end(work)
 
 
 class _Pass:
     def __init__(self, means: Means, share: Share, task: Repair, tally: Tally) -> None:
         self._means, self._site, self._share, self._task, self._tally = means, means.site, share, task, tally
         self._cell = cell = means.site.stores.cells[share.cell]
-        other = peer_source(means.site, cell) if task.with_peer else Nowhere()
-        self._source = Rendering(means.site.config, cell, other, at_standby=False)
+        self._source = source_for(means.site, cell, means.peer_stores)
         self._room = WaitingRoom(means.site.stores, self._conclude)
         self._asking = asyncio.Lock()
         self._vetted = not task.with_peer

@@ -160,6 +160,9 @@ async def _last_resort(means: Means, revision: Revision, head: Head, ours: list[
     """No site has the body. Write what the row renders to today; or, on the operator's word, go back or remove."""
     assert revision.body
     write, request = await over(means.site.stores, head, Write(revision)), giving_up(head.version)
+    unasked, unheard = means.early_from is not None, means.site.journal.state.unheard_voids
+    if unasked and (unheard or await _awaits_a_replay(means, head, ours)):
+        return OPEN  # A new write would turn the other site's later one into a conflict.
     if body := means.render(revision):
         again = replace(revision, body=replace(revision.body, size=body.size, digest=body.digest))
         written = await means.write(replace(write, revision=again), body)

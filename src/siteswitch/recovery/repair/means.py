@@ -1,7 +1,7 @@
 """What every kind of repair works with: the sites that answer, the bodies that they can supply, and the write path."""
 
 import logging
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from functools import cached_property
@@ -68,6 +68,8 @@ class Means:
     peer: Stores | None
     """The other site's stores, if it has rejoined and answers."""
     give_up: bool = False
+    early_from: tuple[str, ...] | None = None
+    """See `Repair.early_from`."""
     written: list[Version] = field(default_factory=list)
     """The version of its newest write, if it has made any."""
     failures: list[str] = field(default_factory=list)
@@ -76,6 +78,11 @@ class Means:
     @property
     def everywhere(self) -> list[Stores]:
         return [self.site.stores, self.peer] if self.peer else [self.site.stores]
+
+    @property
+    def peer_stores(self) -> Container[str]:
+        """The other site's stores that bodies may be taken from."""
+        return set(self.peer.bodies) if self.peer else self.early_from or ()
 
     async def write(self, write: Write, body: Payload | None, links: Sequence[Key] = ()) -> Receipt | None:
         """None if it should be tried again later."""
@@ -140,7 +147,8 @@ class Means:
         return held or await self._from_peer(revision)
 
     async def _from_peer(self, revision: Revision) -> Payload | None:
-        return await self._downloads.get(revision) if self.peer else None
+        assert revision.body
+        return await self._downloads.get(revision) if revision.body.store in self.peer_stores else None
 
     @cached_property
     def _downloads(self) -> Downloads:
