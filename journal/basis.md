@@ -87,7 +87,3 @@ two by a dropped stranded write (14, 94), one by a guessed removal (126), and on
 ## Cost
 
 A keyed write's revision is 17 bytes longer, and its request has one more index entry. A conditional delete makes one more query. Neither was timed.
-
-## Not yet merged
-
-[This patch](one-restore.patch), against `449daf6`, puts every body back through one module. It passed 132 related tests, and has not had the whole suite or an independent check.

@@ -21,7 +21,15 @@ def is_call_of(node, name):
     return isinstance(node, ast.Call) and ast.unparse(node.func).rpartition(".")[2] == name
 
 
+def is_passed_on(node):
+    return ast.unparse(node).endswith("replace")
+
+
 HOMES = {
+    "putting a body back": (
+        lambda call: any(word.arg == "replace" and not is_passed_on(word.value) for word in call.keywords),
+        "replication/restore.py",
+    ),
     "telling the journal of a loss": (lambda call: is_call_of(call, "Lose"), "replication/losses.py"),
     "setting a row aside": (lambda call: is_call_of(call, "strand"), "replication/losses.py"),
     "making up a lost write's intent": (

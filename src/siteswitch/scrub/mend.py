@@ -10,9 +10,10 @@ from siteswitch.protocol.findings import Ending, end
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Body, Head
 from siteswitch.protocol.versions import Version
+from siteswitch.replication.restore import copy_back
 from siteswitch.replication.source import peer_source
 from siteswitch.replication.tombstones import undeleted
-from siteswitch.replication.transfer import OnFailure, Wanted, transfer
+from siteswitch.replication.transfer import Wanted, transfer
 from siteswitch.runtime import metrics
 from siteswitch.scrub.bodies import Damage, examine, read
 from siteswitch.scrub.walk import Job
@@ -40,11 +41,10 @@ async def fetch(
     job: Job,
     wanted: AsyncIterator[Sequence[Wanted]],
     on_copy: Callable[[list[Wanted]], None] = lambda _: None,
-    on_failure: OnFailure | None = None,
 ) -> int:
     """Returns how many were copied."""
     copied = 0
-    async with aclosing(transfer(peer_source(job.site, job.cell), job.cell, wanted, on_failure)) as steps:
+    async with aclosing(transfer(peer_source(job.site, job.cell), job.cell, wanted)) as steps:
         async for step in steps:
             bodies = [
                 Intent(item.key, item.version, body=Body(item.store, item.size, item.digest))
@@ -63,16 +63,12 @@ async def mend(job: Job, damage: Damage) -> Mended:
         return Mended([], [], [])
     copied, failed = set[Version](), set[Version]()
 
-    async def one_page() -> AsyncIterator[list[Wanted]]:
-        yield [Wanted.body(head, replace=True) for head in heads]
+    def on_failure(items: Sequence[Wanted], _: Exception) -> None:
+        failed.update(item.version for item in items)
 
     if job.acting and can_fetch(job):
-        await fetch(
-            job,
-            one_page(),
-            on_copy=lambda items: copied.update(item.version for item in items),
-            on_failure=lambda items, _: failed.update(item.version for item in items),
-        )
+        source = peer_source(job.site, job.cell)
+        copied = await copy_back(source, job.site.stores, job.cell, heads, on_failure=on_failure)
     # Only if the new copy can be read was the fault in the old one.
     again = await read(job, [head for head in damage.unreadable if head.version in copied])
     copied.difference_update(head.version for head in again.gone + again.unreadable)

@@ -1,18 +1,16 @@
 """Keeps each conflict's stranded row and body whole at both sites, since it may wait for months."""
 
 import math
-from itertools import permutations
 
 from siteswitch.protocol.cases import Finding
-from siteswitch.protocol.keys import Revision
 from siteswitch.recovery.losses.accounts import expect_whole
+from siteswitch.replication.restore import restore_bodies
 from siteswitch.replication.source import CellSource
-from siteswitch.replication.transfer import Wanted, copy
 from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import regardless, together
 from siteswitch.site import Site
 from siteswitch.stores.cell import Cell
-from siteswitch.stores.wholeness import flaws
+from siteswitch.stores.sharded import Stores
 
 _PAGE = 100
 _SCRUB_S = 3600.0
@@ -40,20 +38,18 @@ class Safekeeper:
             return
         after = None
         while page := await own.findings.findings(None, ["conflict"], after=after, limit=_PAGE, each=True):
-            await _refill([own, theirs], page)
+            await _refill([self._site.stores, self._site.peer], page)
             after = page[-1].key, page[-1].operation
         self._looked[own.index] = stores, clock.now()
 
 
-async def _refill(cells: list[Cell], conflicts: list[Finding]) -> None:
+async def _refill(sites: list[Stores], conflicts: list[Finding]) -> None:
+    cells = [stores.cell(conflicts[0].key) for stores in sites]
     versions, keys = {c.stranded or c.version for c in conflicts}, list(dict.fromkeys(c.key for c in conflicts))
     held = [{r.version: r for r in await cell.rows.stranded(keys) if r.version in versions} for cell in cells]
     revisions = held[0] | held[1]
-    for (target, has), (source, _) in permutations(zip(cells, held, strict=True)):
+    for stores, target, has, source in zip(sites, cells, held, reversed(cells), strict=True):
         # Where it is no loss, the row would join the live ones.
         lacking = await target.rows.lost(sorted(revisions.keys() - has.keys()))
         await target.rows.copy_in([revisions[loss.intent.version] for loss in lacking])
-        for store, bodies in target.bodies.items():
-            stored: list[Revision] = [r for r in revisions.values() if r.body and r.body.store == store]
-            wanted = [Wanted.body(revisions[version], replace=True) for version in await flaws(bodies, stored)]
-            await copy(CellSource(source), target, wanted)
+        await restore_bodies(CellSource(source), stores, target, list(revisions.values()), stranded=True)

@@ -7,21 +7,17 @@ Whatever it cannot mend is left to `page.py`, which goes key by key.
 from collections.abc import Container, Sequence
 from dataclasses import dataclass
 
-from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.keys import Head
 from siteswitch.protocol.messages.transfers import Absent, Part
-from siteswitch.protocol.versions import Version
 from siteswitch.replication.pace import Pace
 from siteswitch.replication.rendering import Rendering
+from siteswitch.replication.restore import restore_bodies
 from siteswitch.replication.source import Nowhere, Source, peer_source
-from siteswitch.replication.tombstones import undeleted
-from siteswitch.replication.transfer import Wanted, copy
+from siteswitch.replication.transfer import Wanted
 from siteswitch.runtime.limiter import Priority
-from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.cell import Cell
-from siteswitch.stores.wholeness import flaws
 
 
 @dataclass
@@ -49,16 +45,6 @@ async def put_back(
     cell = cell.at(Priority.RECOVERY)
     _, heads = await cell.rows.heads([finding.key for finding in findings])
     cases = [(finding, heads[finding.key]) for finding in findings if is_as_reported(finding, heads.get(finding.key))]
-
-    async def left_flawed(store: BodyStore) -> set[Version]:
-        suspect = {head.version: head for _, head in cases if head.body and head.body.store == store}
-        found = await flaws(cell.bodies[store], list(suspect.values()))
-        wanted = [Wanted.body(suspect[version], replace=flaw != "absent") for version, flaw in found.items()]
-        copied = [suspect[item.version] for item in (await copy(source, cell, wanted, lambda *_: None, pace)).copied]
-        copied = await undeleted(site.stores, copied)  # A delete may have overtaken the copy.
-        # In the content store a plain write loses to an earlier removal, and only a read shows that.
-        beaten = await flaws(cell.bodies[store], copied) if store == "content" else {}
-        return found.keys() - {head.version for head in copied} | beaten.keys()
-
-    flawed = set[Version]().union(*await together(map(left_flawed, cell.bodies)))
+    named = list(dict.fromkeys(head for _, head in cases))
+    flawed = await restore_bodies(source, site.stores, cell, named, pace=pace, on_failure=lambda *_: None)
     return [(finding, head) for finding, head in cases if head.version not in flawed]

@@ -14,11 +14,12 @@ from siteswitch.protocol.requests import giving_up
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.repair.means import Means, over, runs_of_rows
 from siteswitch.replication.bodies import body_size, intents_of, missing_bodies
+from siteswitch.replication.restore import put_back
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import each
 from siteswitch.runtime.window import each_by_size
-from siteswitch.stores.base import Garbage, Rows
+from siteswitch.stores.base import Rows
 from siteswitch.stores.damage import record_damage
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import is_whole
@@ -133,19 +134,12 @@ async def _restore(
         with contextlib.suppress(ConditionFailed, *FAULTS):
             if body := await means.body_of(revision):
                 for stores in lacking[revision.key]:
-                    bodies = stores.cell(revision.key).at(Priority.RECOVERY).bodies[revision.body.store]
-                    await bodies.put((revision.key, revision.version), body, replace=True)
+                    await put_back(stores, stores.cell(revision.key).at(Priority.RECOVERY), revision, body)
                 del remedies[revision.key]
             elif revision.key in ours:
                 remedies[revision.key] = await _last_resort(means, revision, heads[revision.key], ours[revision.key])
 
     await each_by_size((r for r in revisions if r.body and r.key in remedies), body_size, restore, _AT_ONCE)
-    # A delete may have removed the bytes while they were being put back.
-    now = await here.heads(lacking)
-    for revision in revisions:
-        if revision.body and revision.key in now and now[revision.key].last_delete > revision.version:
-            for stores in lacking[revision.key]:
-                await stores.discard([Garbage(revision.body.store, (revision.key, revision.version))])
     return remedies
 
 
