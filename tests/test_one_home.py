@@ -1,6 +1,8 @@
-"""Each recovery rule is written once. These calls would bypass its home."""
+"""Each recovery rule is written once. This code would bypass its home."""
 
 import ast
+import re
+from functools import cache
 from pathlib import Path
 
 import pytest
@@ -10,26 +12,23 @@ import siteswitch
 ROOT = Path(siteswitch.__file__).parent
 
 
-def calls():
-    for path in ROOT.rglob("*.py"):
-        for node in ast.walk(ast.parse(path.read_text(encoding="utf-8"))):
-            if isinstance(node, ast.Call):
-                yield str(path.relative_to(ROOT)), node
+@cache
+def nodes():
+    trees = {str(path.relative_to(ROOT)): ast.parse(path.read_text(encoding="utf-8")) for path in ROOT.rglob("*.py")}
+    return [(path, node) for path, tree in trees.items() for node in ast.walk(tree)]
 
 
 def is_call_of(node, name):
     return isinstance(node, ast.Call) and ast.unparse(node.func).rpartition(".")[2] == name
 
 
-def is_passed_on(node):
-    return ast.unparse(node).endswith("replace")
+def reads(kind, pattern):
+    return lambda node: isinstance(node, kind) and re.search(pattern, ast.unparse(node))
 
 
 HOMES = {
-    "putting a body back": (
-        lambda call: any(word.arg == "replace" and not is_passed_on(word.value) for word in call.keywords),
-        "replication/restore.py",
-    ),
+    "putting a body back": (reads(ast.keyword, r"^replace=(?!(item\.)?replace$)"), "replication/restore.py"),
+    "asking whether a version is void": (reads(ast.Compare, r"^(above|low) < .* < (below|high)$"), "protocol/voids.py"),
     "telling the journal of a loss": (lambda call: is_call_of(call, "Lose"), "replication/losses.py"),
     "setting a row aside": (lambda call: is_call_of(call, "strand"), "replication/losses.py"),
     "making up a lost write's intent": (
@@ -42,7 +41,7 @@ HOMES = {
 @pytest.mark.parametrize("job", HOMES)
 def test_a_job_is_done_only_in_its_home(job):
     does_it, *homes = HOMES[job]
-    assert {path for path, call in calls() if does_it(call)} == set(homes)
+    assert {path for path, node in nodes() if does_it(node)} == set(homes)
 
 
 def test_auditors_are_chosen_only_in_their_home():

@@ -21,6 +21,7 @@ from siteswitch.protocol.lost_writes import DELETED, GIVEN_UP, OVERRULED, Case, 
 from siteswitch.protocol.requests import choosing, replaying
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
+from siteswitch.protocol.voids import is_void
 
 
 @dataclass
@@ -48,7 +49,7 @@ class Evidence:
         return Lineage(self.losses.values(), self.stranded, self.head)
 
     def is_voided(self, version: Version) -> bool:
-        return any(above < version < below for above, below in self.voids)
+        return is_void(self.voids, version)
 
 
 class Plan(NamedTuple):

@@ -20,6 +20,7 @@ from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.trust import Record
 from siteswitch.protocol.versions import ORIGIN, Version
+from siteswitch.protocol.voids import is_void
 from siteswitch.replication.bodies import body_size
 from siteswitch.replication.losses import set_aside, take_refusals
 from siteswitch.replication.progress import Tally
@@ -151,7 +152,7 @@ async def _take_rows(site: Site, cell: Cell, theirs: Record, tally: Tally) -> Ve
     abandoned = await abandoned_ranges(site, rows, voids)
     stored = (await rows.bookmarks()).get(_CURSOR)
     reached = json.decode(stored, type=_Reached) if stored else _Reached(0)
-    voided = abandoned or any(above < reached.mark < below for above, below in voids)
+    voided = abandoned or is_void(voids, reached.mark)
     if voided or not site.journal.tip.start <= reached.mark <= mark:
         await rows.set_bookmark(_CURSOR, "")
         await _take_records(site, cell, theirs.life, voids, abandoned)

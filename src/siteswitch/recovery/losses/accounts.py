@@ -18,6 +18,7 @@ from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.operations import Failover, Operation
 from siteswitch.protocol.trust import Record, Verified, recorded_through
 from siteswitch.protocol.versions import Version, epoch_of
+from siteswitch.protocol.voids import is_void
 from siteswitch.replication.losses import finding_of, record_findings
 from siteswitch.replication.trust import watch
 from siteswitch.replication.trust.watermarks import NO_HEADWAY_S, has_set_aside
@@ -69,15 +70,11 @@ async def list_losses(site: Site, cell: Cell, rows: Rows, *, with_peer: bool, vo
         return  # Its full copy waits for the other site to be a member, and they are listed after that.
     voids = state.voids if voided or state.sites[site.peer_name].standing != "member" else ()
     async for page in pages_of_losses(rows, _PAGE, unreleased=True):
-        losses = [loss for loss in page if _is_within(loss.intent.version, voids) == voided]
+        losses = [loss for loss in page if is_void(voids, loss.intent.version) == voided]
         if losses := await _unlisted(site, losses, shards):
             await expect_whole(site, cell)
             await _await_moot(site, cell, rows)
             await _list(site, cell, rows, await _unlisted(site, losses, shards))
-
-
-def _is_within(version: Version, voids: Sequence[tuple[Version, Version]]) -> bool:
-    return any(above < version < below for above, below in voids)
 
 
 async def _unlisted(site: Site, losses: list[Loss], shards: Sequence[Rows]) -> list[Loss]:
@@ -121,7 +118,7 @@ async def _list(site: Site, cell: Cell, rows: Rows, losses: list[Loss]) -> None:
             ending = replacement(finding := finding_of(loss, line.operation), [line], state, voids, found=False)
             findings.append(end(finding, ending) if ending else finding)
         else:
-            failed_over = version <= lost_through or _is_within(version, state.voids)
+            failed_over = version <= lost_through or is_void(state.voids, version)
             findings.append(finding_of(loss, state.operation if failed_over else DAMAGE))
     await record_findings(site.stores, findings)
     await rows.release(moot)

@@ -22,6 +22,7 @@ from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.repair import Plan
 from siteswitch.protocol.transactions import LEFT_OUT, is_left_out
 from siteswitch.protocol.versions import Version
+from siteswitch.protocol.voids import is_void
 from siteswitch.recovery.repair.dangling import Mended
 from siteswitch.recovery.repair.means import Means
 from siteswitch.recovery.repair.page import Repaired, repair_page
@@ -77,7 +78,7 @@ async def _settle(
     revision, intent = plan.write.revision, plan.intent
     if is_hole(intent):
         return await _fill(means, plan)
-    voided = any(above < revision.version < below for above, below in voids)
+    voided = is_void(voids, revision.version)
     if revision.key[0] in unfilled or not (intent.part or voided):
         return await replay_write(means, plan)
     if revision.deleted:  # A void range lets a tombstone in.

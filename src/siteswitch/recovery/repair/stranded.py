@@ -23,6 +23,7 @@ from siteswitch.protocol.operations import Failover
 from siteswitch.protocol.originals import is_original
 from siteswitch.protocol.repair import Evidence, Plan
 from siteswitch.protocol.versions import Version, show
+from siteswitch.protocol.voids import is_void
 from siteswitch.recovery.losses.accounts import expect_whole
 from siteswitch.recovery.repair.means import Means, runs_of_rows
 from siteswitch.recovery.repair.resends import list_overwritten
@@ -104,7 +105,7 @@ async def _voided_among(means: Means, operations: set[str], voids: list[tuple[Ve
     """The failovers that a later one knew nothing of."""
     found = [await means.site.stores.casebook.operation(id_) for id_ in sorted(operations)]
     failovers = (one for one in found if one and isinstance(one.order, Failover))
-    return {one.id for one in failovers if any(above < one.position < below for above, below in voids)}
+    return {one.id for one in failovers if is_void(voids, one.position)}
 
 
 async def _read_history(means: Means, key: Key, evidence: Evidence) -> None:

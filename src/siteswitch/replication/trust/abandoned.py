@@ -11,6 +11,7 @@ from collections.abc import Collection
 from siteswitch.protocol.journal import Lane
 from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.versions import Version
+from siteswitch.protocol.voids import is_void
 from siteswitch.site import Site
 from siteswitch.stores.base import Rows
 
@@ -27,7 +28,8 @@ async def abandoned_ranges(site: Site, rows: Rows, voids: Collection[Range]) -> 
     return [
         (above, below)
         for above, below in unknown
-        if any(above < mark < below for lane in marks.values() for mark in lane) or await rows.between(above, below, 1)
+        if any(is_void([(above, below)], mark) for lane in marks.values() for mark in lane)
+        or await rows.between(above, below, 1)
     ]
 
 

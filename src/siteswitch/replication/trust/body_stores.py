@@ -16,6 +16,7 @@ from siteswitch.protocol.trust import (
     recorded_through,
 )
 from siteswitch.protocol.versions import NEWER_THAN_ANY, ORIGIN, Version, show
+from siteswitch.protocol.voids import is_void
 from siteswitch.replication.trust.watch import (
     beacon_name,
     report_loss,
@@ -161,7 +162,7 @@ class BodyWatch:
         if after != state:
             log.warning("the %s of %s went back to %s", store, shard_name(cell.index), show(found))
         # A history that was given up may have removed any older body.
-        voided = after != state and any(above < found < below for above, below in await cell.rows.voids())
+        voided = after != state and is_void(await cell.rows.voids(), found)
         await cell.rows.rewind(store, 0 if voided else found, owed=after.owed if isinstance(after, RolledBack) else 0)
         if after != state and isinstance(after, RolledBack):
             await doubt_cell(self._site, cell.index)
