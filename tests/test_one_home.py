@@ -29,6 +29,12 @@ def reads(kind, pattern):
 HOMES = {
     "putting a body back": (reads(ast.keyword, r"^replace=(?!(item\.)?replace$)"), "replication/restore.py"),
     "asking whether a version is void": (reads(ast.Compare, r"^(above|low) < .* < (below|high)$"), "protocol/voids.py"),
+    "passing over a cache node's silence": (reads(ast.Call, r"\.evict\(.*set\(\)\)$"), "replication/evict.py"),
+    "distrusting the nodes that an eviction missed": (
+        reads((ast.GeneratorExp, ast.For), r"(?si)^(?=.*distrust\()(?=.* in sorted\()"),
+        "replication/evict.py",
+        "scribe/shards.py",  # A scribe writes the entry itself, where everyone else has to call it.
+    ),
     "telling the journal of a loss": (lambda call: is_call_of(call, "Lose"), "replication/losses.py"),
     "setting a row aside": (lambda call: is_call_of(call, "strand"), "replication/losses.py"),
     "making up a lost write's intent": (

@@ -18,6 +18,7 @@ from siteswitch.guard.lease import Lease
 from siteswitch.guard.loading import Loader, Parts
 from siteswitch.guard.transit import Transit
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Head, Key, Link, key_hash
+from siteswitch.replication.evict import evict_if_possible
 from siteswitch.replication.misses import Misses
 from siteswitch.runtime.batcher import Batcher
 from siteswitch.runtime.faults import NoRoom
@@ -235,7 +236,7 @@ class Reader:
         """
         head, state, doubts = pointer.row.head, self._holder.state, self.freshness.doubts
         if pointer.cached:
-            await self._stores.evict([(head.key, head.version + 1)], failed=set())
+            await evict_if_possible(self._stores, [(head.key, head.version + 1)])
         elif state and head.body and not doubts.has_heard_of(head.key):
             written_here = state.writer == self._site.name and head.version > state.opened
             verified = head.version <= state.sites[self._site.name].marks.get(head.body.store, 0)
@@ -320,7 +321,7 @@ class Reader:
         if not await holds() and not (wait and await self._wait_for_link(link, head, holds)):
             raise Missing("A file that it lists is missing at this site.")
         if head.version < link.version:  # The cache trails, and would go on hiding the file from this reader.
-            await self._stores.evict([(link.key, link.version)], failed=set())
+            await evict_if_possible(self._stores, [(link.key, link.version)])
         return size
 
     async def _wait_for_link(self, link: Link, head: Head, holds: Callable[[], Awaitable[bool]]) -> bool:

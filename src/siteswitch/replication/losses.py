@@ -18,6 +18,7 @@ from siteswitch.protocol.lost_writes import REPLACED
 from siteswitch.protocol.messages.scribes import Lose
 from siteswitch.protocol.transactions import LEFT_OUT, is_left_out, transaction_of
 from siteswitch.protocol.versions import NEWER_THAN_ANY, show
+from siteswitch.replication.evict import evict_if_possible
 from siteswitch.runtime.faults import Fault
 from siteswitch.site import Site
 from siteswitch.stores.base import Rows
@@ -55,7 +56,7 @@ async def lose_then_list(
     """
     await _record(site, losses, judged_under)
     await set_aside(site.stores, losses)
-    await site.stores.evict([(loss.intent.key, NEWER_THAN_ANY) for loss in losses], failed=set())
+    await evict_if_possible(site.stores, [(loss.intent.key, NEWER_THAN_ANY) for loss in losses])
     await record_findings(site.stores, findings)
 
 

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import STORES
 from siteswitch.protocol.keys import Head
+from siteswitch.replication.evict import evict_if_possible
 from siteswitch.scrub.pace import give_way
 from siteswitch.scrub.walk import Job, Walk, cursor_of, key_of, pages
 from siteswitch.stores.damage import record_damage
@@ -45,4 +46,4 @@ async def _check(job: Job, heads: list[Head]) -> None:
     job.found.update(finding.finding for finding in findings)
     if job.acting:
         await record_damage(stores, findings)
-        await stores.evict([(finding.key, finding.version + 1) for finding in findings], failed=set())
+        await evict_if_possible(stores, [(finding.key, finding.version + 1) for finding in findings])

@@ -10,6 +10,7 @@ from siteswitch.protocol.findings import Ending, end
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Body, Head
 from siteswitch.protocol.versions import Version
+from siteswitch.replication.evict import evict_if_possible
 from siteswitch.replication.restore import copy_back
 from siteswitch.replication.source import peer_source
 from siteswitch.replication.tombstones import undeleted
@@ -83,7 +84,7 @@ async def mend(job: Job, damage: Damage) -> Mended:
     if job.acting:
         # The entry of a body too large to cache says that it is whole, and the rows that list it believe that.
         flawed = [(head.key, head.version + 1) for head in left.gone + left.unreadable]
-        dropped = await job.site.stores.evict(flawed, failed=set())
+        dropped = await evict_if_possible(job.site.stores, flawed)
         await doubt_keys(job.site, [*dropped, *(head.key for head in opened)])
     return Mended(left.gone + left.unreadable, [head for head in left.gone if head.version in failed], reported)
 

@@ -3,6 +3,7 @@
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.keys import Key, Revision
 from siteswitch.protocol.versions import NEWER_THAN_ANY
+from siteswitch.replication.evict import evict_if_possible
 from siteswitch.replication.losses import list_then_lose, loss_of
 from siteswitch.runtime.tasks import each, together
 from siteswitch.scrub.compare import agreed, differ, owed
@@ -71,7 +72,7 @@ async def _mend(job: Job, shards: dict[str, Rows], key: Key, spoiled: set[str]) 
             continue
         if job.acting:
             await shards[name].mend([key], needed)
-            await site.stores_of(name).evict([(key, NEWER_THAN_ANY)], failed=set())
+            await evict_if_possible(site.stores_of(name), [(key, NEWER_THAN_ANY)])
             await doubt_keys(site, [key], name)
         version = needed[0].version if needed else head.version if head else 0
         note = f"{name}'s row was {'changed behind the guard' if name in spoiled else 'behind'}"
