@@ -35,6 +35,10 @@ HOMES = {
         "replication/evict.py",
         "scribe/shards.py",  # A scribe writes the entry itself, where everyone else has to call it.
     ),
+    "asking whether a database restarted meanwhile": (
+        reads((ast.Compare, ast.ListComp), r"\)\.life\b|^\[\w+\.life for"),
+        "stores/snapshot.py",
+    ),
     "telling the journal of a loss": (lambda call: is_call_of(call, "Lose"), "replication/losses.py"),
     "setting a row aside": (lambda call: is_call_of(call, "strand"), "replication/losses.py"),
     "making up a lost write's intent": (

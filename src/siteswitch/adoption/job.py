@@ -16,10 +16,10 @@ from siteswitch.protocol.versions import Version
 from siteswitch.replication.adoptions import announce, await_rows, follow_releases
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist
-from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import NotSent, StoreError
 from siteswitch.stores.postgres.tables import Tables
+from siteswitch.stores.snapshot import Snapshot
 
 T = TypeVar("T")
 
@@ -108,15 +108,12 @@ class Job:
 
     async def while_whole(self, work: Callable[[], Awaitable[T]]) -> T:
         """For a walk over the writer's heads. It is repeated if a database may have gone backwards beneath it."""
-
-        async def lives() -> list[str]:
-            return [record.life for record in await together(patiently(rows.record) for rows in self.site.stores.rows)]
-
         while True:
-            before, problems = await lives(), len(self.problems)
+            snapshot = await Snapshot.take(partial(patiently, rows.record) for rows in self.site.stores.rows)
+            problems = len(self.problems)
             await self.await_writer()
             result = await work()
-            if await lives() == before:
+            if await snapshot.holds():
                 return result
             del self.problems[problems:]
             self.tell(f"{self.site.name}'s database has restarted, so the files are compared again")

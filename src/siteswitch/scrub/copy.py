@@ -39,6 +39,7 @@ from siteswitch.stores.base import Rows
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.losses import pages_of_losses
 from siteswitch.stores.sharded import cache_name
+from siteswitch.stores.snapshot import Snapshot
 
 log = logging.getLogger(__name__)
 _PAGE = 5_000
@@ -155,7 +156,7 @@ async def _take_rows(site: Site, cell: Cell, theirs: Record, tally: Tally) -> Ve
     voided = abandoned or is_void(voids, reached.mark)
     if voided or not site.journal.tip.start <= reached.mark <= mark:
         await rows.set_bookmark(_CURSOR, "")
-        await _take_records(site, cell, theirs.life, voids, abandoned)
+        await _take_records(site, cell, theirs, voids, abandoned)
         reached = _Reached(mark)
     decided, mark, remaining = mark, reached.mark, pages(source, reached.key, _PAGE)
 
@@ -167,7 +168,7 @@ async def _take_rows(site: Site, cell: Cell, theirs: Record, tally: Tally) -> Ve
             heads = [head for head in page if head.version <= mark or not is_row(head.key)]
             # The journal may yet take an undecided write out, and its key then needs the revisions beneath it.
             undecided = await _histories(source, [head for head in heads if head.version > decided])
-            decided = (await _expect_lasting(source, theirs.life)).mark("rows")
+            decided = (await _expect_lasting(source, theirs)).mark("rows")
             await rows.copy_in(undecided)
             await rows.copy_in(await _tombstones(source, heads))
             await rows.copy_in(await _decided(source, set(page).difference(heads), mark))
@@ -179,13 +180,13 @@ async def _take_rows(site: Site, cell: Cell, theirs: Record, tally: Tally) -> Ve
     while True:
         before = reached.key
         await fetch(Job(site, cell, DAMAGE, mark), stage(), partial(_note, tally))
-        await _expect_lasting(source, theirs.life)
+        await _expect_lasting(source, theirs)
         await rows.set_bookmark(_CURSOR, "" if reached.key == before else json.encode(reached).decode())
         if reached.key == before:
             return mark
 
 
-async def _take_records(site: Site, cell: Cell, life: str, voids: list[Range], abandoned: list[Range]) -> None:
+async def _take_records(site: Site, cell: Cell, before: Record, voids: list[Range], abandoned: list[Range]) -> None:
     """The losses, the void ranges, the refusals and the requests."""
     rows, source = cell.rows, site.peer.rows[cell.index]
     async for losses in pages_of_losses(source, _PAGE):
@@ -198,17 +199,16 @@ async def _take_records(site: Site, cell: Cell, life: str, voids: list[Range], a
     await take_refusals(site, rows, source, _PAGE)
     request = b""
     while requests := await source.requests(request, 10 * _PAGE):
-        await _expect_lasting(source, life)
+        await _expect_lasting(source, before)
         # Each keeps its write's version, so that it is forgotten if that write turns out to be lost.
         await rows.apply([Intent(("", ""), v, request=hashed, origin=answer) for hashed, v, answer in requests])
         request = requests[-1][0]
 
 
-async def _expect_lasting(source: Rows, life: str) -> Record:
+async def _expect_lasting(source: Rows, before: Record) -> Record:
     """Of all that has been read from it. A commit can show before its replica has it, and a takeover then undoes it."""
     await source.holds([(("", ""), ORIGIN)])  # It answers only once all that is visible is durable.
-    if (record := await source.record()).life != life:
-        raise Unreachable("the other site's database has restarted, and may have lost rows that were being copied")
+    (record,) = await Snapshot((source.record, before)).confirm("the other site's")
     return record
 
 

@@ -23,6 +23,7 @@ from siteswitch.stores.base import Rows, StoreError
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.ownership import Owned, Ownership
 from siteswitch.stores.sharded import Stores
+from siteswitch.stores.snapshot import Snapshot
 
 _ASK_S = 0.5
 _NAMING_S = 2.0
@@ -130,8 +131,7 @@ async def take_into_history(site: Site, cell: Cell, record: Record) -> None:
         return
     # The marks were read first, so another process cannot have moved them after it had taken the database in.
     recorded = store.ownership.decode(await store.owner())
-    if (await cell.rows.record()).life != record.life:
-        raise StoreError(f"the database of {shard_name(cell.index)} has restarted again")
+    await Snapshot((cell.rows.record, record)).confirm(f"{shard_name(cell.index)}'s")
     if recorded and led_to(recorded.deployment, deployment):
         parted = histories(deployment)[len(histories(recorded.deployment))].epoch
         reached = epoch_of(max(max(slices) for slices in record.marks.values()))

@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 
 from siteswitch.protocol.findings import End
 from siteswitch.protocol.journal import Loss, State
@@ -16,6 +17,7 @@ from siteswitch.site import Site
 from siteswitch.stores.base import Rows
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.losses import pages_of_losses
+from siteswitch.stores.snapshot import Snapshot
 
 _PAGE = 5_000
 _UNPROMPTED_S = 300.0
@@ -72,7 +74,7 @@ class Releaser:
         """Below a watermark a write is whole or has an open finding. So the findings are read after the wait for the
         watermarks, and count only if no database has restarted meanwhile."""
         site = self._site
-        lives = [(await expect_whole(site, cell)).life for cell in kept]
+        snapshot = await Snapshot.take(partial(expect_whole, site, cell) for cell in kept)
         ends = set(await _ends(site, kept, rows, losses))
         if not await _all_verified(site):
             return False
@@ -80,7 +82,7 @@ class Releaser:
             await self._exchange()
         ends &= set(await _ends(site, kept, rows, losses))
         unmoved = site.journal.state.operation == state.operation
-        if not unmoved or lives != [(await expect_whole(site, cell)).life for cell in kept]:
+        if not unmoved or not await snapshot.holds():
             return False
         await rows.release(sorted(ends))
         return True

@@ -17,7 +17,7 @@ from siteswitch.recovery.repair.listing import Listing, with_whole_links
 from siteswitch.recovery.repair.means import Means
 from siteswitch.recovery.repair.stranded import Replay, replay_write, settle_lost
 from siteswitch.site import Site
-from siteswitch.stores.base import StoreError
+from siteswitch.stores.snapshot import Snapshot
 
 _RESTORED, _REPLACED = Ending("restored"), Ending("removed", REPLACED)
 
@@ -51,14 +51,13 @@ async def repair_page(means: Means, replay: Replay, mend: Mend, findings: Sequen
     """In a database that is being made whole, a key may be absent or show an older tombstone."""
     site = means.site
     cells = [site.stores.cells[index] for index in sorted({site.stores.shard_index(f.key) for f in findings})]
-    lives = [(await expect_whole(site, cell)).life for cell in cells]
+    snapshot = await Snapshot.take(partial(expect_whole, site, cell) for cell in cells)
     settled = await settle_lost(means, [finding for finding in findings if finding.is_loss], replay)
     settled += [finding for finding in findings if not finding.is_loss]
     theirs = await found_elsewhere(means.site, settled)
     mended = await mend(settled, bool(theirs))
     settled = await _say_what_is_left(means, settled, mended)
-    if lives != [(await expect_whole(site, cell)).life for cell in cells]:
-        raise StoreError("a database has restarted during the repair")
+    await snapshot.confirm()
     return conclude(settled if means.peer else await _without_peer(means, settled, theirs), mended)
 
 

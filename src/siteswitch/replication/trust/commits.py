@@ -15,6 +15,7 @@ from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
 from siteswitch.stores.cell import Cell
+from siteswitch.stores.snapshot import Snapshot
 
 _PACE_S = 0.05
 _ASK_S = 1.0
@@ -24,7 +25,7 @@ class CommitSearch:
     """A site has held every commit up to the end of its last time as the writer. After that it may merely trail."""
 
     def __init__(self, site: Site, cell: Cell, record: Record) -> None:
-        self._site, self._cell, self._life = site, cell, record.life
+        self._site, self._cell, self._snapshot = site, cell, Snapshot((cell.rows.record, record))
         self.through = min(record.marks["rows"])
         """Every write up to here is settled, and has been found if it committed."""
         self._ledger = Ledger(self.through)
@@ -94,7 +95,7 @@ class CommitSearch:
         """The scribe settles a small write within seconds. Only an upload can stay open for long."""
         if not (self._is_writer() and self._site.journal.state.is_promoted(self._cell.index)):
             return False  # A promotion settles them all before it opens the fence.
-        if (await self._cell.rows.record()).life != self._life:
+        if not await self._snapshot.holds():
             return False  # It has restarted again, and the scribe settles nothing until that has been announced.
         older = (i for i in self._ledger.open.values() if i.version < below and i.version not in self._harmless)
         waiting = [intent for intent in older if self._is_here(intent)]
