@@ -39,6 +39,10 @@ HOMES = {
         reads((ast.Compare, ast.ListComp), r"\)\.life\b|^\[\w+\.life for"),
         "stores/snapshot.py",
     ),
+    "reading an operation's stored state": (
+        reads(ast.Attribute, r"(?<!self)(?<!session)(?<!_background)\.resume$"),
+        "protocol/operations.py",
+    ),
     "telling the journal of a loss": (lambda call: is_call_of(call, "Lose"), "replication/losses.py"),
     "setting a row aside": (lambda call: is_call_of(call, "strand"), "replication/losses.py"),
     "making up a lost write's intent": (

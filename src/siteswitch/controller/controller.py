@@ -107,7 +107,7 @@ class Controller:
             if not (only_copy and isinstance(error, NotDelivered)):
                 run.end(Ended("unknown", why, "See `status`."))
                 return run.operation
-            run.operation.resume["home"] = home
+            run.operation.home = home
             run.end(Ended("refused", why, "See `status`."))
             await self._keep(run.claim)  # At revision 0, so that it can replace no record of a copy that ran.
             return run.operation
@@ -159,7 +159,7 @@ class Controller:
             await run.changed.until(lambda: run.operation.revision > revision or run.operation.outcome, wait_s)
             return run.refresh()
         operation = await self._casebook.operation(id_)
-        if operation and operation.resume.get("home", self.site) != self.site:
+        if operation and operation.home not in (None, self.site):
             return None  # One copy was refused here, which says nothing of another that went straight there.
         if operation and operation.outcome is None and operation.revision <= revision:
             await asyncio.sleep(min(wait_s, 0.2))
@@ -169,8 +169,9 @@ class Controller:
         return run if (run := self._runs.get(id_)) and run.claimed else None
 
     def _new_run(self, id_: str, order: AnyOrder, who: str, part_of: str = "") -> Run:
-        resume = {"part_of": part_of} if part_of else {}
-        return Run(self._site, Operation(id_, order, who, time.time(), self._name, resume=resume), self._colleagues)
+        operation = Operation(id_, order, who, time.time(), self._name)
+        operation.part_of = part_of or None
+        return Run(self._site, operation, self._colleagues)
 
     def _launch(self, run: Run) -> Run:
         for id_ in [id_ for id_, other in self._runs.items() if other.operation.outcome][:-_RUNS_KEPT]:
@@ -273,10 +274,10 @@ class Controller:
             )
         elif operation:
             found = await self._casebook.operation(operation)
-            if found and "same_as" in found.resume:
-                found = await self._casebook.operation(found.resume["same_as"])
+            if found and found.same_as is not None:
+                found = await self._casebook.operation(found.same_as)
         else:
-            found = next((op for op in await notable(self._site) if "report" in op.resume), None)
+            found = next((op for op in await notable(self._site) if op.report is not None), None)
         if not found:
             return None
         self._note_unprotected(found)

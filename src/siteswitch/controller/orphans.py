@@ -9,7 +9,7 @@ from collections.abc import Callable, Mapping
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.colleagues import Colleagues
 from siteswitch.operations.lost_target import has_aborted
-from siteswitch.operations.report import LATE, finish_late
+from siteswitch.operations.report import finish_late
 from siteswitch.operations.run import Ended, Run, notable, site_running
 from siteswitch.protocol import operations
 from siteswitch.protocol.journal import State
@@ -68,7 +68,7 @@ class Orphans:
         journal = self._site.journal
         if journal.tips and (pending := journal.state.failover) and journal.state.writer == self._site.name:
             operation = await self._casebook.operation(pending.operation)
-            if operation and operation.outcome and LATE in operation.resume and self._colleagues.leads():
+            if operation and operation.outcome and operation.late and self._colleagues.leads():
                 await finish_late(self._site, operation.id)
 
     async def _adopt(self, operation: Operation, leaps: int) -> None:
@@ -140,7 +140,7 @@ class Orphans:
                 report = report or Operation(
                     pending.operation, operations.Failover(site.name), "", time.time(), self._name
                 )
-                if report.outcome and LATE in report.resume:
+                if report.outcome and report.late:
                     return unfinished
                 report.outcome, report.steps = None, report.steps or [operations.Step("seal")]
                 return [report, *(op for op in unfinished if op.id != report.id)]

@@ -23,11 +23,11 @@ Fate = Literal["ended", "fenced", "unknown"]
 
 async def abort(run: Run) -> Ended:
     operation = run.operation
-    if "switches" not in operation.resume:  # A controller that takes it over must leave later switches alone.
-        operation.resume["switches"] = " ".join(await _unfinished_switches(run))
+    if operation.switches is None:  # A controller that takes it over must leave later switches alone.
+        operation.switches = " ".join(await _unfinished_switches(run))
     run.step("end the drain")
     await run.save()
-    ids = operation.resume["switches"].split()
+    ids = (operation.switches or "").split()
     fates = await together(_end(run, id_) for id_ in ids)
     ended, fenced, unknown = (
         [id_ for id_, its in zip(ids, fates, strict=True) if its == fate] for fate in ("ended", "fenced", "unknown")

@@ -40,8 +40,8 @@ async def audit(run: Run, order: operations.Audit) -> Ended:
         return Ended(outcome, "A failover or a full copy is under way.", "Run it again when `status` shows none.")
     both = len(members) == 2
     if stuck:
-        operation.resume["stuck"] = stuck
-    operation.resume["report"], operation.complete, operation.stores_verified = operation.id, False, False
+        operation.stuck = stuck
+    operation.report, operation.complete, operation.stores_verified = operation.id, False, False
 
     async def after_step() -> None:
         run.advance(walks.keys)
@@ -50,7 +50,7 @@ async def audit(run: Run, order: operations.Audit) -> Ended:
             raise Ended("needs_attention", "A site failed over or rejoined during the audit.", next_step)
 
     terms = Scrub("rows", 0, None, operation.id, horizon, 0, order.keys_per_s, audit=True, acting=not order.dry_run)
-    walks = Walks(site, terms, operation.resume, after_step)
+    walks = Walks(site, terms, operation.cursors, after_step)
     try:
         await _compare(run, walks, members)
     finally:
@@ -60,8 +60,8 @@ async def audit(run: Run, order: operations.Audit) -> Ended:
     if both and await has_adopted(site):
         unlike = await table_divergences(site) or await untrue_tables(site, order.keys_per_s)
     unread = walks.total("unread")
-    operation.complete = both and not (unread or unlike or "stuck" in operation.resume)
-    operation.stores_verified = "stuck" not in operation.resume
+    operation.complete = both and not (unread or unlike or operation.stuck is not None)
+    operation.stores_verified = operation.stuck is None
     if order.dry_run:
         operation.counts = dict(walks.found)
         return Ended("done", " ".join([f"The audit would report {counted(walks.found.total(), 'finding')}.", *unlike]))
@@ -133,7 +133,7 @@ async def _verdict(run: Run, unread: int, unlike: list[str], *, both: bool) -> E
         unknown = "Some bodies could not be read, so their bytes may or may not be whole."
         next_step = "See `report`. Mend their store and run `reconcile`, or write or delete their keys."
         return Ended("needs_attention", f"{found} {unknown}", next_step)
-    if stuck := run.operation.resume.get("stuck"):
+    if stuck := run.operation.stuck:
         later = f"The watermark of {stuck} stood still, so it has not judged the writes above that."
         return Ended("needs_attention", f"{found} {later}", "`status` says why. Then run `audit` again.")
     if left:

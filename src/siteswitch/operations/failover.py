@@ -9,7 +9,7 @@ from functools import partial
 from siteswitch.operations import trial
 from siteswitch.operations.backups import accept_old_databases, lost_journal
 from siteswitch.operations.moves import OPEN_S, await_scribe, expect_epoch, follow, start_over_if_unbegun
-from siteswitch.operations.report import LATE, Reporting, await_report
+from siteswitch.operations.report import Reporting, await_report
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status import Observer
 from siteswitch.protocol import cases, operations, quorum
@@ -69,17 +69,17 @@ async def _fail_over(
     if not run.resumed:
         run.step(operations.CHECK)
         if not order.no_repair:
-            operation.repair_at_once()
+            operation.repairs_at_once = True
         site.tasks.spawn(watch.look_at_all(site))  # The stores connect while the keepers answer.
         if order.accept_backup and await _goes_on_from_backup(run, order):
             if order.dry_run:
                 return Ended("done", f"{site.name} would go on from its data. Later writes and deletes would be lost.")
-            operation.resume["after"] = ""
+            operation.checked_after = ""
         else:
             await _check_failover(run, order, trusting=not (order.dry_run or order.confirm_down))
             if order.dry_run:
                 return await _rehearse(run, order, observer)
-            operation.resume["after"] = site.journal.state.operation
+            operation.checked_after = site.journal.state.operation
         await run.save()
     seize = partial(Seize, operation.id, order.confirm_down, order.expect_epoch)
     hand_to_a_scribe = partial(follow, run, partial(seize, accept_backup=order.accept_backup), OPEN_S)
@@ -103,7 +103,7 @@ async def _is_dropped(run: Run) -> bool:
     while not await await_scribe(site, 1):
         told = await journal.ask(Inquire(run.operation.id), 1.5, nodes=scribes)
         if journal.decisive(await journal.survey()):
-            if journal.state.writer == site.name or journal.state.operation != run.operation.resume["after"]:
+            if journal.state.writer == site.name or journal.state.operation != run.operation.checked_after:
                 break
             if told and not any(told.values()):
                 return True
@@ -128,7 +128,7 @@ async def _failure(run: Run, progress: Progress | None) -> Ended | None:
         next_step = "Ask `status`. If it has, its report is written once two places answer."
         return Ended("unknown", "Contact was lost, and the failover may or may not have taken effect.", next_step)
     elif state.writer != site.name:
-        if state.operation != operation.resume.get("after"):
+        if state.operation != operation.checked_after:
             overtaken = "A later move has overtaken the failover, which may have taken effect."
             return Ended("unknown", overtaken, "See `history` and `report`.")
         return Ended("refused", "The failover did not take effect.", "See `status`.")
@@ -156,7 +156,7 @@ async def _report(run: Run, reporting: Reporting, written: asyncio.Task[str | No
     if (doubt := written.result()) is not None:
         operation.leave_unchecked(())
         operation.complete = not doubt
-        operation.resume["doubt"] = doubt
+        operation.doubt = doubt
         await run.save()
         await persist(lambda: site.journal.amend(Reported(site.name, operation.id)), 60)
     lines = sum((await run.count([operation.id], by="finding")).values())
@@ -167,14 +167,14 @@ async def _report(run: Run, reporting: Reporting, written: asyncio.Task[str | No
         if any(state == "open" for _, state in await site.stores.casebook.counts(id_)):
             next_step += f" Findings of {id_} are still open too: see `report --operation {id_}`."
     if not operation.complete:
-        return Ended("needs_attention", f"The report is incomplete: {operation.resume.get('doubt')}.", next_step)
+        return Ended("needs_attention", f"The report is incomplete: {operation.doubt}.", next_step)
     return Ended("done", f"Writes have moved. The report is complete, and lists {counted(lines, 'key')}.", next_step)
 
 
 def _note_report(failover: operations.Operation, state: State) -> None:
     """It comes after whatever the old site began, which this one may not have heard of when it was ordered."""
-    if "report" not in failover.resume:
-        failover.resume["report"] = failover.id
+    if failover.report is None:
+        failover.report = failover.id
         failover.move_to(max(failover.position, state.opened))
 
 
@@ -198,7 +198,7 @@ async def _answer_early(run: Run, reporting: Reporting) -> Ended:
         return Ended("needs_attention", "Writes have moved, but the failover has run out of time.", "Run `check`.")
     operation.leave_unchecked(reporting.unchecked)
     _note_report(operation, state)
-    operation.resume |= {LATE: "yes", "doubt": "it is not finished"}
+    operation.late, operation.doubt = True, "it is not finished"
     operation.complete = operation.stores_verified = False
     obstacles = await reporting.obstacles()
     with contextlib.suppress(*FAULTS):
@@ -225,10 +225,10 @@ async def _already_the_writer(run: Run, state: State) -> Ended:
     standing = state.sites[site.peer_name].standing
     earlier = None if standing == "member" else await site.stores.casebook.operation(state.operation)
     if earlier and isinstance(earlier.order, operations.Failover):
-        operation.resume["same_as"] = earlier.id
+        operation.same_as = earlier.id
         operation.stores_verified = bool(earlier.stores_verified)
         await _count(run, earlier)
-        doubt = "" if earlier.complete else earlier.resume.get("doubt") or "it is not finished"
+        doubt = "" if earlier.complete else earlier.doubt or "it is not finished"
     else:  # Only a failover fences a site.
         doubt = f"{site.name}'s database has lost its record" if standing == "fenced" else ""
         operation.stores_verified = not doubt

@@ -35,7 +35,7 @@ async def start_over_if_unbegun(run: Run) -> None:
     site, operation = run.site, run.operation
     if not run.resumed or operation.begun:
         return
-    if checked := "after" in operation.resume:
+    if checked := operation.checked_after is not None:
         if isinstance(operation.order, operations.Switch):
             return  # `abort` may have ended it at a scribe that has since restarted. It aborts, which loses nothing.
         scribes = list(site.config.places[site.name].scribes)

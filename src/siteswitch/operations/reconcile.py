@@ -15,7 +15,6 @@ from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
 
 _EVICTED_S = 3.0
-_ANSWERED = "answered"
 
 
 async def reconcile(
@@ -48,13 +47,13 @@ async def reconcile(
 async def _is_gone(run: Run, state: State) -> bool:
     """Whether the order gives up the other site itself. A controller that takes it over gives up no more than the first
     would have, and nothing once the operator may have changed their mind."""
-    site, resume = run.site, run.operation.resume
+    site, operation = run.site, run.operation
     if run.resumed and await run.unattended_s() is None:
         why = "Its controller stopped, and nothing shows that the order still holds, so nothing more is given up."
         raise Ended("needs_attention", why, "Run the same command again if it does.")
-    if _ANSWERED not in resume and (state.sites[site.peer_name].standing != "member" or await is_silent(site)):
+    if not operation.answered and (state.sites[site.peer_name].standing != "member" or await is_silent(site)):
         return True
-    resume[_ANSWERED] = site.peer_name
+    operation.answered = site.peer_name
     return False
 
 

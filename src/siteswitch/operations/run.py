@@ -45,7 +45,7 @@ class Run:
         self.resumed = bool(operation.steps)
         self.has_rival = False
         """It started over after its first controller had passed the check. If that one wakes, it begins the move."""
-        self._left_at = float(operation.resume.get("tended", -math.inf))
+        self._left_at = -math.inf if operation.tended_s is None else operation.tended_s
         self.holder = operation if operation.revision or operation.order.dry_run else None
         """The record that has this id in the casebook, once that is known: this one, or another copy's."""
         self.changed = Signal()
@@ -91,7 +91,7 @@ class Run:
         """An order may reach several controllers. Only the copy that is first in the casebook acts or speaks for it."""
         if not self.holder:
             casebook, mine = self.site.stores.casebook, self.operation
-            if "position" not in mine.resume:
+            if mine.ordered_at is None:
                 # The journal stands still while no site writes, and orders go on coming.
                 latest = [other.position + 1 for other in await casebook.operations(1)]
                 mine.move_to(max([0, *latest, *(tip.last for tip in self.site.journal.tips.values())]))
@@ -121,13 +121,14 @@ class Run:
     def _note_tended(self) -> None:
         with contextlib.suppress(Unreachable):
             if not (self.resumed or self._decided):
-                self.operation.resume["tended"] = str(self._journal_s())
+                self.operation.tended_s = self._journal_s()
 
     async def stand_by(self, ending: Ended) -> Ended:
         """Nobody may hear that a move will not happen while its record would let another controller start it."""
         operation, order, self._decided = self.operation, self.operation.order, True
         startable = isinstance(order, Failover) or (isinstance(order, Switch) and not operation.begun)
-        if startable and ending.outcome in ("refused", "aborted") and operation.resume.pop("tended", ""):
+        if startable and ending.outcome in ("refused", "aborted") and operation.tended_s is not None:
+            operation.tended_s = None
             try:
                 await asyncio.wait_for(self.save(), _RECORD_S)
             except Ended as taken_over:

@@ -75,8 +75,8 @@ async def after_switch(
         patience_s = max(_SETTLING_S, min(_FIRST_WRITE_S, left_s / 2))
         if not (problems := await _first_writes(run, survey, operation.id, patience_s, ask_guards=True)):
             return ended
-        operation.resume["failure"] = _failure(run, problems)
-    failure, back = operation.resume.get("failure", ""), None
+        operation.trial_failure = _failure(run, problems)
+    failure, back = operation.trial_failure or "", None
     left_s -= earlier_s + clock.now() - began
     if unattended_s is not None and not operation.part_of and left_s >= 1 and _moved_by(run, operation.id):
         back = operations.Switch(
@@ -172,7 +172,7 @@ async def after_failover(run: Run, survey: Survey, reporting: Awaitable[Ended]) 
     trying = site.tasks.spawn(problems())
     try:
         ended = await reporting
-        move = run.operation.resume.get("same_as", run.operation.id)
+        move = run.operation.same_as or run.operation.id
         if not (_moved_by(run, move) and site.journal.state.promoted):
             return ended
         run.step(TRY)

@@ -28,8 +28,6 @@ from siteswitch.runtime.tasks import together
 from siteswitch.scrub.walk import operation_in_force
 from siteswitch.site import Site
 
-_ROLLED_BACK = "rolled back"
-"""When the site's databases had last gone backwards, as the comparison began."""
 _ADMITTED_S = 3.0
 
 
@@ -69,7 +67,7 @@ async def _unverified(site: Site) -> list[Operation]:
         operation
         for operation in operations
         if isinstance(operation.order, Failover) and operation.order.to == site.name
-        if operation.outcome and not operation.stores_verified and operation.resume.get("report") == operation.id
+        if operation.outcome and not operation.stores_verified and operation.report == operation.id
         if operation.stores_verified is False or operation.id == state.operation  # Release 0.3.0 left it unset.
     ]
 
@@ -94,17 +92,18 @@ def _is_in_force(site: Site, operation: Operation) -> bool:
     """It is the failover to this site whose report no other site has."""
     state = site.journal.state
     alone = state.writer == site.name and state.sites[site.peer_name].standing != "member"
-    return alone and state.operation == operation.id and _ROLLED_BACK in operation.resume
+    return alone and state.operation == operation.id and operation.rolled_back is not None
 
 
 def _has_gone_back(site: Site, failover: Operation) -> bool:
-    return site.journal.state.sites[site.name].rolled_back > int(failover.resume[_ROLLED_BACK])
+    return site.journal.state.sites[site.name].rolled_back > (failover.rolled_back or 0)
 
 
 def _reopen(failover: Operation, doubt: str) -> None:
-    failover.resume = {k: v for k, v in failover.resume.items() if k != _ROLLED_BACK and not k.startswith("scrub ")}
+    failover.forget_cursors()
+    failover.rolled_back = None
     if failover.complete:
-        failover.reason, failover.resume["doubt"] = f"The report is incomplete: {doubt}.", doubt
+        failover.reason, failover.doubt = f"The report is incomplete: {doubt}.", doubt
     failover.complete = failover.stores_verified = False
 
 
@@ -118,9 +117,10 @@ async def _verify(site: Site, operation: Operation) -> bool:
             operation.revision = max(operation.revision, stored.revision) + 1
             await casebook.save(operation)
 
-    operation.resume.setdefault(_ROLLED_BACK, str(site.journal.state.sites[site.name].rolled_back))
+    if operation.rolled_back is None:
+        operation.rolled_back = site.journal.state.sites[site.name].rolled_back
     horizon = pack(operation.epoch or site.journal.state.epoch, 0)
-    walks = await _compare(site, operation.id, horizon, operation.resume, save)
+    walks = await _compare(site, operation.id, horizon, operation.cursors, save)
     await walks.take(["unstamped"], [site.name])  # Last, since after an upgrade or a bulk load it reads every file.
     if walks.total("spoiled"):
         await Walks(site, walks.terms, {}, save).take(["links"], [site.name])

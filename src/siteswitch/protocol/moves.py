@@ -40,10 +40,10 @@ class Checked:
 
     @classmethod
     def of(cls, switch: Operation) -> "Checked":
-        return cls(switch.resume.get("after"), int(switch.resume["epoch"]) if "epoch" in switch.resume else None)
+        return cls(switch.checked_after, switch.checked_in)
 
     def note_in(self, switch: Operation) -> None:
-        switch.resume |= {"after": self.after or "", "epoch": str(self.epoch)}
+        switch.checked_after, switch.checked_in = self.after or "", self.epoch
 
     def is_overtaken(self, state: State) -> bool:
         return self.after not in (None, state.operation)

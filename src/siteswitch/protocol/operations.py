@@ -1,7 +1,7 @@
 """What operators can order, and the record of an operation that carries an order out."""
 
-from collections.abc import Iterable
-from typing import Literal
+from collections.abc import Callable, Iterable
+from typing import Generic, Literal, TypeVar
 
 from msgspec import UNSET, Struct, UnsetType, field
 
@@ -89,6 +89,26 @@ class HookResult(Struct):
     detail: str = ""
 
 
+T = TypeVar("T")
+
+
+class _Note(Generic[T]):
+    """One entry of `Operation.resume`, under the name and in the text that every release has stored. None if absent."""
+
+    def __init__(self, name: str, parse: Callable[[str], T]) -> None:
+        self._name, self._parse = name, parse
+
+    def __get__(self, operation: "Operation", _: object = None) -> T | None:
+        text = operation.resume.get(self._name) if operation else None
+        return None if text is None else self._parse(text)
+
+    def __set__(self, operation: "Operation", value: T | None) -> None:
+        if value is None:
+            operation.resume.pop(self._name, None)
+        else:
+            operation.resume[self._name] = str(value)
+
+
 class Operation(Struct):
     id: str
     """Chosen by the caller, so that asking twice starts it once."""
@@ -116,20 +136,56 @@ class Operation(Struct):
     counts: dict[str, int] = field(default_factory=dict)
     """By finding for a failover or an audit, by state for a repair. In a dry run, the prediction."""
     resume: dict[str, str] = field(default_factory=dict)
-    """For the controller that takes it over: where an audit had got to, the operation `after` which and the `epoch` in
-    which a move was checked, the `home` site that must run it, and its `report`, the `doubt` on that, or the operation
-    whose report it is the `same_as`."""
+    """For the controller that takes it over. It is read and written only through the names below."""
     hooks: list[HookResult] = field(default_factory=list)
     unprotected_tables: list[str] = field(default_factory=list)
     """Those that nothing copied when it was ordered. Its report lists none of their rows."""
 
+    ordered_at = _Note("position", int)
+    tended_s = _Note("tended", float)
+    """When its first controller last saved it, by the journal's clock."""
+    home = _Note("home", str)
+    """The site that had to run it, if this copy was refused for not reaching that site."""
+    part_of = _Note("part_of", str)
+    """For a way back, the switch that it undoes."""
+    checked_after = _Note("after", str)
+    checked_in = _Note("epoch", int)
+    """For a move, the operation after which and the epoch in which it was checked."""
+    trial_failure = _Note("failure", str)
+    report = _Note("report", str)
+    """Its own id, once it has a report."""
+    same_as = _Note("same_as", str)
+    """The failover whose report this one only gives again."""
+    doubt = _Note("doubt", str)
+    """What its report cannot know."""
+    late = _Note("late", bool)
+    """The failover has answered without its whole report."""
+    rolled_back = _Note("rolled back", int)
+    """When the site's databases had last gone backwards, as the comparison of its stores began."""
+    stuck = _Note("stuck", str)
+    """For an audit, what kept the other site from catching up."""
+    switches = _Note("switches", str)
+    """The ids of those that an abort is to end, with spaces between."""
+    answered = _Note("answered", str)
+    """The site that a `reconcile` did not give up, because it answered."""
+    repairs_at_once = _Note("repair", bool)
+    """A failover that a release up to 0.5.0 made does not, nor does one whose record was lost."""
+
+    @property
+    def cursors(self) -> dict[str, str]:
+        """Where its walks have got to. Their names begin with `scrub`."""
+        return self.resume
+
+    def forget_cursors(self) -> None:
+        self.resume = {name: text for name, text in self.resume.items() if not name.startswith("scrub ")}
+
     @property
     def position(self) -> Version:
         """Where the journal stood when it was ordered, or what a failover opened. Release 0.4.0 kept only an epoch."""
-        return int(self.resume.get("position", pack(self.epoch or 0, 0)))
+        return pack(self.epoch or 0, 0) if self.ordered_at is None else self.ordered_at
 
     def move_to(self, position: Version) -> None:
-        self.resume["position"] = str(position)
+        self.ordered_at = position
 
     @property
     def rank(self) -> tuple[Version, float, str]:
@@ -137,14 +193,9 @@ class Operation(Struct):
         return self.position, self.started, self.id
 
     @property
-    def part_of(self) -> str | None:
-        """For a way back, the switch that it undoes."""
-        return self.resume.get("part_of")
-
-    @property
     def routine(self) -> bool:
         """It has ended and has no report, so only the history shows it."""
-        return self.outcome is not None and "report" not in self.resume
+        return self.outcome is not None and self.report is None
 
     @property
     def unchecked(self) -> set[int]:
@@ -153,14 +204,6 @@ class Operation(Struct):
 
     def leave_unchecked(self, shards: Iterable[int]) -> None:
         self.resume["unchecked"] = " ".join(map(str, sorted(shards)))
-
-    @property
-    def repairs_at_once(self) -> bool:
-        """A failover that a release up to 0.5.0 made does not, nor does one whose record was lost."""
-        return "repair" in self.resume
-
-    def repair_at_once(self) -> None:
-        self.resume["repair"] = "at once"
 
     @property
     def begun(self) -> bool:

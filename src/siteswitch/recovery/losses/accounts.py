@@ -47,10 +47,7 @@ async def recall_failover(site: Site) -> None:
     if fenced and not state.failover and not await casebook.operation(state.operation):
         doubt = f"{site.name}'s database has lost its record, so only what is still wrong is listed again"
         failover = Operation(state.operation, Failover(site.name), "", time.time(), outcome="needs_attention")
-        failover.reason, failover.resume = (
-            f"The report is incomplete: {doubt}.",
-            {"report": failover.id, "doubt": doubt},
-        )
+        failover.reason, failover.report, failover.doubt = f"The report is incomplete: {doubt}.", failover.id, doubt
         failover.epoch, failover.writer = state.epoch, site.name
         failover.move_to(state.opened)
         failover.complete = failover.stores_verified = False
