@@ -307,7 +307,13 @@ class Reader:
         """Raises if it is missing. Returns about how many bytes it may have had to read."""
         pointer = await self.freshness.look_up(link.key)
         head, judge = pointer.row.head, self._holder.judge
-        if judge(link.key, link.version) != "live":
+
+        def is_excused() -> bool:
+            """A delete that may yet be refused excuses no version that has never been here."""
+            verdict = judge(link.key, link.version)
+            return verdict == "deleted" or (verdict == "undecided" and head.version >= link.version)
+
+        if is_excused():
             return 0
         if judge(link.key, head.version) != "live" or any(inner.version for inner in head.links):
             pointer.ticket = None  # An entry would also vouch for the keys that it lists, which nobody has checked.
@@ -316,7 +322,7 @@ class Reader:
             return size
 
         async def holds() -> bool:
-            return judge(link.key, link.version) != "live" or not await broken_links(self._stores, [link])
+            return is_excused() or not await broken_links(self._stores, [link])
 
         if not await holds() and not (wait and await self._wait_for_link(link, head, holds)):
             raise Missing("A file that it lists is missing at this site.")
