@@ -13,7 +13,7 @@ from siteswitch.protocol.keys import Key, Revision
 from siteswitch.protocol.messages.transfers import Absent, Copied, Part, Wanted
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.bodies import body_size
-from siteswitch.replication.tombstones import undeleted
+from siteswitch.replication.restore import copy_bodies
 from siteswitch.replication.transfer import copy
 from siteswitch.runtime import sealing
 from siteswitch.runtime.batcher import runs_of
@@ -71,8 +71,8 @@ async def restore(
             await _expect_decided(site, [put.version for put in puts if put.carriage == Carriage.APPLIED])
             await copy(_Unpacked(await _as_stored(cell, found)), cell, [Wanted.row(put) for put in puts])
         else:
-            await copy(_Unpacked(found), cell, [Wanted.body(put, replace=put.version in corrupt) for put in puts])
-            await undeleted(site.stores, puts)  # A delete may have overtaken the copy.
+            absent = {put.version for put in puts if put.version not in corrupt}
+            await copy_bodies(_Unpacked(found), site.stores, cell, puts, absent=absent)
         restored.update(found)
     return restored
 

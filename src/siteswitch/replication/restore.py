@@ -11,7 +11,7 @@ from siteswitch.protocol.keys import Head, Revision
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.pace import Pace
 from siteswitch.replication.source import Source
-from siteswitch.replication.tombstones import undeleted
+from siteswitch.replication.tombstones import W, undeleted
 from siteswitch.replication.transfer import OnFailure, Wanted, copy
 from siteswitch.runtime.tasks import together
 from siteswitch.stores.base import Bodies
@@ -64,16 +64,33 @@ async def copy_back(
     An `absent` body gets a plain write, which is cheaper. In the content store that loses to an earlier removal, which
     only a read shows, and the body is then written again.
     """
-    wanted = [Wanted.body(row, replace=row.version not in absent) for row in flawed]
-    arrived = {item.version for item in (await copy(source, cell, wanted, on_failure, pace)).copied}
-    copied = [row for row in flawed if row.version in arrived]
-    copied = copied if stranded else await undeleted(stores, copied)
+    copied = await copy_bodies(
+        source, stores, cell, flawed, absent=absent, pace=pace, stranded=stranded, on_failure=on_failure
+    )
     plain = [row for row in copied if row.version in absent and row.body and row.body.store == "content"]
     if not (plain and (beaten := await flaws(cell.bodies["content"], plain))):
         return {row.version for row in copied}
     again = [row for row in plain if row.version in beaten]
     replaced = await copy_back(source, stores, cell, again, pace=pace, stranded=stranded, on_failure=on_failure)
     return {row.version for row in copied if row.version not in beaten} | replaced
+
+
+async def copy_bodies(
+    source: Source,
+    stores: Stores,
+    cell: Cell,
+    writes: Sequence[W],
+    *,
+    absent: Container[Version],
+    pace: Pace | None = None,
+    stranded: bool = False,
+    on_failure: OnFailure | None = None,
+) -> list[W]:
+    """It reads nothing back, which is enough for a body that has never been in this store. Returns those copied."""
+    wanted = [Wanted.body(write, replace=write.version not in absent) for write in writes]
+    arrived = {item.version for item in (await copy(source, cell, wanted, on_failure, pace)).copied}
+    copied = [write for write in writes if write.version in arrived]
+    return copied if stranded else await undeleted(stores, copied)
 
 
 async def put_back(stores: Stores, cell: Cell, row: Head | Revision, body: Payload) -> None:

@@ -19,7 +19,7 @@ from siteswitch_lab.plan import BARE
 
 AROUND_SECONDS = 4
 SAMPLED_KEYS = 500
-EARLY_REPAIR_SECONDS = 120
+QUIET_SECONDS = 10
 SPARE_SECONDS = 25  # Keys for the load that runs before the stall and during the failover.
 
 
@@ -68,14 +68,19 @@ def emergency(load: str, rate: float, stall_s: float, stall: tuple[str, ...]) ->
 
 
 def _watch_early_repair(trial: Trial, failover: Step) -> Figures:
-    """It reads no key meanwhile, since a key that is read goes first. A page that lists a missing file stays open."""
-    watch, restored, risen_at = Watch(trial.info), 0, trial.now()
-    while trial.now() < min(risen_at + 10, failover.end + EARLY_REPAIR_SECONDS):
-        states = watch.get("report").get("states", {})
-        if states.get("restored", 0) > restored:
-            restored, risen_at = states["restored"], trial.now()
+    """Times 99% of the lines that are restored. The rest trickle in, as clients replace the files that pages list."""
+    watch, began, samples = Watch(trial.info), trial.now(), [(0, failover.end)]
+
+    def mostly_done_at() -> float:
+        return min(moment for restored, moment in samples if restored >= 0.99 * max(samples)[0])
+
+    while trial.now() < max(mostly_done_at(), began) + QUIET_SECONDS:
+        samples.append((watch.get("report").get("states", {}).get("restored", 0), trial.now()))
         time.sleep(0.25)
-    return {"restored_at_once": restored, "restored_at_once_seconds": round(risen_at - failover.start, 1)}
+    return {
+        "restored_at_once": max(samples)[0],
+        "restored_at_once_seconds": round(mostly_done_at() - failover.start, 1),
+    }
 
 
 def survey_and_restart(trial: Trial, failover: Step, stalled: tuple[str, ...]) -> None:
