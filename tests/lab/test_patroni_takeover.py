@@ -323,6 +323,24 @@ async def test_a_primary_that_went_on_alone_and_returns_on_an_old_disk_waits_for
 
 
 @pytest.mark.long
+async def test_an_operator_can_still_restart_switch_over_and_stop_the_primary(cluster):
+    await cluster.pair()
+    await cluster.detect_quickly()
+    async with Writers(cluster) as writers:
+        await cluster.ask("a", "POST", "restart", {})
+        assert await writers.until_acknowledged("a", "b") == "a"
+        await cluster.until("a", "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync'")
+        await cluster.until_logged("a", "no action", times=cluster.log("a").count("no action") + 2)
+        await cluster.ask("a", "POST", "switchover", {"leader": "a", "candidate": "b"})
+        await writers.until_acknowledged("b")
+        await cluster.until_logged("b", "Synchronous standby status assigned to ['a']")
+        cluster.machine("b")[0].terminate()
+        await writers.until_acknowledged("a")
+        await writers.expect_all_at("a")
+    assert "reinitializing" not in cluster.log("a")
+
+
+@pytest.mark.long
 async def test_a_restarted_node_whose_peer_is_lost_leads_on_the_operators_word(cluster):
     await cluster.pair()
     await cluster.sql("a", "CREATE TABLE kept AS SELECT 1")
