@@ -255,3 +255,14 @@ async def test_an_earlier_release_s_dump_over_upgraded_tables_is_refused_until_i
     subprocess.run(**tool(server, "psql", "-c", drop), capture_output=True, check=True)
     assert restore(server, backup, "--clean", "--if-exists", "--no-subscriptions") == 0
     assert await upgrade_and_use() == []
+
+
+async def test_an_admitted_database_is_vetted_again_only_once_its_makeup_has_changed(east):
+    database = east.rows._primary
+    assert (await east.rows.record()).admitted
+    await database.fetch("SELECT", vet="first")
+    database._vetting = "DO $$ BEGIN RAISE 'it was vetted'; END $$"
+    await database.fetch("SELECT", vet="first")
+    await east.sql("DROP TRIGGER admit ON siteswitch.revisions")
+    with pytest.raises(StoreError, match="it was vetted"):
+        await database.fetch("SELECT", vet="first")

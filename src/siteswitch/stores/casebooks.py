@@ -67,8 +67,13 @@ def as_one(by_shard: Sequence[Casebook]) -> Casebook:
     return Casebooks(by_shard) if len(by_shard) > 1 else by_shard[0]
 
 
+async def hand_out(casebook: Casebook) -> None:
+    if isinstance(casebook, Casebooks):
+        await casebook.hand_out()
+
+
 def only(casebook: Casebook, cells: Collection[int]) -> Casebook:
-    """A view that reads the findings of these cells alone."""
+    """A view that installs and reads the findings of these cells alone."""
     if isinstance(casebook, Casebooks):
         casebook = copy.copy(casebook)
         casebook.cells = cells
@@ -84,7 +89,12 @@ class Casebooks:
         self.cells: Collection[int] = range(len(by_shard))
 
     async def install(self) -> None:
-        await regardless(book.install() for book in self._books)
+        await regardless(self._books[cell].install() for cell in self.cells)
+        if len(self.cells) == len(self._books):
+            await self.hand_out()
+
+    async def hand_out(self) -> None:
+        """Give each cell the findings that are in the first one's book."""
         while True:
             cursor, operations, findings = await self._books[0].changes(self._handed_out, _PAGE)
             if strays := [finding for finding in findings if self._cell_of(finding.key)]:
