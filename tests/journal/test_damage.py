@@ -29,7 +29,6 @@ FACTS = Facts(promised=7, safe=ENTRIES[-3].version, amnesiac=False, tick=9)
 
 RELEASED_KEEPER = """
 import sys
-from siteswitch.journal.bookmark import Bookmark
 from siteswitch.journal.log import Facts, Log
 from siteswitch.protocol.journal import Entry
 from siteswitch.protocol.versions import ORIGIN

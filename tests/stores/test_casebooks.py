@@ -66,3 +66,11 @@ async def test_a_shard_that_is_down_hides_no_operation_and_no_other_cells_findin
     assert (await site.operation("one"), await site.save(RUNNING)) == (ended, False)
     assert all(operation.outcome for operation in await site.operations(9, routine=False))
     assert (await site.changes(cursor, 100))[2] == lines_of(0)
+
+
+async def test_a_cell_installs_its_own_casebook_while_the_others_are_down():
+    site = Casebooks(books := [Stoppable() for _ in range(3)])
+    books[0].down = books[2].down = True
+    await only(site, [1]).install()
+    with pytest.raises(StoreError, match="down"):
+        await site.install()
