@@ -4,6 +4,7 @@ import asyncio
 import socket
 from collections import Counter
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
@@ -12,7 +13,7 @@ from aiohttp.test_utils import make_mocked_request
 from siteswitch.guard.http import Front
 from siteswitch.guard.http.loads import Loads
 from siteswitch.guard.http.server import _watch
-from siteswitch.runtime import clock
+from siteswitch.runtime import clock, turns
 from siteswitch.runtime.limiter import Limiter
 
 
@@ -49,17 +50,17 @@ def test_reads_are_refused_only_in_a_flood_and_take_no_room_from_writes(skip, la
         assert admitted(front, "write", held, 64) == 64
 
 
-def test_reads_share_the_few_places_for_as_long_as_writes_are_refused(skip):
+def test_reads_have_a_few_places_of_their_own_for_as_long_as_writes_are_refused(skip):
     front = Waiting(None, "east")
     skip(5)
     with ExitStack() as held:
         assert admitted(front, "write", held, 100) == 64
     with ExitStack() as held:
         assert admitted(front, "write", held, 40) == 40
-        assert admitted(front, "read", held, 256) == 24
-        assert admitted(front, "write", held, 1) == 0
+        assert admitted(front, "read", held, 900) == 500
+        assert admitted(front, "write", held, 100) == 24
         skip(1.1)
-        assert admitted(front, "read", held, 256) == 256
+        assert admitted(front, "read", held, 900) == 900
 
 
 def test_writes_that_are_stuck_at_a_store_take_no_place_from_others(skip):
@@ -68,6 +69,33 @@ def test_writes_that_are_stuck_at_a_store_take_no_place_from_others(skip):
         assert admitted(front, "write", held, 100) == 100
         skip(2)
         assert admitted(front, "write", held, 100) == 64
+
+
+@pytest.mark.parametrize(
+    ("stops_s", "busy", "starved"),
+    [
+        ([0.45] * 2, False, True),
+        ([0.45] * 9, True, False),
+        ([5], False, False),
+        ([0.3, *[0.02] * 30] * 5, False, False),
+    ],
+    ids=["slow", "busy", "frozen once", "paused now and then"],
+)
+async def test_only_a_process_that_is_kept_from_running_asks_to_be_passed_over(
+    skip, monkeypatch, stops_s, busy, starved
+):
+    monkeypatch.setattr(turns, "time", SimpleNamespace(process_time=clock.now if busy else float))
+    monkeypatch.setattr(turns, "asyncio", SimpleNamespace(sleep=lambda _: asyncio.sleep(0, skip(stops_s.pop()))))
+    front, stops_s = Waiting(SimpleNamespace(readable=lambda: True, filled=lambda: True), "east"), list(stops_s)
+
+    async def status(path):
+        return (await front.answer(make_mocked_request("GET", path))).status
+
+    while stops_s:
+        await front.turns.tick()
+    assert (await status("/serving?prompt"), await status("/serving")) == (503 if starved else 200, 200)
+    skip(2.1)
+    assert await status("/serving?prompt") == 200
 
 
 class Waiting(Front):

@@ -173,3 +173,21 @@ def test_the_last_of_many_nodes_to_live_is_found_and_then_always_reached():
         return outcomes
 
     assert VirtualLoop().run(main())[10:] == [None] * 30
+
+
+def test_few_uploads_are_repeated_while_every_node_fails_them_slowly():
+    asked = []
+
+    async def request(node):
+        asked.append(node)
+        await asyncio.sleep(0.3)
+        raise ConnectionResetError
+
+    async def main():
+        nodes = Endpoints("test", range(3), (OSError,))
+        for _ in range(10):
+            with pytest.raises(StoreError):
+                await nodes.call_unbroken(request, lambda _: asyncio.sleep(0), 0)
+
+    VirtualLoop().run(main())
+    assert len(asked) == 10 + 2 + 5  # Two repeats find that all fail, and the budget has five.

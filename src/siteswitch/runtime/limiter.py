@@ -1,7 +1,7 @@
 """The one limiter. A process has one for each store of each shard, so that trouble in one slows no other.
 A web process has two more for its own processor, one for reads and one for writes.
 
-Live requests never queue. They are refused while the store is jammed, so that those already admitted finish in time.
+Live requests are refused while the store is jammed, so that those already admitted finish in time.
 Recovery, and after it scrubbing, share a window that narrows when the store answers late or fails, and widens while it
 is quick. That keeps the store's queue at a third of what jams it, which is how work in one process yields to live
 requests in another. If the narrowest window is still too much, recovery rests between turns and scrubbing stops.
@@ -16,6 +16,7 @@ from typing import TypeVar
 
 from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
 from siteswitch.runtime import clock
+from siteswitch.runtime.congestion import Congestion
 from siteswitch.runtime.faults import Busy, StoreError
 from siteswitch.runtime.window import Window
 
@@ -64,6 +65,7 @@ class Limiter:
         """`is_late` is for a resource that has a better sign of a jam than how long its requests take."""
         self.narrowest, self._always_admitted = narrowest, always_admitted
         self._is_late = is_late
+        self.congestion = Congestion()
         self._window = Window(_FIRST_TIMES * narrowest)
         self._quickest_s = math.inf
         self._narrowed_at = self._swamped_at = self._rest_until = -math.inf

@@ -27,6 +27,9 @@ REST_SECONDS = 2.0
 _FIRST_REOPEN_SECONDS, _MOST_REOPEN_SECONDS = 0.05, 1.0
 _QUEUED_SECONDS = 0.01
 SLOW_BYTES_PER_SECOND = 200_000
+_SUSPECT_SECONDS, _MOST_REPEATS, _REPEATS_PER_UPLOAD = 5.0, 5.0, 0.1
+"""If every node has failed an upload within so long, the store is overloaded, and each repeat makes that worse. Repeats
+then come out of a budget, which uploads that succeed refill."""
 _GROUP = 3
 """A process keeps to so many nodes while they answer, and one request tries one more of those that have not failed."""
 
@@ -36,6 +39,7 @@ class _Node(Generic[Client]):
     client: Client
     group: int
     answered_at: float = -math.inf
+    upload_failed_at: float = -math.inf
     breaker: Breaker = field(default_factory=lambda: Breaker(REST_SECONDS, REST_SECONDS))
 
 
@@ -47,6 +51,7 @@ class Endpoints(Generic[Client]):
         shuffled = random.sample(listed := list(clients), len(listed))
         self._nodes = [_Node(client, number // _GROUP) for number, client in enumerate(shuffled)]
         self._errors = errors
+        self._repeats = _MOST_REPEATS
         self._unbroken: set[asyncio.Task[Any]] = set()
 
     @property
@@ -130,13 +135,24 @@ class Endpoints(Generic[Client]):
         allowed = SILENCE_SECONDS / 4 + min(PATIENCE_SECONDS, len(self._unbroken) * _QUEUED_SECONDS)
         untried = self._in_turn(lambda breaker: breaker.is_open)
 
+        def is_worth_repeating() -> bool:
+            untried[-1].upload_failed_at = loop.time()
+            if any(loop.time() - other.upload_failed_at > _SUSPECT_SECONDS for other in untried[:-1]):
+                return True
+            self._repeats -= (affordable := self._repeats >= 1 and len(untried) > 1)
+            return affordable
+
         async def in_turn() -> Answer:
             while True:
+                asked_at = loop.time()
                 try:
-                    return await self._noting(untried[-1], request)
+                    answer = await self._noting(untried[-1], request)
+                    self._repeats = min(self._repeats + _REPEATS_PER_UPLOAD, _MOST_REPEATS)
+                    return answer
                 except self._errors as error:
+                    again = loop.time() - asked_at < SILENCE_SECONDS or is_worth_repeating()
                     untried.pop().breaker.failed()
-                    if not untried:
+                    if not (untried and again):
                         raise failed(self._store, error) from error
 
         sending = asyncio.create_task(in_turn())
@@ -150,7 +166,8 @@ class Endpoints(Generic[Client]):
             silent = now - max(started + sending_seconds / 10, node.answered_at) > allowed
             if silent and len(self._nodes) > 1 and await self._left_behind(node, probe, sending):
                 node.breaker.failed()
-                raise NodeSilent(f"{self._store}: the node that was asked has fallen silent")
+                if untried and is_worth_repeating():
+                    raise NodeSilent(f"{self._store}: the node that was asked has fallen silent")
         return await asyncio.shield(sending)
 
     async def _noting(self, node: _Node[Client], request: Callable[[Client], Awaitable[Answer]]) -> Answer:

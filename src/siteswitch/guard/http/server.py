@@ -62,11 +62,14 @@ class Front(ABC):
         self.turns, self._refusing_until = Turns(), 0.0
         # A write takes many turns, so long ones make it too late. A read costs little more than its refusal.
         self._reads = Limiter(always_admitted=_BURST, is_late=self.turns.long_for_s)
+        self._crowded_reads = Limiter(always_admitted=_BURST // 2, is_late=self._is_behind)
         self._writes = Limiter(always_admitted=_WRITES_ADMITTED, is_late=self._is_behind)
 
     def limiter(self, *, write: bool) -> Limiter | None:
-        """What counts the request, unless it is to be refused. While writes are, reads share their few places."""
-        limiter = self._writes if write or clock.now() < self._refusing_until else self._reads
+        """What counts the request, unless it is to be refused. While writes are, reads too have only a few places,
+        or they would take the whole processor."""
+        crowded = clock.now() < self._refusing_until
+        limiter = self._writes if write else self._crowded_reads if crowded else self._reads
         if not limiter.is_jammed:
             return limiter
         if write:
@@ -148,6 +151,8 @@ class Front(ABC):
         if asked == "metrics":
             content_type = prometheus_client.CONTENT_TYPE_LATEST
             return web.Response(body=prometheus_client.generate_latest(), headers={"Content-Type": content_type})
+        if "prompt" in request.query and self.turns.is_starved:
+            raise Problem(503, "This process is being kept from running. Its machine is overloaded, or swapping.")
         if asked == "serving":  # Held keys need no store but the cache, so this stays true when a database dies.
             if not (self.guard.readable() and self.guard.filled()):
                 raise Problem(503, f"{self.site} is cut off or has not rejoined, or this process is starting.")

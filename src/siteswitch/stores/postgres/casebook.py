@@ -24,9 +24,9 @@ _decode_finding = msgspec.msgpack.Decoder(Finding).decode
 
 class PostgresCasebook:
     def __init__(self, config: RowsConfig, rows: PostgresRows | None = None, shards: int = 1) -> None:
-        """Every guard looks keys up. Where connections are scarce, it does so over its connection to the `rows`."""
+        """Every process reads every casebook. Where connections are scarce, it uses the one to the `rows`."""
         self._database = Database(config.primary, config.password, _SCHEMA, among=shards)
-        self._by_key = rows._primary if rows and self._database.turns.least < MOST else self._database
+        self._reading = rows._primary if rows and self._database.turns.least < MOST else self._database
         self.ownership = self._database.ownership
 
     async def install(self) -> None:
@@ -37,13 +37,13 @@ class PostgresCasebook:
         return bool(await self._database.value("SELECT save($1, $2, $3, $4, $5, $6)", *row, operation.position))
 
     async def operation(self, id_: str) -> Operation | None:
-        rows = await self._database.fetch("SELECT packed FROM operations WHERE id = $1", id_.encode())
+        rows = await self._reading.fetch(f"SELECT packed FROM {_SCHEMA}.operations WHERE id = $1", id_.encode())
         return _decode_operation(rows[0][0]) if rows else None
 
     async def operations(self, limit: int, *, routine: bool = True) -> list[Operation]:
         which = "" if routine else "WHERE NOT routine"
-        rows = await self._database.fetch(
-            f"SELECT packed FROM operations {which} ORDER BY position DESC, started DESC LIMIT $1", limit
+        rows = await self._reading.fetch(
+            f"SELECT packed FROM {_SCHEMA}.operations {which} ORDER BY position DESC, started DESC LIMIT $1", limit
         )
         # What an earlier release saved has no position in its column.
         return sorted((_decode_operation(row[0]) for row in rows), key=lambda operation: operation.rank, reverse=True)
@@ -94,13 +94,12 @@ class PostgresCasebook:
             where("key >= {0} AND (key > {0} OR operation > {1})", from_key(after[0]), after[1].encode())
         sql = f"""SELECT packed FROM {_SCHEMA}.{"records" if each else "findings"} WHERE {" AND ".join(clauses)}
                   ORDER BY key, operation FETCH FIRST $1 ROWS WITH TIES"""
-        database = self._database if keys is None else self._by_key
-        rows = await database.fetch(sql, *args, timeout_s=TIMEOUT_S + allowance(limit) / 10)
+        rows = await self._reading.fetch(sql, *args, timeout_s=TIMEOUT_S + allowance(limit) / 10)
         return sorted((_decode_finding(row[0]) for row in rows), key=lambda finding: finding.identity)
 
     async def counts(self, operation: str | None = None) -> dict[tuple[str, FindingState], int]:
-        rows = await self._database.fetch(
-            """SELECT finding, state, sum(lines - moved)::bigint FROM counts
+        rows = await self._reading.fetch(
+            f"""SELECT finding, state, sum(lines - moved)::bigint FROM {_SCHEMA}.counts
                WHERE operation = coalesce($1, operation) AND lines > moved GROUP BY finding, state""",
             None if operation is None else operation.encode(),
         )
