@@ -1,12 +1,15 @@
 """What the database's own clock, and other people's locks, may not do to the harness."""
 
 import asyncio
+import json
 
+import asyncpg
 import pytest
-from test_postgres import NO_FLOORS, commit, east, make, revision, until  # noqa: F401
+from test_postgres import NO_FLOORS, PASSWORD, commit, east, make, revision, until, url  # noqa: F401
 
 from siteswitch.protocol.keys import Result, Write
 from siteswitch.stores.base import StoreError
+from siteswitch.stores.postgres import checks
 
 # ruff: noqa: F811
 
@@ -56,3 +59,21 @@ async def test_a_call_that_waits_for_a_prepared_transaction_names_it(east):
     for _ in range(2):
         with pytest.raises(StoreError, match="behind a lock of the prepared transaction 'forgotten'"):
             await east.rows.heads([("page", "a")])
+
+
+async def test_a_transaction_that_is_left_open_is_named_and_does_not_slow_the_marks(east, monkeypatch):
+    async def pages_read(query):
+        plan = json.loads(await east.sql(query, f"EXPLAIN (ANALYZE, BUFFERS, FORMAT JSON) {query}"))
+        return plan[0]["Plan"]["Shared Hit Blocks"]
+
+    forgotten = await asyncpg.connect(url(east.port), password=PASSWORD, server_settings={"application_name": "psql"})
+    try:
+        await forgotten.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        assert not any("has been open" in found.problem for found in await east.rows.problems())
+        await east.sql("SELECT count(advance('rows', NULL, 0, v, '')) FROM generate_series(1, 20000) v")
+        assert await pages_read("TABLE floors") < 40
+        assert await pages_read("SELECT advance('rows', NULL, 0, (SELECT rows + 30000 FROM floors), '')") < 80
+        monkeypatch.setattr(checks, "_LEFT_OPEN_S", 0)
+        assert any("postgres (psql) has been open" in found.problem for found in await east.rows.problems())
+    finally:
+        await forgotten.close()

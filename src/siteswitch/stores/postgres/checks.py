@@ -8,6 +8,7 @@ from siteswitch.stores.base import StoreError
 from siteswitch.stores.postgres.database import Database, script
 
 _ANSWER_S = 3.0
+_LEFT_OPEN_S = 900.0
 _PUBLISHES = """SELECT EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
                                WHERE pubname = 'siteswitch' AND pubinsert AND prrelid = to_regclass('revisions'))"""
 
@@ -41,6 +42,7 @@ async def _settings(primary: Database) -> list[Problem]:
             fix = "Check that this site's auditors run and that this server reaches the other site's. See its log."
             found.append(Problem(primary.name, "Rows are not replicating from the other site.", fix))
         found += [Problem(primary.name, *row) for row in await primary.fetch(script("connections"))]
+        found += [Problem(primary.name, *row) for row in await primary.fetch(script("horizon"), _LEFT_OPEN_S)]
     except StoreError as error:
         fix = error.fix or "Start it, or correct its address or password."
         return [Problem(primary.name, f"Its settings could not be checked: {error}.", fix)]

@@ -55,7 +55,7 @@ BEGIN
     PERFORM lock_housekeeping(), allow_changes();
     -- A backup may hold writes that have since been lost. Until it has set them aside, they replace nothing.
     IF NOT EXISTS (SELECT FROM store_states WHERE store = 'rows' AND life = life_number()
-                     AND owed <= (SELECT min(version) FROM marks WHERE lane IN ('rows', 'tombstones'))) THEN
+                     AND owed <= (SELECT min(version) FROM current_marks() WHERE lane IN ('rows', 'tombstones'))) THEN
         RETURN 0;
     END IF;
     FOR due IN

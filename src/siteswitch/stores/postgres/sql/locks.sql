@@ -14,6 +14,9 @@ CREATE FUNCTION defer_housekeeping() RETURNS void LANGUAGE sql RETURN pg_advisor
 
 CREATE FUNCTION lock_stripe(stripe integer) RETURNS void LANGUAGE sql RETURN pg_advisory_xact_lock(21335, stripe);
 
+-- Of a class of their own. Whoever takes several takes them in the order of their names.
+CREATE FUNCTION lock_marks(lane text) RETURNS void LANGUAGE sql RETURN pg_advisory_xact_lock(21336, hashtext(lane));
+
 CREATE FUNCTION lock_keys(keys bytea[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM allow_changes();

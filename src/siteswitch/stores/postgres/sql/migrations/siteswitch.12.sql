@@ -5,3 +5,4 @@ ALTER TYPE write ADD ATTRIBUTE basis bigint, ADD ATTRIBUTE waived bigint[];
 CREATE INDEX ON requests ((version + 0));
 DROP FUNCTION judge(write, heads);
 CREATE TABLE undone (version bigint PRIMARY KEY);
+ALTER TABLE marks DROP CONSTRAINT marks_pkey, ADD PRIMARY KEY (lane, slice, version), SET (vacuum_truncate = off);
