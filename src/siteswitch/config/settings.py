@@ -244,6 +244,8 @@ class Config(Section, frozen=True, dict=True):
     """How many parts each shard's keys are split into for the auditors. Fixed once the stores hold data."""
     carry_bytes: CarryBytes = 256 << 10
     """The largest put whose data rides in the journal, so that no failover loses it. With 0, none does."""
+    detection_seconds: Annotated[float, Meta(ge=0.5, le=2)] = 0.7
+    """How long the scribe in office may be silent before a spare replaces it."""
     private_network: bool = False
     """The operator's word that nobody else can see the traffic to the stores, so that they need no TLS."""
     retention: Retention = Retention()

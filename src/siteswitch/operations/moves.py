@@ -15,6 +15,7 @@ from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import operations
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages import Call
+from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.moves import Inquire, Progress
 from siteswitch.protocol.versions import epoch_of
 from siteswitch.runtime import clock
@@ -23,6 +24,7 @@ from siteswitch.site import Site
 MAX_PAUSE_S = 60.0
 _SCRIBE_SILENT_S = 3.0
 OPEN_S = 240.0
+_ROUNDS, _ROUND_S = 4, 0.025
 
 
 def expect_epoch(state: State, expected: int | None) -> None:
@@ -50,7 +52,7 @@ async def start_over_if_unbegun(run: Run) -> None:
 
 
 async def _choose_scribe(run: Run) -> str | None:
-    """The one that already has this move; else, unless resuming, the one in office or the first that answers."""
+    """The one that already has this move; else, unless resuming, the one in office or the first that keeps up."""
     site = run.site
     scribes = list(site.config.places[site.name].scribes)
     ask = partial(site.journal.ask, Inquire(run.operation.id), nodes=scribes)
@@ -65,7 +67,16 @@ async def _choose_scribe(run: Run) -> str | None:
     with contextlib.suppress(Unreachable):
         if site.journal.state.scribe in replies:
             return site.journal.state.scribe
-    return min(replies, key=scribes.index)
+    return await _steadiest(site, sorted(replies, key=scribes.index))
+
+
+async def _steadiest(site: Site, scribes: list[str]) -> str:
+    """One that crawls may answer a single call at once, but not several in a row."""
+    for _ in range(_ROUNDS):
+        if len(scribes) > 1:
+            prompt, _ = await asyncio.gather(site.journal.ask(Ping(), _ROUND_S, nodes=scribes), asyncio.sleep(_ROUND_S))
+            scribes = [scribe for scribe in scribes if scribe in prompt] or scribes
+    return scribes[0]
 
 
 async def follow(run: Run, call: Callable[[str, bool], Call[Progress]], patience_s: float) -> Progress | None:
