@@ -33,6 +33,9 @@ class Doubts:
         self._of_cells: dict[int, Moment] = {}
         self._proved: OrderedDict[Key, Moment] = OrderedDict()
         self._heard: OrderedDict[bytes, None] = OrderedDict()
+        self._rollbacks: dict[int, Moment] = {}
+        """By cell. Its keys may have lost their rows, but their bodies need not be read again."""
+        holder.on_rollback = self._note_rollback
 
     @property
     def now(self) -> Moment:
@@ -60,11 +63,16 @@ class Doubts:
         if notice.cell is not None:
             self._of_cells[notice.cell] = self.now
 
+    def _note_rollback(self, cell: int) -> None:
+        self._count += 1
+        self._rollbacks[cell] = self.now
+
     def clears(self, copy: Copy[Any], since: Moment = 0) -> bool:
         """Whether none of the keys that it lists has been doubted since they were checked."""
         if copy.checked < max(self._holder.era << _ERA_SHIFT, self._floor, since):
             return not copy.links
-        return not any(self._doubted_at(link & _HASH_MASK) > copy.checked for link in copy.links)
+        hashes = (link & _HASH_MASK for link in copy.links)
+        return all(max(self._doubted_at(h), self._rollbacks.get(h % self._cells, 0)) <= copy.checked for h in hashes)
 
     def has_heard_of(self, key: Key) -> bool:
         return key_hash(key) in self._of_hashes

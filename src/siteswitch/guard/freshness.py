@@ -311,7 +311,7 @@ class Freshness:
         for _ in range(_ATTEMPTS):
             floors, head, data = await self._rows[shard].submit(key)
             if self._believes(shard, floors):
-                return Pointer(CachedRow(head, data), ticket=ticket if self._lease.valid else None)
+                return Pointer(CachedRow(head, data), ticket=ticket if self._may_fill(floors) else None)
         raise Unavailable("This site's database is still catching up.")
 
     async def look_up_all(self, shard: int, keys: list[Key], *, with_data: bool, insist: bool) -> list[Pointer]:
@@ -331,12 +331,18 @@ class Freshness:
             }
             if len(tickets) < len(keys) or sum(node.is_awaited() for node in passed_over):
                 raise Unavailable("This site's cache does not answer, or is still catching up.")
-        heads, data = await self.read_all(shard, keys, with_data=with_data)
+        floors, heads, data = await self._read_all(shard, keys, with_data=with_data)
         if not self._lease.valid:
             raise Unavailable("This process has lost its lease.")
+        tickets = tickets if self._may_fill(floors) else {}
         return [Pointer(CachedRow(head, data.get(head.key)), ticket=tickets.get(head.key)) for head in heads]
 
     async def read_all(self, shard: int, keys: list[Key], *, with_data: bool) -> tuple[list[Head], dict[Key, bytes]]:
+        return (await self._read_all(shard, keys, with_data=with_data))[1:]
+
+    async def _read_all(
+        self, shard: int, keys: list[Key], *, with_data: bool
+    ) -> tuple[Floors, list[Head], dict[Key, bytes]]:
         rows, data = self._stores.rows[shard], dict[Key, bytes]()
         if with_data:
             floors, heads, data = await rows.read(keys, _JOINED_BYTES)
@@ -344,7 +350,10 @@ class Freshness:
             floors, heads = await rows.heads(keys)
         if not self._believes(shard, floors):
             raise Unavailable("This site's database is still catching up.")
-        return [heads.get(key) or _absent(key) for key in keys], data
+        return floors, [heads.get(key) or _absent(key) for key in keys], data
+
+    def _may_fill(self, floors: Floors) -> bool:
+        return self._lease.valid and floors.tombstones >= self._holder.fills_from
 
     def _believes(self, shard: int, floors: Floors) -> bool:
         return floors.rows >= self._holder.rows_floor(shard) and floors.tombstones >= self._holder.floor

@@ -43,6 +43,7 @@ class _Page:
     def __init__(self, batch: Batch, ledger: Ledger, shards: int, parts: int) -> None:
         self.whole, self.end, self._shards = batch, ledger.read, shards
         self._through = ledger.through_by_shard(shards)  # One shard's open intents hold back no other's watermarks.
+        self._undecided = tuple(ledger.open.values())
         self._parts = {0: Batch(transactions=batch.transactions)}
         for intent in batch.committed:
             self._own(key_hash(intent.key) % parts).committed.append(intent)
@@ -66,6 +67,7 @@ class _Page:
             batch.transactions += [one for one in own.transactions if one.intent.version > mark]
         batch.through = self.whole.through if part is None else self._through[part % self._shards]
         batch.note(self.whole.state)
+        batch.undecided = self._undecided
         batch.elapsed_ms, batch.read = batch.elapsed_ms or self.whole.elapsed_ms, self.end
 
 

@@ -10,6 +10,7 @@ as a keeper would clear it for the relay's own holders, so the argument covers t
 
 import math
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import takewhile
 from typing import Literal
@@ -145,6 +146,8 @@ class Holder:
         self.seen: Version = 0
         self.floor: Version = ORIGIN
         """Deletes up to here are forgotten, so a store may be used only if it has applied them."""
+        self.fills_from: Version = 0
+        """A database may fill the cache only if it has applied the deletes up to here."""
         self.required: dict[str, Version] = {}
         self._incarnations: dict[int, Version] = {}
         self.serves_until = 0.0
@@ -155,7 +158,9 @@ class Holder:
         self.gaps = 0
         """How many times it may have missed deletes, which its site's stores had applied before it asked."""
         self.era = 0
-        """It changes whenever the site may have lost keys that it had."""
+        """It changes whenever the site may have lost keys that it had, unless `on_rollback` was told whose."""
+        self.on_rollback: Callable[[int], None] = lambda _: None
+        """Is told each shard that is found to have gone backwards."""
 
     @property
     def settled(self) -> Version:
@@ -174,6 +179,7 @@ class Holder:
         deletes, fates = [], []
         self.gaps += lease.since > self.safe
         self.floor = max(self.floor, site.floor, lease.since if lease.since > self.safe else 0)
+        self.fills_from = max(self.fills_from, site.fills_from)
         for store, mark in (*site.required.items(), ("rows", site.marks.get("rows", 0))):
             self.required[store] = max(self.required.get(store, 0), mark)
         for shard, news in site.incarnations.items():
@@ -191,6 +197,9 @@ class Holder:
         self.safe = max(self.safe, lease.safe)
         if self.state is None or lease.through >= self.seen:
             self.era += bool(self.state and self._turns_era(self.state, lease.state))
+            for shard, news in site.incarnations.items():
+                if self.state and news.owed > self.state.sites[self._site].rolled_back:
+                    self.on_rollback(shard)
             self.state, self.seen = lease.state, lease.through
         for grantor, seconds in ({keeper: HELD_S} if lease.granted else lease.passed_on).items():
             self._leases[grantor] = max(self._leases.get(grantor, 0), asked_at + seconds)
@@ -207,7 +216,12 @@ class Holder:
         was, site = before.sites[self._site], now.sites[self._site]
         harmless = now.epoch <= before.epoch + 2 and (now.cause == "switch" or now.writer == self._site)
         moved = now.operation != before.operation and not harmless
-        return moved or site.standing != was.standing or site.rolled_back != was.rolled_back
+        if moved or site.standing != was.standing:
+            return True
+        named = (news.owed for news in site.incarnations.values())
+        return site.rolled_back != was.rolled_back and not (
+            site.mended <= was.rolled_back < site.rolled_back and site.rolled_back in named
+        )
 
     def remembered(self) -> list[tuple[Intent, Fate | None]]:
         return [(delete, self.fates.get(version)) for version, delete in self._deletes.items()]

@@ -32,6 +32,8 @@ class Batch:
     """Those of adopted tables that committed, in the order in which to apply them. They are not in `committed`."""
     read: Version = 0
     """How far the ledger has now read."""
+    undecided: tuple[Intent, ...] = ()
+    """From a feed, the intents of all shards that are still open, in order."""
     upheld: list[Intent] = field(default_factory=list)
 
     def note(self, later: State | None) -> None:

@@ -6,13 +6,25 @@ import math
 from msgspec.structs import replace
 
 from siteswitch.protocol.journal import LANES, Incarnation, Lane
+from siteswitch.protocol.leases import MAX_DELETES
 from siteswitch.protocol.messages.scribes import Announce, Marks, marks_every_s
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.versions import Version, sequence_of
 from siteswitch.replication.trust import watch
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.sharded import cache_name
+
+_STRAGGLING_MS, _STRAGGLING_VERSIONS = 10_000, MAX_DELETES // 2
+"""A shard straggles if it is silent for that long, or trails by so many."""
+
+
+def _without_stragglers(reports: list[tuple[dict[Lane, Version], int]]) -> Version:
+    """The lowest mark for tombstones."""
+    heard_ms = max(at_ms for _, at_ms in reports)
+    marks = [marks.get("tombstones", 0) for marks, at_ms in reports if heard_ms - at_ms < _STRAGGLING_MS]
+    least = sequence_of(max(marks)) - _STRAGGLING_VERSIONS
+    return min(mark for mark in marks if sequence_of(mark) > least)
 
 
 def _unwatched_ms(site: Site) -> float:
@@ -71,11 +83,16 @@ class Watermarks:
         before = term.state.sites[call.site]
         lowest: dict[Lane, Version] = {lane: min(one.get(lane, 0) for one, _ in reports.values()) for lane in LANES}
         passed = min(lowest["rows"], lowest["tombstones"])
+        incarnations = {s: new for s, new in before.incarnations.items() if passed < max(new.announced, new.owed)}
         changes = {
             "marks": lowest,
             "reported_ms": min(at_ms for _, at_ms in reports.values()),
             "floor": max(call.floor, before.floor),
-            "incarnations": {s: new for s, new in before.incarnations.items() if passed < max(new.announced, new.owed)},
+            "fills_from": max(before.fills_from, _without_stragglers(list(reports.values()))),
+            "incarnations": incarnations,
+            "mended": max(
+                [before.mended, *(new.owed for s, new in before.incarnations.items() if s not in incarnations)]
+            ),
         }
         if (after := replace(before, **changes)) == before:
             return term.last.version
