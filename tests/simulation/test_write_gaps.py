@@ -61,7 +61,7 @@ async def delete_past_a_reader(leaves_in_order, world, clients, faults, operator
             await world.ask(reader, guard.get(*PAGES[0]), 1)
     world.kill(reader, silently=True)  # So that its will is not carried out.
     seconds = await seconds_to_write(clients, deleted=True)
-    assert seconds < 0.45 if leaves_in_order else seconds > 2
+    assert seconds < 0.45 if leaves_in_order else 1 < seconds < 1.5
     world.start(reader)
 
 

@@ -6,6 +6,9 @@ no such grant left. A quorum that cleared it and a quorum that leases share a ke
 
 A relay is a holder that passes on what is left of its leases, with all that it knows. It confirms a delete only as far
 as a keeper would clear it for the relay's own holders, so the argument covers them too.
+
+Each grantor chooses how long its grants last. With a witness, the sites' keepers grant short leases, and so can clear
+a delete soon after a holder falls silent. The witness grants long ones, on which a holder rides out a bad link.
 """
 
 import math
@@ -24,9 +27,13 @@ from siteswitch.protocol.versions import NEWER_THAN_ANY, ORIGIN, Version
 LEASE_S = 3.0
 HELD_S = 2.8
 """A holder counts from when it asked, and stops early, which allows its clock to run 6% slow."""
+SHORT_S = 1.3
+_PROBATION_S, _LATELY_S = 0.5, 10.0
+"""A holder that has lately been silent for a whole short lease gets still shorter ones."""
+_STALLED_S = 0.6
 _DEAF_S = 0.8
 _FORGET_S = 60.0
-_FADING_S = 1.2
+_FADING_S = 0.5
 """A relay with less of a lease than this is losing touch with the keepers. It grants none, and its guards move on."""
 MAX_DELETES = 100_000
 """Remembered by a holder, and by a keeper for new holders. Beyond that, a site's stores must catch up first."""
@@ -34,11 +41,16 @@ PAGE_DELETES = 3_000
 """Sent in one reply. A holder that has missed more gets no lease until it has asked for the rest."""
 
 
+def _held(granted_s: float) -> float:
+    return granted_s * HELD_S / LEASE_S
+
+
 @dataclass(slots=True)
 class _Grantee:
     seen: Version = 0
     heard: Version = 0
-    asked_at: float = 0
+    asked_at: float = math.inf
+    late_at: float = -math.inf
     grants: deque[tuple[float, Version]] = field(default_factory=deque)
     """When each expires, and how far the holder must have read to use it."""
     unconfirmed: tuple[float, Version] | None = None
@@ -50,6 +62,7 @@ class Grantor:
     def __init__(self, now: float) -> None:
         self._blind_until = now + LEASE_S
         self._holders: dict[str, _Grantee] = {}
+        self._ran_at = self._running_since = now
 
     @property
     def holders(self) -> int:
@@ -59,19 +72,34 @@ class Grantor:
         if grantee := self._holders.get(holder):
             grantee.seen = max(grantee.seen, seen)
 
-    def grant(self, holder: str, seen: Version, through: Version, now: float, heard: Version = 0) -> bool:
+    def grant(
+        self, holder: str, seen: Version, through: Version, now: float, heard: Version = 0, seconds: float = LEASE_S
+    ) -> float:
+        """Returns for how long, or 0."""
         grantee = self._holders.get(holder) or self._holders.setdefault(holder, _Grantee())
+        self._note_running(now)
+        if now - max(grantee.asked_at, self._running_since) > SHORT_S:
+            grantee.late_at = now
+        if seconds < LEASE_S and now - grantee.late_at < _LATELY_S:
+            seconds = _PROBATION_S
         grantee.seen, grantee.heard, grantee.asked_at = max(grantee.seen, seen), max(grantee.heard, seen, heard), now
         if grantee.unconfirmed is None or grantee.heard >= grantee.unconfirmed[1]:
             grantee.unconfirmed = (now, through)
         elif now - grantee.unconfirmed[0] > _DEAF_S:
-            return False  # It asks but does not hear. More grants would make every delete wait for a lease to end.
-        grantee.grants.append((now + LEASE_S, through))
-        return True
+            return 0  # It asks but does not hear. More grants would make every delete wait for a lease to end.
+        grantee.grants.append((now + seconds, through))
+        return seconds
+
+    def _note_running(self, now: float) -> None:
+        """A grantor that was itself paused blames no holder."""
+        if now - self._ran_at > _STALLED_S:
+            self._running_since = now
+        self._ran_at = now
 
     def cleared(self, now: float) -> float:
         """Every holder that can still serve has seen the journal up to here."""
         cleared = math.inf
+        self._note_running(now)
         for name, grantee in list(self._holders.items()):
             while grantee.grants and grantee.grants[0][0] <= now:
                 grantee.grants.popleft()
@@ -111,7 +139,7 @@ class Notices:
             self._deletes -= len(self._entries.pop().deletes)
 
     def lease(
-        self, granted: bool, after: Version, safe: Version, through: Version, state: State, refusals: Version = 0
+        self, granted: float, after: Version, safe: Version, through: Version, state: State, refusals: Version = 0
     ) -> Grant:
         """A page that is not the last grants nothing. It ends at a safe version, since the holder asks on from it.
 
@@ -121,7 +149,7 @@ class Notices:
         last, refusals = lease.since, max(safe, refusals)
         for entry in reversed(list(takewhile(lambda entry: entry.version > lease.since, reversed(self._entries)))):
             if len(lease.deletes) >= PAGE_DELETES and last < entry.version and last <= safe:
-                lease.granted, lease.safe, lease.through = False, last, last
+                lease.granted, lease.safe, lease.through = 0, last, last
                 break
             lease.deletes += entry.deletes
             # Until a refusal is safe, a failover may still apply the delete.
@@ -201,7 +229,7 @@ class Holder:
                 if self.state and news.owed > self.state.sites[self._site].rolled_back:
                     self.on_rollback(shard)
             self.state, self.seen = lease.state, lease.through
-        for grantor, seconds in ({keeper: HELD_S} if lease.granted else lease.passed_on).items():
+        for grantor, seconds in ({keeper: _held(lease.granted)} if lease.granted else lease.passed_on).items():
             self._leases[grantor] = max(self._leases.get(grantor, 0), asked_at + seconds)
         opened = self.state.writer == self._site and self.state.promoted
         self.closed_shards = tuple(self.state.waiting) if opened else ()
@@ -276,9 +304,14 @@ class Sublessor:
         if holder.state is None:
             return None
         # Keepers tell of a refusal only once it is safe, so none need be held back here.
-        lease = self._notices.lease(True, call.safe, holder.safe, holder.seen, holder.state, refusals=holder.seen)
+        lease = self._notices.lease(SHORT_S, call.safe, holder.safe, holder.seen, holder.state, refusals=holder.seen)
         lasting = lease.granted and holder.serves_until > now + _FADING_S
-        lease.granted = False
-        if call.holder and lasting and self.grantor.grant(call.holder, call.seen, holder.seen, now):
-            lease.passed_on = holder.left(arrived_at)
+        lease.granted = 0
+        if (
+            call.holder
+            and lasting
+            and (seconds := self.grantor.grant(call.holder, call.seen, holder.seen, now, 0, SHORT_S))
+        ):
+            most_s = _held(now - arrived_at + seconds)
+            lease.passed_on = {keeper: min(left_s, most_s) for keeper, left_s in holder.left(arrived_at).items()}
         return lease

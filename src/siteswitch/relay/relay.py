@@ -77,6 +77,8 @@ class Relay:
         arrived_at, round_, holder, grantor = clock.now(), self._round, self._holder, self._sublessor.grantor
         grantor.confirm(call.holder, call.seen)
         self._keepers.confirm(call.seen)
+        if call.leaving:
+            return None
         if call.seen < holder.seen or call.safe < holder.safe:
             self._stirred.set()
         await self._next_round.until(
