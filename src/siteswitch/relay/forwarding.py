@@ -14,10 +14,11 @@ from siteswitch.protocol.leases import Holder
 from siteswitch.protocol.messages.parcels import Parcel, Ship, bytes_in
 from siteswitch.protocol.messages.scribes import Admitted, Confirm, Intend, Settle
 from siteswitch.protocol.versions import Version
-from siteswitch.runtime.batcher import Batcher
+from siteswitch.runtime.batcher import Batcher, Beat
 from siteswitch.site import Site
 
-_INTENTS_APART_S, _FATES_APART_S = 0.006, 0.01
+_LEAST_APART_S, _PACKETS_PER_S = 0.006, 700
+"""All of a site's relays together send its scribe no more than so many."""
 _CALL_S = 3.0
 
 
@@ -25,13 +26,14 @@ class Forwarder:
     def __init__(self, site: Site, holder: Holder) -> None:
         self._site, self._holder = site, holder
         self._scribes = list(site.config.places[site.name].scribes)
+        beat = Beat(max(_LEAST_APART_S, len(site.config.places[site.name].relays) / _PACKETS_PER_S))
         self._bare, self._carried = (
-            Batcher(site.tasks, self._intend, at_once=500, apart_s=_INTENTS_APART_S, weigh=len, max_bytes=2_000)
+            Batcher(site.tasks, self._intend, at_once=500, beat=beat, weigh=len, max_bytes=2_000)
             for _ in range(2)
         )
-        self._parcels = Batcher(site.tasks, self._ship, at_once=500, apart_s=_INTENTS_APART_S, weigh=bytes_in)
-        self._fates = Batcher(site.tasks, self._settle, at_once=500, apart_s=_FATES_APART_S)
-        self._confirmations = Batcher(site.tasks, self._confirm, at_once=500, apart_s=_FATES_APART_S)
+        self._parcels = Batcher(site.tasks, self._ship, at_once=500, beat=beat, weigh=bytes_in)
+        self._fates = Batcher(site.tasks, self._settle, at_once=500, beat=beat)
+        self._confirmations = Batcher(site.tasks, self._confirm, at_once=500, beat=beat)
 
     async def intend(self, call: Intend) -> Admitted:
         return await (self._carried if call.intents and call.intents[0].carriage else self._bare).submit(call.intents)

@@ -40,6 +40,24 @@ def fitting(sizes: Sequence[int], full: int) -> int:
     return next((count for count, total in enumerate(accumulate(sizes), 1) if total >= full), len(sizes))
 
 
+class Beat:
+    """Lets its waiters go together, so that their calls share a packet. After a lull the first goes at once."""
+
+    def __init__(self, apart_s: float) -> None:
+        self._apart_s, self._next_at = apart_s, -math.inf
+        self._coming: asyncio.Event | None = None
+
+    async def wait(self) -> None:
+        if self._coming is None:
+            self._coming = asyncio.Event()
+            asyncio.get_running_loop().call_later(max(0, self._next_at - clock.now()), self._strike, self._coming)
+        await self._coming.wait()
+
+    def _strike(self, coming: asyncio.Event) -> None:
+        self._coming, self._next_at = None, clock.now() + self._apart_s
+        coming.set()
+
+
 class Batcher(Generic[T, R]):
     """Sends items that arrive close together as one call. An item never joins a call that has already begun.
 
@@ -59,13 +77,14 @@ class Batcher(Generic[T, R]):
         size: int = 500,
         linger_s: float = 0,
         apart_s: float = 0,
+        beat: Beat | None = None,
         weigh: Callable[[T], int] | None = None,
         max_bytes: int = 1 << 20,
         sheds: bool = False,
     ) -> None:
         self._tasks, self._send = tasks, send
         self._at_once, self._size, self._linger_s = at_once, size, linger_s
-        self._apart_s, self._next_at = apart_s, -math.inf
+        self._apart_s, self._next_at, self._beat = apart_s, -math.inf, beat
         self._weigh, self._max_bytes, self._sheds = weigh, max_bytes, sheds
         self._queue: list[tuple[T, asyncio.Future[R]]] = []
         self._senders = 0
@@ -88,6 +107,8 @@ class Batcher(Generic[T, R]):
         wait_s = max(self._linger_s, self._next_at - clock.now()) if self._apart_s else self._linger_s
         if wait_s and len(self._queue) < self._size:
             await asyncio.sleep(wait_s)
+        if self._beat:
+            await self._beat.wait()
         if not self._queue:  # It was shed meanwhile.
             return
         if self._apart_s:
