@@ -10,7 +10,7 @@ import asyncio
 import weakref
 from collections import deque
 from collections.abc import AsyncGenerator, Callable
-from itertools import takewhile
+from itertools import islice, takewhile
 
 from siteswitch.journal.client import Journal
 from siteswitch.network.calls import Unreachable
@@ -40,10 +40,11 @@ _MERGED_WRITES, _MERGED_MS = 2_000, 1_000
 class _Page:
     """A batch that the ledger has just read, split by slice and shard."""
 
-    def __init__(self, batch: Batch, ledger: Ledger, shards: int, parts: int) -> None:
+    def __init__(self, batch: Batch, ledger: Ledger, shards: int, parts: int, passed: Version) -> None:
         self.whole, self.end, self._shards = batch, ledger.read, shards
         self._through = ledger.through_by_shard(shards)  # One shard's open intents hold back no other's watermarks.
-        self._undecided = tuple(ledger.open.values())
+        self._undecided = tuple(takewhile(lambda intent: intent.version <= passed, ledger.open.values()))
+        self._others_through = next(islice(ledger.open, len(self._undecided), None), ledger.read + 1) - 1
         self._parts = {0: Batch(transactions=batch.transactions)}
         for intent in batch.committed:
             self._own(key_hash(intent.key) % parts).committed.append(intent)
@@ -67,7 +68,7 @@ class _Page:
             batch.transactions += [one for one in own.transactions if one.intent.version > mark]
         batch.through = self.whole.through if part is None else self._through[part % self._shards]
         batch.note(self.whole.state)
-        batch.undecided = self._undecided
+        batch.undecided, batch.others_through = self._undecided, self._others_through
         batch.elapsed_ms, batch.read = batch.elapsed_ms or self.whole.elapsed_ms, self.end
 
 
@@ -135,6 +136,7 @@ class Feed:
         self._readers: list[_Reader] = []
         self._stopped: list[_Reader] = []
         self._hurried_until = 0.0
+        self._passed: Version = 0
 
     def hurry(self) -> None:
         """Somebody is waiting for the watermarks."""
@@ -232,7 +234,8 @@ class Feed:
         self._stopped = [other for other in self._stopped if other is not reader()]
 
     def _split(self, batch: Batch, ledger: Ledger) -> _Page:
-        return _Page(batch, ledger, self._shards, self._parts)
+        self._passed = batch.state.sites[self._site].fills_from if batch.state else self._passed
+        return _Page(batch, ledger, self._shards, self._parts, self._passed)
 
     def _verified(self) -> Version:
         try:

@@ -1,8 +1,10 @@
 """Pairs the journal's intents with their fates, for anyone who follows it from a watermark."""
 
 import copy
+from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -32,8 +34,10 @@ class Batch:
     """Those of adopted tables that committed, in the order in which to apply them. They are not in `committed`."""
     read: Version = 0
     """How far the ledger has now read."""
+    others_through: Version = 0
+    """From a feed, what `through` would be without the `undecided`."""
     undecided: tuple[Intent, ...] = ()
-    """From a feed, the intents of all shards that are still open, in order."""
+    """From a feed, the intents of straggling shards that are still open, in order."""
     upheld: list[Intent] = field(default_factory=list)
 
     def note(self, later: State | None) -> None:
@@ -50,23 +54,33 @@ class Ledger:
         self.read: Version = mark
         self.open: dict[Version, Intent] = {}
         self._pieces: dict[Version, dict[int, bytes]] = {}
+        self._queues: list[deque[Version]] = []
+        """By shard, its open intents up to `_queued`, among some that have been decided since."""
+        self._queued: Version = 0
 
     def fork(self, mark: Version = 0) -> "Ledger":
         """With a mark, it forgets the intents up to there."""
         other = copy.copy(self)
-        other._mark = max(self._mark, mark)
+        other._mark, other._queues = max(self._mark, mark), []
         other.open = {version: intent for version, intent in self.open.items() if version > mark}
         other._pieces = {version: dict(pieces) for version, pieces in self._pieces.items()}
         return other
 
     def through_by_shard(self, shards: int) -> list[Version]:
         """`Batch.through` for each shard, which only its own open intents hold back."""
-        through = [self.read] * shards
-        for intent in reversed(self.open.values()):
+        if len(self._queues) != shards:
+            self._queues, self._queued = [deque() for _ in range(shards)], 0
+        for version in reversed(list(takewhile(self._queued.__lt__, reversed(self.open)))):
+            intent, self._queued = self.open[version], version
             # Adopted tables lie in the first shard, whatever their keys.
             for shard in {key_hash(intent.key) % shards, *((0,) if intent.part else ())}:
-                through[shard] = intent.version - 1
-        return through
+                self._queues[shard].append(version)
+        for shard, queue in enumerate(self._queues):
+            if len(queue) > 2 * len(self.open):  # Decided ones pile up behind one that stays open.
+                self._queues[shard] = queue = deque(filter(self.open.__contains__, queue))
+            while queue and queue[0] not in self.open:
+                queue.popleft()
+        return [queue[0] - 1 if queue else self.read for queue in self._queues]
 
     def feed(self, entries: Iterable[Entry]) -> Batch:
         batch = Batch(since=self.read)

@@ -28,8 +28,7 @@ class Forwarder:
         self._scribes = list(site.config.places[site.name].scribes)
         beat = Beat(max(_LEAST_APART_S, len(site.config.places[site.name].relays) / _PACKETS_PER_S))
         self._bare, self._carried = (
-            Batcher(site.tasks, self._intend, at_once=500, beat=beat, weigh=len, max_bytes=2_000)
-            for _ in range(2)
+            Batcher(site.tasks, self._intend, at_once=500, beat=beat, weigh=len, max_bytes=2_000) for _ in range(2)
         )
         self._parcels = Batcher(site.tasks, self._ship, at_once=500, beat=beat, weigh=bytes_in)
         self._fates = Batcher(site.tasks, self._settle, at_once=500, beat=beat)
