@@ -24,6 +24,8 @@ from siteswitch.runtime.tasks import Tasks
 
 PACE_S = 0.05
 _REST_S, _HURRY_S = 0.2, 2.0
+_QUIET_S, _QUIET_STEP_S = 3.0, 1.0
+"""After this long with nothing but heartbeats, the followers take one step a second."""
 _NEAR = 20_000
 """So many versions are kept behind every lane, for one that starts again from its stored mark."""
 _ABREAST = 2_000
@@ -74,10 +76,16 @@ class _Page:
 
 class _Reader:
     def __init__(
-        self, journal: Journal, start: Version, split: Callable[[Batch, Ledger], _Page], verified: Callable[[], Version]
+        self,
+        journal: Journal,
+        start: Version,
+        split: Callable[[Batch, Ledger], _Page],
+        verified: Callable[[], Version],
+        is_hurried: Callable[[], bool],
     ) -> None:
         self._start = self.kept_after = self.read = start
         self._journal, self._split, self._verified = journal, split, verified
+        self._is_hurried = is_hurried
         self.ledger: Ledger | None = None
         self._pages = self._read_pages()
         self._reading: asyncio.Task[None] | None = None
@@ -100,8 +108,18 @@ class _Reader:
     async def _read_pages(self) -> AsyncGenerator[_Page]:
         await asyncio.sleep(_GATHER_S)
         self.ledger = ledger = Ledger(self._start)
+        stirred_at, step_at, held = clock.now(), 0.0, None
         async for batch in self._journal.follow(ledger, pace_s=PACE_S):
-            yield self._split(batch, ledger)
+            if held:
+                held.note(batch.state)
+                batch.since, batch.state = held.since, held.state
+                batch.elapsed_ms = batch.elapsed_ms or held.elapsed_ms
+            now, held = clock.now(), batch
+            if batch.eventful or (now - stirred_at >= _QUIET_S and batch.state and self._is_hurried()):
+                stirred_at = now
+            if now - stirred_at < _QUIET_S or now >= step_at:
+                step_at, held = now + _QUIET_STEP_S - now % _QUIET_STEP_S, None
+                yield self._split(batch, ledger)
 
     async def read_on(self) -> None:
         if self._reading is None or (self._reading.done() and not self.failed):
@@ -216,7 +234,7 @@ class Feed:
         for reader in self._readers:
             if reader.start_earlier(mark):
                 return reader
-        self._readers.append(_Reader(self._journal, mark, self._split, self._verified))
+        self._readers.append(_Reader(self._journal, mark, self._split, self._verified, self._is_hurried))
         return self._readers[-1]
 
     def _leave(self, reader: _Reader | None, lane: object) -> None:

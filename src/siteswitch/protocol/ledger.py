@@ -38,6 +38,8 @@ class Batch:
     """From a feed, what `through` would be without the `undecided`."""
     undecided: tuple[Intent, ...] = ()
     """From a feed, the intents of straggling shards that are still open, in order."""
+    eventful: bool = False
+    """Some entry was more than a heartbeat."""
     upheld: list[Intent] = field(default_factory=list)
 
     def note(self, later: State | None) -> None:
@@ -104,6 +106,7 @@ class Ledger:
                         settled = replace(settled, carriage=records.carried[version])
                     (batch.refused if fate == Fate.REFUSED else batch.committed).append(settled)
             batch.elapsed_ms = batch.elapsed_ms or entry.elapsed_ms
+            batch.eventful |= entry.urgent or bool(entry.packed)
             batch.losses += records.losses
             batch.upheld += records.upheld
             batch.note(entry.state)
