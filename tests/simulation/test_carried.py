@@ -363,6 +363,47 @@ async def replace_a_keeper(scene):
         pass
 
 
+async def use_an_expired_idempotency_key(scene):
+    first = await scene.put(idempotent=True)
+    await asyncio.sleep(3)
+    for site in scene.world.storage.sites.values():
+        site.rows[0].tables.requests.clear()
+    scene.stall()
+    scene.lose_outcomes()
+    again = await scene.resend(first, "east")
+    async with scene.failed_over():
+        assert await scene.shown() == again.version > first.version
+
+
+def test_a_put_whose_idempotency_key_has_expired_is_applied_as_a_new_one():
+    assert {promise for promise, _ in offences(use_an_expired_idempotency_key)} == {"writes_once"}
+
+
+async def go_on_alone_past_an_early_put(heard, scene):
+    scene.stall()
+    scene.lose_outcomes()
+    if not heard:
+        scene.ending.enter_context(scene.faults.isolated("west"))
+    scene.hold_next_put(0.8)
+    put = scene.put()
+    await asyncio.sleep(0.7)
+    restore = Stage(*scene.cast).back_up("east")
+    assert (await put).carried
+    with scene.faults.stopped("east", "witness"):
+        scene.world.links._held.clear()
+        scene.ending.close()
+        await scene.operator.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
+        await restore()
+    await asyncio.sleep(5)
+    assert (await scene.operator.order(Rejoin("east"))).outcome == "needs_attention"
+    assert scene.findings() == [(FILE, "maybe_lost")]
+
+
+@pytest.mark.parametrize("heard", [True, False])
+def test_an_early_put_that_an_incomplete_failover_left_out_stays_listed_if_no_site_has_it(heard):
+    assert offences(partial(go_on_alone_past_an_early_put, heard)) == []
+
+
 def rule_on_but(change):
     return lambda *evidence: change(early.rule_on(*evidence))
 

@@ -108,9 +108,12 @@ async def rule_on_early(
     first = await cell.rows.remembered([put.request for put in early if put.request])
     puts = [put for put in early if put.version in found and first.get(put.request or b"", put.version) == put.version]
     known: dict[Key, list[Known]] = {put.key: [] for put in puts}
+    applied = min((await cell.rows.marks())["tombstones"])  # Up to here, a request that is not remembered has expired.
     for history in await each(known, lambda key: cell.rows.history(key, data=False), at_once=6):
         for one in history:
-            known[one.key].append(Known(one.version, one.request, True, one.conditional))
+            known[one.key].append(
+                Known(one.version, one.request if one.version > applied else None, True, one.conditional)
+            )
     for loss in (*await cell.rows.losses_above([(key, 0) for key in known]), *elsewhere):
         if loss.intent.key in known:
             known[loss.intent.key].append(Known(loss.intent.version, loss.intent.request, loss.certain))

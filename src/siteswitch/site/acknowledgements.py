@@ -1,16 +1,18 @@
 """Which of the puts that have no outcome in the journal were acknowledged to nobody.
 
-A put is acknowledged only once its outcome is safe, so that is all of them, with two exceptions. Releases up to 0.5.0
-acknowledged a put at its commit. And a failover that too few places answered may have voided a safe outcome. A rejoin
+A put is acknowledged only once its outcome is safe, so that is all of them, with three exceptions. Releases up to 0.5.0
+acknowledged a put at its commit. A failover that too few places answered may have voided a safe outcome. A rejoin
 finds such an outcome among the entries that the old site's keepers dropped, unless those keepers have lost their disks.
+And such a failover applies no early put, though that may have been acknowledged with no outcome at all.
 """
 
 from collections.abc import Iterable, Sequence
 
+from siteswitch.journal.client import Collected
 from siteswitch.protocol import quorum
-from siteswitch.protocol.journal import State
+from siteswitch.protocol.journal import Carriage, State
 from siteswitch.protocol.lost_writes import makers_of
-from siteswitch.protocol.messages.keepers import Peek
+from siteswitch.protocol.messages.keepers import Peek, Read
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 
@@ -25,6 +27,17 @@ async def unacknowledged(
     tips = await site.journal.ask(Peek(), _ANSWER_S) if voidable else {}
     for put in voidable:
         remembering = {keeper for keeper, tip in tips.items() if tip.health == "voting" and tip.forgot_through < put}
-        if not set(makers_of(put, state)) <= set(quorum.holding(site.journal.places, remembering)):
+        forgotten = not set(makers_of(put, state)) <= set(quorum.holding(site.journal.places, remembering))
+        if forgotten or await _may_be_early(site, put):
             untold.remove(put)
     return untold
+
+
+async def _may_be_early(site: Site, put: Version) -> bool:
+    if len(site.journal.places) < 3:
+        return False
+    try:
+        entries = (await site.journal.read(Read(put, limit=1))).entries
+    except Collected:
+        return bool(site.config.carry_bytes)
+    return any(i.version == put and i.carriage == Carriage.EARLY for entry in entries for i in entry.records().intents)
