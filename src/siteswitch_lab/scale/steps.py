@@ -40,6 +40,7 @@ _STRAGGLERS = 0.03
 """The share of the web machines that the run does not wait long for."""
 _STRAGGLING_S = 45
 _WARM_UP_S = 10
+_RAMP, _RAMP_STEP_S, _LEAST_RAMPED_RATE = (0.25, 0.5), 25, 200
 _APART_S = 5
 _AFTER_FAILOVER_S = 10
 _PLANTING_S = 2
@@ -142,6 +143,11 @@ class Steps:
     def warm_up(self) -> None:
         for skew in SKEWS:
             self._crowd.set_rate(0, skew)  # The readers work out each skew's weights.
+        # A Cassandra node that has just started needs several times the processor for each write.
+        for rate in (self._trial.workload.writes_per_second * share for share in _RAMP):
+            if rate >= _LEAST_RAMPED_RATE:
+                with self._trial.load(writes_per_second=rate):
+                    time.sleep(_RAMP_STEP_S)
         self._edit()
         with self.phases.measured("warm_up"):
             self._crowd.set_rate(self._reads, SKEWS[0], self._sites)
