@@ -24,6 +24,8 @@ Otherwise the operator must confirm that the silent place is down, and the repor
 
 **A third.** We thought that the only fix for the fourth case would stop both sites at any restart of a keeper during the witness's outage. We had asked what the *disks* can show, and forgotten that the machine has a memory.
 
+**A fourth.** The first bookmark took a higher tick for a later disk. An independent check restored the earlier of two snapshots, and then the later, whose ticks were higher. A disk now draws a random lineage whenever its peers vouch for it, which the bookmark must match.
+
 | Evidence weighed | What it covers | Why not |
 | --- | --- | --- |
 | The file's time of birth, which was built | A copy of the file | It misses a snapshot, and bytes written over the file. The bookmark covers all three, so it went. |

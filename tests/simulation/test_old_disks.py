@@ -200,3 +200,27 @@ async def bring_back_the_place_that_a_copy_did_without(world, clients, faults, o
 
 def test_such_a_keeper_counts_again_once_the_silent_place_is_back():
     assert holds(bring_back_the_place_that_a_copy_did_without, Layout(witness=False))
+
+
+async def restore_the_earlier_of_two_snapshots_and_then_the_later(world, clients, faults, operator):
+    """The later has more ticks than the earlier has reached since, and lacks the entries that came meanwhile."""
+    keeper, snapshots = "west-keeper-0", []
+    await asyncio.sleep(2)
+    with faults.isolated("west"):
+        for pause_s in (1, 20):
+            await asyncio.sleep(pause_s)
+            await until(world.disks[keeper].backup)
+            snapshots.append(world.disks[keeper].backup())
+        world.kill(keeper)
+        world.links._held.clear()
+        put_back(world, keeper, snapshots[0], WAYS_BACK[0])
+    world.start(keeper)
+    await asyncio.sleep(5)
+    assert world.disks[keeper].is_latest()
+    with faults.stopped("west"):
+        put_back(world, keeper, snapshots[1], WAYS_BACK[0])
+        return not world.disks[keeper].is_latest()
+
+
+def test_a_disk_that_has_ticked_further_than_its_bookmark_may_still_be_old():
+    assert holds(restore_the_earlier_of_two_snapshots_and_then_the_later, Layout())

@@ -9,9 +9,9 @@ import os
 import struct
 from pathlib import Path
 
-Position = tuple[int, int, int]
-"""The keeper's tick, its promise and the end of its chain."""
-_POSITION = struct.Struct("=3Q")
+Position = tuple[int, int, int, int]
+"""The disk's lineage, the keeper's tick, its promise and the end of its chain."""
+_POSITION = struct.Struct("=4Q")
 
 
 class Bookmark:
