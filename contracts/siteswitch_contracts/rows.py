@@ -513,6 +513,19 @@ async def test_a_stamp_is_kept_until_it_is_replaced_or_removed(rows):
     assert await rows.stamps([1, 2, 3, 4]) == {1: b"new", 3: b"c"}
 
 
+async def test_outlines_go_through_the_heads_a_page_at_a_time_and_have_their_bodies_stamps(rows):
+    a, b, c, d, e = keys = [("page", name) for name in "abcde"]
+    await rows.copy_in([revision(a, 1), revision(b, 2, links=(Link(a, v(1)),)), revision(c, 3), tombstone(d, 4)])
+    await rows.copy_in([Revision(e, v(5), body=Body("blobs", 7, BODY.digest))])
+    await rows.set_stamps({v(1): BODY.digest[:8] + b"stamp", v(2): b"of other bytes"})
+    outlines = [(a, v(1), BODY.size, b"stamp"), (b, v(2), BODY.size, None), (c, v(3), BODY.size, b"")]
+    assert await rows.outlines(None, 4, "content") == (d, outlines)
+    assert await rows.outlines(None, 9, "links") == (e, outlines[1:2])
+    assert await rows.outlines(a, 2, "blobs") == (c, [])
+    assert await rows.outlines(c, 2, "blobs") == (e, [(e, v(5), 7, b"")])
+    assert await rows.outlines(keys[-1], 2, "blobs") == (None, [])
+
+
 async def test_a_bookmark_keeps_its_last_value(rows):
     assert await rows.bookmarks() == {}
     for name, value in [("a", "1"), ("b", "é"), ("a", "")]:

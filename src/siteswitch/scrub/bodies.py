@@ -15,12 +15,11 @@ from siteswitch.protocol.naming import shard_name
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import together
-from siteswitch.scrub.compare import RANGES, Inventory, Sampler
+from siteswitch.scrub.compare import RANGES, Sampler
 from siteswitch.scrub.listing import has_stamps, take_inventory
 from siteswitch.scrub.pace import Pace
-from siteswitch.scrub.walk import Job, Walk, cursor_of, key_of, pages
-from siteswitch.stores.base import StoreError
-from siteswitch.stores.stamps import stamp_in
+from siteswitch.scrub.walk import Job, Walk, cursor_of, heads_of, key_of, outlined, pages
+from siteswitch.stores.base import Outline, StoreError
 from siteswitch.stores.wholeness import flaws_of_each
 
 log = logging.getLogger(__name__)
@@ -84,28 +83,18 @@ async def unlisted(job: Job, store: BodyStore) -> AsyncIterator[list[Head]]:
     low = 0
     while low < RANGES:
         inventory = await take_inventory(job, store, low)
-        async for page in pages(job.cell.rows, None, job.page_size):
-            yield inventory.sort(judged(job, store, page))[1]
+        async for _, outlines in outlined(job, store):
+            yield await heads_of(job, inventory.sort(outlines)[2])
         low = inventory.high
-
-
-async def _sort_by_stamp(job: Job, inventory: Inventory, heads: list[Head]) -> tuple[list[Head], list[Head]]:
-    """Those that are listed as they were when last verified, and the others."""
-    records, same, changed = await job.cell.rows.stamps([head.version for head in heads]), list[Head](), list[Head]()
-    job.compared.update(size=len(heads), stamp=len(records))
-    for head in heads:
-        assert head.body
-        stamp = stamp_in(records[head.version], head.body.digest) if head.version in records else b""
-        (same if stamp is not None and inventory.shows(head, stamp) else changed).append(head)
-    return same, changed
 
 
 async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDamage) -> Walk:
     """It can resume only between the rounds of a listing, or once it is reading everything."""
     sampler, headway = Sampler(job.listed_after), Headway()
 
-    async def check(listed: list[Head], absent: list[Head], changed: list[Head]) -> bool:
+    async def check(*groups: list[Outline]) -> bool:
         """Whether the listing can still be believed."""
+        listed, absent, changed = [await heads_of(job, group) for group in groups]
         damage = await examine(job, wanted := await job.unreported(absent + listed + changed))
         if unsure := set(absent).intersection(damage.unreadable):
             raise StoreError(f"the {store} store neither lists {min(h.key for h in unsure)}, nor says that it is gone")
@@ -116,15 +105,14 @@ async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDa
     while not cursor.startswith(_READING):
         inventory, keys, believed = await take_inventory(job, store, int(cursor or 0)), 0, True
         pace = Pace(job.busy, len(job.site.stores.cells), site=job.site)
-        async for page in pages(job.cell.rows, None, job.page_size, headway):
-            listed, absent = inventory.sort(judged(job, store, page))
-            keys += (count := len(listed) + len(absent))
+        async for _, outlines in outlined(job, store, None, headway):
+            same, changed, absent = inventory.sort(outlines)
+            keys += (count := len(same) + len(changed) + len(absent))
             job.compared.update(name=count)
-            changed: list[Head] = []
-            if listed and has_stamps(job.cell, store):
-                listed, changed = await headway.step(_sort_by_stamp, job, inventory, listed)
-            believed &= await headway.step(check, sampler.pick(listed), absent, changed)
-            await pace.rest(len(page))
+            if has_stamps(job.cell, store):
+                job.compared.update(size=count - len(absent), stamp=sum(one[3] != b"" for one in same + changed))
+            believed &= await headway.step(check, sampler.pick(same), absent, changed)
+            await pace.rest(job.page_size)
         if not believed:
             log.warning("the %s of %s list bodies that they lack, so all are read", store, shard_name(job.cell.index))
         cursor = str(inventory.high) if believed else _READING
@@ -142,14 +130,12 @@ async def read_unstamped(job: Job, store: BodyStore, cursor: str, on_damage: OnD
     if not has_stamps(job.cell, store):
         return
     pace = Pace(job.busy, len(job.site.stores.cells), site=job.site)
-    async for page in pages(job.cell.rows, key_of(cursor), job.page_size):
-        heads = judged(job, store, page)
-        records = await job.cell.rows.stamps([head.version for head in heads])
-        for part in batches([head for head in heads if head.version not in records], _READ_PAGE):
+    async for last, outlines in outlined(job, store, key_of(cursor)):
+        for part in batches(await heads_of(job, [one for one in outlines if one[3] == b""]), _READ_PAGE):
             await on_damage(job, damage := await examine(job, wanted := await job.unreported(part)))
             job.compared.update(unstamped=len(wanted), spoiled=len(damage.gone + damage.unreadable))
-        await pace.rest(len(page))
-        yield cursor_of(page[-1].key), len(heads)
+        await pace.rest(job.page_size)
+        yield cursor_of(last), len(outlines)
 
 
 async def read_all(job: Job, store: BodyStore, cursor: str, on_damage: OnDamage) -> Walk:

@@ -10,8 +10,10 @@ from hashlib import blake2b
 
 from siteswitch.protocol.keys import Head, Key, Revision
 from siteswitch.protocol.versions import Version
+from siteswitch.stores.base import Outline
 
 HASH_BYTES = 8
+TRAIT_BYTES, _PRIME = 6, 16_777_213
 RANGES = 256
 """A hash's first byte says which range it is in."""
 _LEAST_SAMPLE = 128
@@ -29,19 +31,17 @@ def hash_of(key: Key, version: Version) -> bytes:
     return blake2b(f"{key[0]}\0{key[1]}\0{version}".encode(), digest_size=HASH_BYTES).digest()
 
 
-def stamped_hash(hashed: bytes, size: int, stamp: bytes = b"") -> bytes:
-    """A second hash for an object whose listing gives its size and stamp. It is in the same range and bucket as that of
-    its name. With no stamp, it is the beginning of that hash, which only the size decides."""
-    sized = blake2b(b"%b%d" % (hashed, size), digest_size=HASH_BYTES).digest()
-    return hashed[:2] + sized[:3] + (stamp and blake2b(sized + stamp, digest_size=3).digest())
+def traits(size: int, stamp: bytes) -> bytes:
+    """They follow the hash of an object whose listing gives its size and stamp."""
+    return (size % _PRIME).to_bytes(3) + stamp[:3]
 
 
 class Tally:
     """The hashes of a listing's names, for each cell, in the ranges from `low` up to but not including `high`."""
 
-    def __init__(self, low: int, most: int) -> None:
+    def __init__(self, low: int, most: int, width: int = HASH_BYTES) -> None:
         self.low, self.high = low, RANGES
-        self._most, self._count = most, 0
+        self._most, self._count, self._width = most, 0, width
         self._cells: dict[int, dict[int, bytearray]] = {}
 
     def add(self, cell: int, hashed: bytes) -> None:
@@ -50,7 +50,7 @@ class Tally:
             self._count += 1
             if self._count > self._most and self.high > self.low + 1:
                 self.high -= 1
-                self._count -= sum(len(ranges.pop(self.high, b"")) for ranges in self._cells.values()) // HASH_BYTES
+                self._count -= sum(len(ranges.pop(self.high, b"")) for ranges in self._cells.values()) // self._width
 
     def of(self, cell: int) -> tuple[int, list[bytearray]]:
         """Where the ranges stop, and the cell's hashes, packed a range at a time."""
@@ -60,30 +60,33 @@ class Tally:
 class Inventory:
     """One cell's hashes, from every part of a listing."""
 
-    def __init__(self, low: int, high: int) -> None:
-        self.low, self.high = low, high
+    def __init__(self, low: int, high: int, width: int = HASH_BYTES) -> None:
+        self.low, self.high, self._width = low, high, width
         self._buckets: dict[int, bytearray] = {}
         """By their first two bytes. A set of as many objects would take ten times the memory."""
 
     def add(self, packed: bytearray) -> None:
-        for start in range(0, len(packed), HASH_BYTES):
-            hashed = packed[start : start + HASH_BYTES]
+        for start in range(0, len(packed), self._width):
+            hashed = packed[start : start + self._width]
             self._buckets.setdefault(hashed[0] << 8 | hashed[1], bytearray()).extend(hashed)
 
-    def sort(self, heads: Iterable[Head]) -> tuple[list[Head], list[Head]]:
-        """Those whose bodies are listed, and those whose bodies are not. Other rounds' heads are in neither."""
-        listed, unlisted = list[Head](), list[Head]()
-        for head in heads:
-            hashed = hash_of(head.key, head.version)
-            if self.low <= hashed[0] < self.high:
-                (listed if hashed in self._buckets.get(hashed[0] << 8 | hashed[1], b"") else unlisted).append(head)
-        return listed, unlisted
-
-    def shows(self, head: Head, stamp: bytes) -> bool:
-        """Whether its body is listed with the right size, and with this stamp if there is one."""
-        assert head.body
-        hashed = stamped_hash(hash_of(head.key, head.version), head.body.size, stamp)
-        return hashed in self._buckets.get(hashed[0] << 8 | hashed[1], b"")
+    def sort(self, outlines: Iterable[Outline]) -> tuple[list[Outline], list[Outline], list[Outline]]:
+        """Those whose bodies are listed as they were, are listed with another size or stamp, and are not listed. Other
+        rounds' bodies are in none."""
+        same, changed, absent = list[Outline](), list[Outline](), list[Outline]()
+        for outline in outlines:
+            key, version, size, stamp = outline
+            if self.low <= (hashed := hash_of(key, version))[0] < self.high:
+                bucket = self._buckets.get(hashed[0] << 8 | hashed[1], b"")
+                if (at := bucket.find(hashed)) < 0:
+                    absent.append(outline)
+                elif self._width == HASH_BYTES or (
+                    stamp is not None and bucket.startswith(traits(size, stamp), at + HASH_BYTES)
+                ):
+                    same.append(outline)
+                else:
+                    changed.append(outline)
+        return same, changed, absent
 
 
 class Sampler:
@@ -98,11 +101,10 @@ class Sampler:
         self._seen = self._picked = 0
         self._large_seen = Counter[int]()
 
-    def pick(self, heads: Sequence[Head]) -> list[Head]:
-        by_size: dict[int, list[Head]] = {}
-        for head in heads:
-            if head.body:
-                by_size.setdefault((head.body.size // _LARGE_BYTES).bit_length(), []).append(head)
+    def pick(self, outlines: Sequence[Outline]) -> list[Outline]:
+        by_size: dict[int, list[Outline]] = {}
+        for outline in outlines:
+            by_size.setdefault((outline[2] // _LARGE_BYTES).bit_length(), []).append(outline)
         picked = self._pick_small(by_size.pop(0, []))
         for size, large in by_size.items():
             before = self._large_seen[size]
@@ -111,14 +113,14 @@ class Sampler:
                 picked.append(large[self._turn % len(large)])
         return picked
 
-    def _pick_small(self, heads: Sequence[Head]) -> list[Head]:
-        self._seen += len(heads)
+    def _pick_small(self, outlines: Sequence[Outline]) -> list[Outline]:
+        self._seen += len(outlines)
         due = max(_LEAST_SAMPLE + self._seen // _SAMPLE_ONE_IN - self._picked, 0)
-        stride, picked, room = max(len(heads) // max(due, 1), 1), list[Head](), _SAMPLE_BYTES
-        for head in heads[self._turn % stride :: stride][:due]:
-            if head.body and head.body.size <= room:
-                picked.append(head)
-                room -= head.body.size
+        stride, picked, room = max(len(outlines) // max(due, 1), 1), list[Outline](), _SAMPLE_BYTES
+        for outline in outlines[self._turn % stride :: stride][:due]:
+            if (size := outline[2]) <= room:
+                picked.append(outline)
+                room -= size
         self._picked += len(picked)
         return picked
 

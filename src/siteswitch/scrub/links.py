@@ -7,18 +7,18 @@ from siteswitch.protocol.journal import STORES
 from siteswitch.protocol.keys import Head
 from siteswitch.replication.evict import evict_if_possible
 from siteswitch.scrub.pace import give_way
-from siteswitch.scrub.walk import Job, Walk, cursor_of, key_of, pages
+from siteswitch.scrub.walk import Job, Walk, cursor_of, heads_of, key_of, outlined
 from siteswitch.stores.damage import record_damage
 from siteswitch.stores.wholeness import with_broken_links
 
 
 async def check_links(job: Job, cursor: str) -> Walk:
     """It runs once every cell's bodies have been compared, and takes their findings for what is missing."""
-    async for page in pages(job.cell.rows, key_of(cursor), job.page_size):
-        if listing := [head for head in page if head.links and head.version <= job.horizon]:
+    async for last, outlines in outlined(job, "links", key_of(cursor)):
+        if listing := await heads_of(job, outlines):
             await _check(job, listing)
         await give_way(job.site, job.busy)
-        yield cursor_of(page[-1].key), len(page)
+        yield cursor_of(last), len(outlines)
 
 
 async def _check(job: Job, heads: list[Head]) -> None:

@@ -13,7 +13,7 @@ from siteswitch.protocol.messages.scrubbing import Listing
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import together
-from siteswitch.scrub.compare import Inventory, Tally, hash_of, stamped_hash
+from siteswitch.scrub.compare import HASH_BYTES, TRAIT_BYTES, Inventory, Tally, hash_of, traits
 from siteswitch.scrub.pace import AT_ONCE, MOST_WHEN_SHARED, URGENT, Pace
 from siteswitch.scrub.walk import Job
 from siteswitch.site import Site
@@ -24,8 +24,8 @@ from siteswitch.stores.stamps import Listed
 
 Page = tuple[str, list[ObjectId | str]]
 
-_MOST_HASHES = 14_000_000
-"""112 MB. Half of that, which is the most that one of several cells is sent, fits in a message."""
+_MOST_HASHES, _MOST_SHARED_BYTES = 14_000_000, 112_000_000
+"""Half of those bytes, which is the most that one of several cells is sent, fit in a message."""
 _LISTING_S = 24 * 3600.0
 """The network itself notices an auditor that has died."""
 _HELD_S = 120.0
@@ -39,6 +39,10 @@ def sharing(site: Site, cell: Cell, store: BodyStore) -> list[int]:
 
 def has_stamps(cell: Cell, store: BodyStore) -> bool:
     return hasattr(cell.bodies[store], "list_stamps") and not hasattr(cell.bodies[store], "scan_part")
+
+
+def _width(cell: Cell, store: BodyStore) -> int:
+    return HASH_BYTES + TRAIT_BYTES * has_stamps(cell, store)
 
 
 def _listers(site: Site, cell: Cell, store: BodyStore) -> list[int]:
@@ -68,7 +72,9 @@ async def own_part(
 async def _tally(site: Site, cell: Cell, store: BodyStore, low: int, busy: float) -> Tally:
     """Several requests are under way at once, so that the store works while this process does. Cells that share a
     store have those between them, or their requests would only queue there, ahead of the application's."""
-    tally, cell_of, bodies = Tally(low, _MOST_HASHES), site.stores.shard_index, cell.bodies[store]
+    width, shared, bodies = _width(cell, store), len(sharing(site, cell, store)) > 1, cell.bodies[store]
+    tally = Tally(low, min(_MOST_HASHES, _MOST_SHARED_BYTES // width) if shared else _MOST_HASHES, width)
+    cell_of = site.stores.shard_index if shared else lambda _: cell.index
     pieces = max(AT_ONCE // len(_listers(site, cell, store)), 1)
     # A cell that lists a shared store for all the others may take their turns too.
     turns = len(sharing(site, cell, store)) // len(_listers(site, cell, store))
@@ -84,8 +90,8 @@ async def _tally(site: Site, cell: Cell, store: BodyStore, low: int, busy: float
 
     async def take_stamps(page: Listed) -> None:
         for object_, (size, stamp) in page.items():
-            tally.add(cell_of(object_[0]), stamped_hash(hash_of(*object_), size, stamp))
-        await take(list(page))
+            tally.add(cell_of(object_[0]), hash_of(*object_) + traits(size, stamp))
+        await pace.rest(len(page))
 
     async def take_piece(piece: int, pieces: int) -> None:
         async for _, page in own_part(site, cell, store, "", piece, pieces, skim=True):
@@ -110,7 +116,7 @@ async def take_inventory(job: Job, store: BodyStore, low: int) -> Inventory:
         calls = [Listing(store, lister, cell.index, low, job.listed_after, job.busy) for lister in listers]
         # One lister's failure must not cost the cell what the others have sent.
         parts = await together(Headway().step(ask_auditor, site, site.name, c.lister, c, _LISTING_S) for c in calls)
-    inventory = Inventory(low, min(high for high, _ in parts))
+    inventory = Inventory(low, min(high for high, _ in parts), _width(cell, store))
     for _, ranges in parts:
         while ranges:
             inventory.add(ranges.pop())

@@ -12,7 +12,7 @@ from siteswitch.site import Site
 
 URGENT = math.inf
 """For an audit, which has a rate of its own, and a full copy."""
-AFTER_FAILOVER = 1.0
+AFTER_FAILOVER = 3.0
 """The application and the repair come first, though the report is not verified until it ends."""
 MOST_WHEN_SHARED = 0.4
 """Of a store that every cell lists a part of."""

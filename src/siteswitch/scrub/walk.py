@@ -27,7 +27,7 @@ from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import together
 from siteswitch.scrub.pace import URGENT
 from siteswitch.site import Site
-from siteswitch.stores.base import Rows
+from siteswitch.stores.base import Having, Outline, Rows
 from siteswitch.stores.cell import Cell
 
 Walk = AsyncGenerator[tuple[str | None, int]]
@@ -150,6 +150,23 @@ def cursor_of(key: Key) -> str:
 
 def key_of(cursor: str) -> Key | None:
     return json.decode(cursor, type=Key) if cursor else None
+
+
+async def outlined(
+    job: Job, having: Having, after: Key | None = None, headway: Headway | None = None
+) -> AsyncIterator[tuple[Key, list[Outline]]]:
+    """Each page's last key, and its outlines, which cost a fraction of what heads do."""
+    while True:
+        after, outlines = await (headway or Headway()).step(job.cell.rows.outlines, after, job.page_size, having)
+        if after is None:
+            return
+        yield after, [outline for outline in outlines if outline[1] <= job.horizon]
+
+
+async def heads_of(job: Job, outlines: Sequence[Outline]) -> list[Head]:
+    """Less those that have been replaced since."""
+    heads = (await job.cell.rows.heads([key for key, *_ in outlines]))[1] if outlines else {}
+    return [heads[key] for key, version, *_ in outlines if key in heads and heads[key].version == version]
 
 
 async def pages(rows: Rows, after: Key | None, size: int, headway: Headway | None = None) -> AsyncIterator[list[Head]]:

@@ -19,8 +19,10 @@ def stamp_of(etag: str | None) -> bytes:
     return blake2b((etag or "").strip('"').encode(), digest_size=_BYTES).digest()
 
 
-def stamp_in(record: bytes, digest: bytes) -> bytes | None:
-    """None if the bytes that were seen had another digest."""
+def stamp_in(record: bytes | None, digest: bytes) -> bytes | None:
+    """Empty if there is no record, and None if the bytes that were seen had another digest."""
+    if record is None:
+        return b""
     return record[_BYTES:] if record[:_BYTES] == digest[:_BYTES] else None
 
 
