@@ -191,3 +191,21 @@ def test_few_uploads_are_repeated_while_every_node_fails_them_slowly():
 
     VirtualLoop().run(main())
     assert len(asked) == 10 + 2 + 5  # Two repeats find that all fail, and the budget has five.
+
+
+def test_lone_requests_to_a_store_that_is_slow_everywhere_are_seldom_repeated():
+    _, asked = simulate(["busy"] * 40, 100)
+    assert len(asked) < 150
+
+
+def test_all_the_requests_at_a_node_that_freezes_go_to_another():
+    async def request(state):
+        await asyncio.sleep(3600 if state == "frozen" else 0.001)
+
+    async def main():
+        nodes, loop = Endpoints("test", ["frozen", "well"], (OSError,)), asyncio.get_running_loop()
+        began = loop.time()
+        await asyncio.gather(*(nodes.call(request) for _ in range(1000)))
+        return loop.time() - began
+
+    assert VirtualLoop().run(main()) < 0.5

@@ -40,6 +40,7 @@ _INSIST_S = 24.0
 """It passes over that store's keys somewhat sooner, to go on with the others before its patience ends."""
 _AGAIN_S = 0.25
 _KEYS_PER_S = 1000
+_GATHERED_S = 5.0
 _BETWEEN_PASSES_S = 10.0
 _BETWEEN_SWEEPS_S = 60.0
 _FIRST_LINKS, _FIRST_LINKS_S = 1000, 3.0
@@ -71,14 +72,31 @@ class Filler:
 
     async def _pass(self) -> None:
         if self.filled:
-            async for drops, heads in self._pages(_PAGE, _KEYS_PER_S):
-                await self._bring(drops, heads)
+            await self._renew()
             return
         await each_streamed(self._pages(_FIRST_PAGE), lambda page: self._insist(*page), _FIRST_PAGES_AT_ONCE)
         self._advanced_at = clock.now()
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self._first_links_read.wait(), _FIRST_LINKS_S)
         self.filled = True
+
+    async def _renew(self) -> None:
+        """Edited keys are gathered, since each load asks every shard that has a key which they list."""
+        stale, first_drops, due_at = list[Head](), 0, 0.0
+        async for drops, heads in self._pages(_PAGE, _KEYS_PER_S):
+            if not stale:
+                first_drops, due_at = drops, clock.now() + _GATHERED_S
+            stale += await self._stale(heads)
+            if len(stale) >= _PAGE or clock.now() > due_at:
+                await self._bring(first_drops, stale)
+                stale = []
+        await self._bring(first_drops, stale)
+
+    async def _stale(self, heads: list[Head]) -> list[Head]:
+        held, form = self._reader.held, self._form
+        copies = [copy for head in heads if (copy := held.peek(head.key, form)) and copy.version == head.version]
+        current = await self._reader.freshness.confirm_all(copies)
+        return [head for head in heads if head.key not in current]
 
     async def _watch(self) -> None:
         """Whichever store is silent, and wherever the first pass waits for it, the process serves in the end."""
@@ -110,7 +128,7 @@ class Filler:
         """Stores that start with this process need a moment. One that stays down must not keep it from serving."""
         await self._reader.freshness.hear_all([head.key for head in heads[:_MANY]])  # Or old notices would seem new.
         again = False
-        while left := await self._bring(drops, heads):
+        while left := await self._bring(drops, await self._stale(heads)):
             if not self._stuck_since or (again and len(left) < len(heads)):
                 self._stuck_since = clock.now()
             if not self._is_patient():
@@ -127,9 +145,7 @@ class Filler:
     async def _bring(self, drops: int, heads: list[Head]) -> set[Key]:
         """Returns the keys for which a store did not answer. One that cannot be read is left to the next pass."""
         held, form, left = self._reader.held, self._form, set[Key]()
-        copies = [copy for head in heads if (copy := held.peek(head.key, form)) and copy.version == head.version]
-        current = await self._reader.freshness.confirm_all(copies)
-        for run in runs_of((head for head in heads if head.key not in current), _size, _RUN_BYTES):
+        for run in runs_of(heads, _size, _RUN_BYTES):
             if wanted := [head for head in run if held.has_room(form) or held.peek(head.key, form)]:
                 try:
                     left |= await self._load(drops, wanted)

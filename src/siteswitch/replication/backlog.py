@@ -30,6 +30,7 @@ from siteswitch.replication.superseded import Queued, StandIns, fold, may_stand_
 from siteswitch.replication.tombstones import objects_of, undeleted
 from siteswitch.replication.transfer import transfer
 from siteswitch.runtime import clock
+from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.breaker import Breaker
 from siteswitch.runtime.faults import FAULTS, Fault, in_plain_words
 from siteswitch.runtime.limiter import Priority
@@ -38,15 +39,18 @@ from siteswitch.runtime.tasks import Signal, Tasks, together
 from siteswitch.site import Site
 from siteswitch.site.auditors import ask_auditor
 from siteswitch.stores.cell import Cell
+from siteswitch.stores.limited import share_of
 from siteswitch.stores.wholeness import flaws
 
 _PAGE = {"rows": 1_000, "content": 400, "blobs": 96}
 _PAGE_BYTES = 8 << 20
 _LEAST_PAGE = 16
+_PARTS = 4
+"""In a store that many cells share, a page is looked for in so many parts, each of which may fail by itself."""
 _PAUSE_S = 0.02
 _SLOW_LOOK_S = 3.0
 """Cassandra gives a read up after 5 s."""
-_NEWEST = 8
+_NEWEST, _NEWEST_APART_S = 8, 0.5
 """So many of the newest writes are looked for, to see whether the stream has gone past the oldest."""
 _SHRINKING = 4
 """After each failure a write is tried in a group so many times smaller, until it fails alone."""
@@ -76,8 +80,10 @@ class Backlog:
         may_copy: Callable[[], bool] = lambda: True,
         source: Source | None = None,
         skips_superseded: bool = False,
+        sparing: bool = False,
         rotted_after: int = _ROTTED,
     ) -> None:
+        """One that is `sparing` looks for content that is on its way only as fast as that has been arriving."""
         self._site, self._cell, self._store = site, cell.at(Priority.RECOVERY), store
         self._poll_s, self._may_copy, self._rotted_after = poll_s, may_copy, rotted_after
         self._source = source or peer_source(site, cell)
@@ -93,8 +99,14 @@ class Backlog:
         self._stand_ins = StandIns(cell.rows, self._release)
         self._fold_at = -math.inf if skips_superseded and store != "rows" else math.inf
         self.tally = Tally()
-        self._page = _PAGE[store] // _SHRINKING
+        share = share_of(store, len(site.stores.cells))
+        self._most, self._least = round(_PAGE[store] * share), math.ceil(_LEAST_PAGE * share)
+        self._part = self._most // _PARTS if share < 1 else self._most
+        self._page = self._most // _SHRINKING
         """How many are looked for at once. It doubles after a success."""
+        self._sparing, self._newest_at = sparing and store == "content", -math.inf
+        self._expected = self._most
+        """How many of them may be writes that the stream could still bring."""
         self._breaker = Breaker(poll_s or 0.05, _MOST_REST_S)
         self._settling = asyncio.Semaphore(_SETTLED_AT_ONCE)
         self._restoring = asyncio.Semaphore(_RESTORED_AT_ONCE[store])
@@ -189,12 +201,15 @@ class Backlog:
             missing = await self._look(page)
             due = self._due([write for write in page if write.intent.version in missing])
             waiting = [write for write in page if write.intent.version in missing and write.intent.version not in due]
+            if self._sparing:
+                self._expected = max(1, len(page) - len(missing)) if waiting else min(2 * self._expected, self._most)
             more = bool(self._queue)
             self._queue.extendleft(reversed(waiting))
             if due:
                 yield self._to_copy(page, {version: missing[version] for version in due}, tasks)
             if waiting and (not more or 2 * len(waiting) > len(page)):
-                if more and self._may_copy():
+                if more and self._may_copy() and began >= self._newest_at:
+                    self._newest_at = began + _NEWEST_APART_S * self._sparing
                     await self._look_at_newest()
                 # Looking must not take the time of the store that is being written to.
                 await asyncio.sleep(max(self._poll_s, min(3 * (clock.now() - began), 0.4) if more else 0))
@@ -223,17 +238,18 @@ class Backlog:
         if len(self._queue) >= _FOLDED_FROM and clock.now() >= self._fold_at:
             self._fold()
         page, size = list[Queued](), 0
-        count = _LEAST_PAGE if self._breaker.is_open else self._page
-        while self._queue and len(page) < count and size < _PAGE_BYTES:
+        count, expected = self._least if self._breaker.is_open else self._page, self._expected
+        while self._queue and len(page) < count and size < _PAGE_BYTES and expected:
             if (write := self._queue.popleft()).intent.version in self._writes:
                 page.append(write)
                 size += write.size
+                expected -= self._sparing and not (self._may_copy() and self._is_due(write))
         return page
 
     def _retries(self) -> list[list[Queued]]:
         now, groups = clock.now(), list[list[Queued]]()
         for write in sorted((w for w in self._failed if w.retry_at <= now), key=lambda w: (w.failures, w.made_at)):
-            if not groups or len(groups[-1]) >= _PAGE[self._store] / _SHRINKING ** min(write.failures, 8):
+            if not groups or len(groups[-1]) >= self._most / _SHRINKING ** min(write.failures, 8):
                 if groups and self._breaker.is_open:
                     break
                 groups.append([])
@@ -257,7 +273,7 @@ class Backlog:
     async def _look_behind_copies(self) -> None:
         """A copy can be held up for minutes, while the store's own replication brings the write after all."""
         while self.oldest in self._copying and self.age_s > _OLD_S:
-            oldest = [self._writes[v] for v in heapq.nsmallest(_LEAST_PAGE, self._copying) if v in self._writes]
+            oldest = [self._writes[v] for v in heapq.nsmallest(self._least, self._copying) if v in self._writes]
             await self._look([write for write in oldest if write.size < _PAGE_BYTES] or oldest[:1], queued=True)
             if oldest[0].intent.version in self._writes:
                 return
@@ -269,21 +285,27 @@ class Backlog:
 
     async def _look(self, writes: list[Queued], *, queued: bool = False) -> dict[Version, bool]:
         """Finishes those that need nothing. For each of the others, whether a bad copy is in its place."""
-        intents, began = [write.intent for write in writes], clock.now()
+        began = clock.now()
+        found = await together(self._look_at_once(list(part), queued) for part in batches(writes, self._part))
+        if None in found:
+            self._page = max(self._page // _SHRINKING, self._least)
+        elif self._store == "content" and clock.now() - began > _SLOW_LOOK_S:
+            self._page = max(self._page // 2, self._most // _SHRINKING)
+        elif len(writes) >= self._page:
+            self._page = min(2 * self._page, self._most)
+        return {version: corrupt for missing in found if missing for version, corrupt in missing.items()}
+
+    async def _look_at_once(self, writes: list[Queued], queued: bool) -> dict[Version, bool] | None:
+        intents = [write.intent for write in writes]
         try:
             old = clock.now() - writes[0].made_at > _OLD_S
             arrived, missing = await (
                 self._look_for_rows(intents) if self._store == "rows" else self._look_for_bodies(intents, old)
             )
         except FAULTS as error:
-            self._page = max(self._page // _SHRINKING, _LEAST_PAGE)
             if not queued:
                 self._fail(writes, error)
-            return {}
-        if self._store == "content" and clock.now() - began > _SLOW_LOOK_S:
-            self._page = max(self._page // 2, _PAGE["content"] // _SHRINKING)
-        elif len(writes) >= self._page:
-            self._page = min(2 * self._page, _PAGE[self._store])
+            return None
         for write in writes:
             write.missed = True
         if arrived:

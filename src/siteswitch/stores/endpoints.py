@@ -27,9 +27,9 @@ REST_SECONDS = 2.0
 _FIRST_REOPEN_SECONDS, _MOST_REOPEN_SECONDS = 0.05, 1.0
 _QUEUED_SECONDS = 0.01
 SLOW_BYTES_PER_SECOND = 200_000
-_SUSPECT_SECONDS, _MOST_REPEATS, _REPEATS_PER_UPLOAD = 5.0, 5.0, 0.1
-"""If every node has failed an upload within so long, the store is overloaded, and each repeat makes that worse. Repeats
-then come out of a budget, which uploads that succeed refill."""
+_SUSPECT_SECONDS = 5.0
+"""If every node has failed an upload within so long, the store is overloaded."""
+_MOST_REPEATS, _REPEATS_PER_ANSWER, _REPEATS_PER_SECOND = 5.0, 0.1, 0.2
 _GROUP = 3
 """A process keeps to so many nodes while they answer, and one request tries one more of those that have not failed."""
 
@@ -40,7 +40,26 @@ class _Node(Generic[Client]):
     group: int
     answered_at: float = -math.inf
     upload_failed_at: float = -math.inf
+    left_behind_at: float = -math.inf
+    """When another node last answered a request of which this one had heard first, and had been silent since."""
     breaker: Breaker = field(default_factory=lambda: Breaker(REST_SECONDS, REST_SECONDS))
+
+
+class _Repeats:
+    """A budget for sending a slow request again, when nothing shows that the fault is one node's. If the whole store is
+    slow, each repeat makes it slower."""
+
+    def __init__(self) -> None:
+        self._left, self._counted_at = _MOST_REPEATS, -math.inf
+
+    def earn(self, repeats: float = _REPEATS_PER_ANSWER) -> None:
+        self._left = min(self._left + repeats, _MOST_REPEATS)
+
+    def spend(self, now: float) -> bool:
+        self.earn((now - self._counted_at) * _REPEATS_PER_SECOND)
+        self._counted_at, affordable = now, self._left >= 1
+        self._left -= affordable
+        return affordable
 
 
 class Endpoints(Generic[Client]):
@@ -51,7 +70,7 @@ class Endpoints(Generic[Client]):
         shuffled = random.sample(listed := list(clients), len(listed))
         self._nodes = [_Node(client, number // _GROUP) for number, client in enumerate(shuffled)]
         self._errors = errors
-        self._repeats = _MOST_REPEATS
+        self._repeats = _Repeats()
         self._unbroken: set[asyncio.Task[Any]] = set()
 
     @property
@@ -104,15 +123,22 @@ class Endpoints(Generic[Client]):
                     if not isinstance(error, self._errors):
                         finished.answered_at = now
                         finished.breaker.succeeded()
-                        if finished is node:
-                            for overtaken in tries.values():
-                                overtaken.breaker.failed()
+                        self._repeats.earn()
+                        for overtaken in tries.values() if finished is node else ():
+                            overtaken.breaker.failed()
+                            if overtaken.answered_at < started:
+                                overtaken.left_behind_at = now
+                                self._repeats.earn(1)
                         return task.result()
                     failure = error
                     finished.breaker.failed()
                 waited = now - started - sending_seconds / 10
                 silent = min(waited, now - node.answered_at) >= SILENCE_SECONDS
-                next_is_due = bool(done) or silent or waited >= PATIENCE_SECONDS
+                if done and waited < PATIENCE_SECONDS:
+                    next_is_due = True
+                else:
+                    slow = bool(untried) and (silent or waited >= PATIENCE_SECONDS)
+                    next_is_due = slow and (node.left_behind_at > node.answered_at or self._repeats.spend(now))
         finally:
             for task in tries:
                 _abandon(task)
@@ -139,15 +165,14 @@ class Endpoints(Generic[Client]):
             untried[-1].upload_failed_at = loop.time()
             if any(loop.time() - other.upload_failed_at > _SUSPECT_SECONDS for other in untried[:-1]):
                 return True
-            self._repeats -= (affordable := self._repeats >= 1 and len(untried) > 1)
-            return affordable
+            return len(untried) > 1 and self._repeats.spend(loop.time())
 
         async def in_turn() -> Answer:
             while True:
                 asked_at = loop.time()
                 try:
                     answer = await self._noting(untried[-1], request)
-                    self._repeats = min(self._repeats + _REPEATS_PER_UPLOAD, _MOST_REPEATS)
+                    self._repeats.earn()
                     return answer
                 except self._errors as error:
                     again = loop.time() - asked_at < SILENCE_SECONDS or is_worth_repeating()

@@ -21,11 +21,21 @@ _REMOVAL_WEIGHT: dict[BodyStore, int] = {"content": 8, "blobs": 1}
 """How many checks one removal counts as. In Cassandra it is a read and a synced write."""
 
 
+def share_of(store: str, cells: int) -> float:
+    """Of the work that one process may usually have in flight. Every cell's auditor works on the one content store,
+    where each request waits for the slowest of its bodies' replicas. So many cells together get no more than four."""
+    return min(1, max(4 / cells, 0.1)) if store == "content" else 1
+
+
+def narrowest(store: str, cells: int) -> int:
+    return round(NARROWEST[store] * max(share_of(store, cells), 0.2))
+
+
 class Limited:
     """Calls that touch no body, such as those for beacons, go straight through."""
 
     def __init__(self, name: BodyStore, bodies: Bodies, limiter: Limiter, priority: Priority) -> None:
-        self._name, self._bodies = name, bodies
+        self._name, self._bodies, self._narrowest = name, bodies, limiter.narrowest
         self._in_turn = partial(limiter.in_turn, priority)
 
     def __getattr__(self, name: str) -> Any:
@@ -35,7 +45,7 @@ class Limited:
         async def check(part: Sequence[ObjectId]) -> list[bytes | None]:
             return await self._in_turn(partial(self._bodies.digests, part), len(part), lambda _: 0)
 
-        found = await each(batches(objects, NARROWEST[self._name]), check, _CHECKS_AT_ONCE)
+        found = await each(batches(objects, self._narrowest), check, _CHECKS_AT_ONCE)
         return [digest for part in found for digest in part]
 
     async def get(self, object_: ObjectId) -> Payload | None:
@@ -54,14 +64,14 @@ class Limited:
             weight, size = sum(self._weight(payload) for _, payload in part), sum(payload.size for _, payload in part)
             await self._in_turn(partial(self._bodies.put_all, part), weight, lambda _: size)  # type: ignore[attr-defined]
 
-        await together(map(put, runs_of(bodies, lambda body: self._weight(body[1]), NARROWEST[self._name] // 2 - 1)))
+        await together(map(put, runs_of(bodies, lambda body: self._weight(body[1]), self._narrowest // 2 - 1)))
 
     def _weight(self, payload: Payload) -> int:
-        return min(1 + payload.size // _PUT_BYTES[self._name], NARROWEST[self._name] // 2)
+        return min(1 + payload.size // _PUT_BYTES[self._name], self._narrowest // 2)
 
     async def remove(self, objects: Sequence[ObjectId]) -> None:
         async def remove(part: Sequence[ObjectId]) -> None:
             weight = _REMOVAL_WEIGHT[self._name] * len(part)
             await self._in_turn(partial(self._bodies.remove, part), weight, lambda _: 0)
 
-        await each(batches(objects, NARROWEST[self._name]), remove, _REMOVALS_AT_ONCE[self._name])
+        await each(batches(objects, self._narrowest), remove, _REMOVALS_AT_ONCE[self._name])

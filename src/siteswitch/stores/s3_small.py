@@ -24,6 +24,7 @@ from siteswitch.stores.endpoints import PATIENCE_SECONDS, REST_SECONDS, SILENCE_
 from siteswitch.stores.s3_signing import trusting
 
 _MOST_CONNECTIONS = 256
+_TRIAL_EVERY, _STEP = 50, 1.05
 _UNUSED_S = 30.0
 """A stall leaves many connections, of which the last few to be used then do all the work."""
 _NO_CONTENT = hashlib.sha256().hexdigest()
@@ -99,6 +100,8 @@ class _Node:
         self._asked: dict[_Fetch, tuple[float, asyncio.Future[bytes | None]]] = {}
         self._opening, self._answered_at, self._watching = 0, -math.inf, False
         self.breaker = Breaker(REST_SECONDS, REST_SECONDS)
+        self.usual_s = math.inf
+        """About the median of its answers' times. It takes a step towards each."""
 
     async def get(self, name: str) -> bytes | None:
         if not (fetch := self._idle.pop() if self._idle else await self._open()) or fetch.transport.is_closing():
@@ -129,6 +132,9 @@ class _Node:
 
     def answered(self, fetch: _Fetch, status: int, body: bytes, *, reusable: bool) -> None:
         self._answered_at = fetch.answered_at = clock.now()
+        if status == 200 and fetch in self._asked:
+            took_s = self._answered_at - self._asked[fetch][0]
+            self.usual_s = self.usual_s * _STEP if took_s > self.usual_s else min(self.usual_s / _STEP, 2 * took_s)
         if status in (200, 404):
             self.breaker.succeeded()
         else:
@@ -169,13 +175,18 @@ class _Node:
 class SmallObjects:
     def __init__(self, config: BlobsConfig) -> None:
         self._nodes = [_Node(config, endpoint) for endpoint in config.endpoints]
-        self._turn = random.getrandbits(16)
+        random.shuffle(self._nodes)
+        self._count = 0
 
     async def get(self, name: str) -> bytes | None:
-        """It stays with one node for a second at a time, so that requests share their bursts and acknowledgements."""
-        first = self._turn + int(clock.now())
-        for turn in range(first, first + len(self._nodes)):
-            if (node := self._nodes[turn % len(self._nodes)]).breaker.allows():
+        """From the quickest node, which is often the nearest or the least busy. Now and then it tries another."""
+        self._count += 1
+        if self._count % _TRIAL_EVERY:
+            self._nodes.sort(key=lambda node: node.usual_s)
+        else:
+            random.shuffle(self._nodes)
+        for node in self._nodes:
+            if node.breaker.allows():
                 return await node.get(name)
         return None
 

@@ -15,7 +15,7 @@ from siteswitch.stores.buckets import Buckets
 from siteswitch.stores.casebooks import only
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.connect import SiteStores
-from siteswitch.stores.limited import NARROWEST
+from siteswitch.stores.limited import narrowest
 
 if TYPE_CHECKING:
     from siteswitch.stores.postgres.tables import Tables
@@ -49,7 +49,10 @@ class Stores:
     def _cell(self, shard: int) -> Cell:
         bodies = {name: b.by_shard[shard] if isinstance(b, Buckets) else b for name, b in self.bodies.items()}
         stores: list[tuple[str, Rows | Bodies]] = [("rows", self.rows[shard]), *bodies.items()]
-        limiters = {name: self._limiters.setdefault(id(store), Limiter(NARROWEST[name])) for name, store in stores}
+        limiters = {
+            name: self._limiters.setdefault(id(store), Limiter(narrowest(name, len(self.rows))))
+            for name, store in stores
+        }
         return Cell(shard, self.rows[shard], bodies, only(self.casebook, [shard]), limiters)
 
     def shard_index(self, key: Key) -> int:
