@@ -16,6 +16,7 @@
 | Starts so, and narrows and rests at 0.19 s | 302 of 844 | No |
 
 The second is the one to try next. It was not kept, since one run shows little, and on a busy machine it would put off the removal of deleted bodies for 10 s after any late answer. It cannot help at 12%.
+Nor did [a window for clients' bodies](../overload.md): with it, 2,274 of 2,414 writes failed, in one run at load averages of 50 to 170.
 
 **A rejoin beside such a store ends.** In the simulator, the old site's content store served 0.1, 2 or 10 bodies a second, with 60 pages to copy and about 2 more writes a second. The first two rejoins ended `needs_attention` after 181 and 196 s, naming the store, and were `done` once it was freed. The third was `done` in 16 s. tests/simulation/test_starved_rejoin.py keeps the second.
 

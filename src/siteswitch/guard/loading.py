@@ -118,12 +118,12 @@ class Loader:
                     return None
                 if not body:
                     return Parts(data, None)
-                payload = await self._body(object_, body)
+                payload = await self.body(object_, body)
                 return Parts(data, payload) if payload else None
         finally:
             del self._loading[object_]
 
-    async def _body(self, object_: ObjectId, body: Body) -> Payload | None:
+    async def body(self, object_: ObjectId, body: Body) -> Payload | None:
         """The digest vouches for any one replica's copy. Only a quorum can say that there is none."""
         bodies = self._stores.cell(object_[0]).bodies[body.store]
         get_nearest = getattr(bodies, "get_nearest", None) if body.size <= NEAREST_BYTES else None

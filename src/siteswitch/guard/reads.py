@@ -25,7 +25,7 @@ from siteswitch.runtime.faults import NoRoom
 from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
 from siteswitch.site.notices import Notice, doubt_keys
-from siteswitch.stores.base import StoreError
+from siteswitch.stores.base import NEAREST_BYTES, StoreError
 from siteswitch.stores.cached import CachedRow
 from siteswitch.stores.wholeness import broken_links, is_whole
 
@@ -277,7 +277,10 @@ class Reader:
             whole = bool(parts := await self.loader.load(head, row.data))
             row = _entry(head, parts) if parts else row
         else:
-            whole = await is_whole(self._stores, (head.key, head.version), head.body)
+            if head.body and head.body.size <= NEAREST_BYTES:
+                whole = await self.loader.body((head.key, head.version), head.body) is not None
+            else:
+                whole = await is_whole(self._stores, (head.key, head.version), head.body)
             row = CachedRow(head, None if row.data else row.data)
         if not whole:
             await self._missed(pointer)

@@ -253,6 +253,9 @@ class S3Bodies:
             response = await _open(store, _OWNER)
             return bytes(await response.bytes_async()).decode(errors="replace") if response else ""
 
+        # A guard may need nothing else of the library for another cell's bucket, whose clients take 7 ms each to make.
+        if record := await self._small.get(_OWNER):
+            return record.decode(errors="replace")
         return await patiently(partial(self._nodes.call, read))
 
     async def set_owner(self, record: str) -> None:
