@@ -3,11 +3,15 @@
 import asyncio
 import contextlib
 import random
+from functools import partial
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from siteswitch.payload import Payload
+from siteswitch.stores import s3_small
 from siteswitch.stores.base import NEAREST_BYTES
 from siteswitch.stores.cassandra import CassandraBodies
 from siteswitch.stores.cassandra_ring import Ring, token_of
@@ -70,3 +74,26 @@ async def test_each_name_goes_to_the_next_host_that_has_answered():
     for host, part in parts:
         assert 40 <= len(part) <= 50
         assert {next((h for h in "abc" if token_of(name) <= tokens[h][0]), "a") for name in part} == {host}
+
+
+async def test_most_small_objects_come_from_the_quickest_node():
+    asked = []
+
+    async def serve(delay_s, reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(asyncio.IncompleteReadError, OSError):
+            while await reader.readuntil(b"\r\n\r\n"):
+                asked.append(delay_s)
+                writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\nx")
+
+    async with contextlib.AsyncExitStack() as stack:
+        stack.enter_context(mock.patch.object(s3_small, "clock", SimpleNamespace(now=lambda: sum(asked))))
+        stack.enter_context(mock.patch.object(s3_small, "SILENCE_SECONDS", 60))
+        servers = [await asyncio.start_server(partial(serve, s), "127.0.0.1", 0) for s in (0.001, 0.003, 0.005)]
+        ports = [(await stack.enter_async_context(server)).sockets[0].getsockname()[1] for server in servers]
+        key = SimpleNamespace(reveal=lambda: "key")
+        terms = {"bucket": "b", "region": "r", "ca_file": None, "access_key": key, "secret_key": key}
+        small = s3_small.SmallObjects(SimpleNamespace(endpoints=[f"http://127.0.0.1:{p}" for p in ports], **terms))
+        stack.callback(small.close)
+        for _ in range(4000):
+            assert await small.get("a") == b"x"
+    assert asked[-1000:].count(0.001) > 950
