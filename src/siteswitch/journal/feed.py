@@ -14,6 +14,7 @@ from itertools import islice, takewhile
 
 from siteswitch.journal.client import Journal
 from siteswitch.network.calls import Unreachable
+from siteswitch.protocol import paces
 from siteswitch.protocol.journal import whole_through
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.ledger import Batch, Ledger
@@ -82,10 +83,11 @@ class _Reader:
         split: Callable[[Batch, Ledger], _Page],
         verified: Callable[[], Version],
         is_hurried: Callable[[], bool],
+        pace_s: float,
     ) -> None:
         self._start = self.kept_after = self.read = start
         self._journal, self._split, self._verified = journal, split, verified
-        self._is_hurried = is_hurried
+        self._is_hurried, self._pace_s = is_hurried, pace_s
         self.ledger: Ledger | None = None
         self._pages = self._read_pages()
         self._reading: asyncio.Task[None] | None = None
@@ -109,7 +111,7 @@ class _Reader:
         await asyncio.sleep(_GATHER_S)
         self.ledger = ledger = Ledger(self._start)
         stirred_at, step_at, held = clock.now(), 0.0, None
-        async for batch in self._journal.follow(ledger, pace_s=PACE_S):
+        async for batch in self._journal.follow(ledger, pace_s=self._pace_s):
             if held:
                 held.note(batch.state)
                 batch.since, batch.state = held.since, held.state
@@ -234,7 +236,11 @@ class Feed:
         for reader in self._readers:
             if reader.start_earlier(mark):
                 return reader
-        self._readers.append(_Reader(self._journal, mark, self._split, self._verified, self._is_hurried))
+        self._readers.append(
+            _Reader(
+                self._journal, mark, self._split, self._verified, self._is_hurried, paces.read_every_s(self._shards)
+            )
+        )
         return self._readers[-1]
 
     def _leave(self, reader: _Reader | None, lane: object) -> None:

@@ -62,7 +62,8 @@ class Grantor:
     def __init__(self, now: float) -> None:
         self._blind_until = now + LEASE_S
         self._holders: dict[str, _Grantee] = {}
-        self._ran_at = self._running_since = now
+        self._leased: dict[str, _Grantee] = {}
+        self._ran_at = self._running_since = self._tidied_at = now
 
     @property
     def holders(self) -> int:
@@ -87,6 +88,7 @@ class Grantor:
             grantee.unconfirmed = (now, through)
         elif now - grantee.unconfirmed[0] > _DEAF_S:
             return 0  # It asks but does not hear. More grants would make every delete wait for a lease to end.
+        self._leased[holder] = grantee
         grantee.grants.append((now + seconds, through))
         return seconds
 
@@ -100,13 +102,16 @@ class Grantor:
         """Every holder that can still serve has seen the journal up to here."""
         cleared = math.inf
         self._note_running(now)
-        for name, grantee in list(self._holders.items()):
+        for name, grantee in list(self._leased.items()):
             while grantee.grants and grantee.grants[0][0] <= now:
                 grantee.grants.popleft()
             if grantee.grants:
                 cleared = min(cleared, max(grantee.seen, grantee.grants[0][1]))
-            elif now - grantee.asked_at > _FORGET_S:
-                del self._holders[name]
+            else:
+                del self._leased[name]
+        if now - self._tidied_at > LEASE_S:
+            self._holders = {name: one for name, one in self._holders.items() if now - one.asked_at <= _FORGET_S}
+            self._tidied_at = now
         return cleared if now >= self._blind_until else 0
 
 

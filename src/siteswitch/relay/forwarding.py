@@ -9,6 +9,7 @@ from contextlib import suppress
 from itertools import accumulate, pairwise
 
 from siteswitch.network.calls import Unreachable
+from siteswitch.protocol import paces
 from siteswitch.protocol.journal import Carriage, Fate, Intent
 from siteswitch.protocol.leases import Holder
 from siteswitch.protocol.messages.parcels import Parcel, Ship, bytes_in
@@ -17,8 +18,6 @@ from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import Batcher, Beat
 from siteswitch.site import Site
 
-_LEAST_APART_S, _PACKETS_PER_S = 0.006, 700
-"""All of a site's relays together send its scribe no more than so many."""
 _CALL_S = 3.0
 
 
@@ -26,11 +25,12 @@ class Forwarder:
     def __init__(self, site: Site, holder: Holder) -> None:
         self._site, self._holder = site, holder
         self._scribes = list(site.config.places[site.name].scribes)
-        beat = Beat(max(_LEAST_APART_S, len(site.config.places[site.name].relays) / _PACKETS_PER_S))
+        beat = Beat(beat_s := paces.beat_s(len(site.config.places[site.name].relays)))
         self._bare, self._carried = (
             Batcher(site.tasks, self._intend, at_once=500, beat=beat, weigh=len, max_bytes=2_000) for _ in range(2)
         )
-        self._parcels = Batcher(site.tasks, self._ship, at_once=500, beat=beat, weigh=bytes_in)
+        # Parcels come in a burst, just after the beat that numbered their puts.
+        self._parcels = Batcher(site.tasks, self._ship, at_once=500, linger_s=beat_s / 4, weigh=bytes_in)
         self._fates = Batcher(site.tasks, self._settle, at_once=500, beat=beat)
         self._confirmations = Batcher(site.tasks, self._confirm, at_once=500, beat=beat)
 

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol import quorum
+from siteswitch.protocol import paces, quorum
 from siteswitch.protocol.budget import LATE_S, Budget, Shipment
 from siteswitch.protocol.journal import Carriage
 from siteswitch.protocol.messages.parcels import Keep, Parcel, Ship, bytes_in
@@ -18,7 +18,6 @@ from siteswitch.runtime.retry import repeat
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 
-_APART_S = 0.006
 _SHIPMENT_BYTES = 256 << 10
 _SAFE_WAIT_S = 2.0
 _ANSWER_S = 15.0
@@ -41,8 +40,9 @@ class Shipper:
         self._site, self._term, self._places = site, term, site.journal.places
         self._routes = [_Route(keepers) for place, keepers in self._places.items() if place in term.state.voters]
         self._budgets = {keeper: route.budget for route in self._routes for keeper in route.keepers}
+        apart_s = paces.beat_s(len(site.config.places[site.name].relays))
         self._shipments = Batcher(
-            term.tasks, self._send, at_once=5_000, apart_s=_APART_S, weigh=bytes_in, max_bytes=_SHIPMENT_BYTES
+            term.tasks, self._send, at_once=5_000, apart_s=apart_s, weigh=bytes_in, max_bytes=_SHIPMENT_BYTES
         )
         term.on_round_trip = self._note_round_trip
 

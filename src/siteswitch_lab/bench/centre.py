@@ -21,6 +21,7 @@ from siteswitch_lab.plan import SITES, Options, Plan, Role, name_nodes
 
 _CENTRAL: tuple[Role, ...] = ("keeper", "scribe", "relay")
 _GUARDS_PER_CELL, _CELLS_PER_RELAY, _CELLS_PER_PROCESS = 3, 4, 10
+_MOST_RELAYS = 16
 _START_S, _WARM_UP_S = 12, 3
 
 
@@ -45,7 +46,7 @@ def centre(cells: int, seconds: float, as_json: bool) -> None:
     Each cell has three guards, whose write path is the real one but stores nothing, and a reader of the journal at each
     site. It passes if every write is acknowledged, and the journal at the standby holds each under its version.
     """
-    relays = max(2, cells // _CELLS_PER_RELAY)
+    relays = min(max(2, cells // _CELLS_PER_RELAY), _MOST_RELAYS)
     with options.inconclusive_on_error(as_json=as_json), TemporaryDirectory(prefix="siteswitch-") as at, Lab(at) as lab:
         lifecycle.up(lab.folder, lambda: _plan(relays), lambda _: False, link=Conditions(rtt_ms=80, mbit=1000))
         lab.kill(*(n.name for n in lab.nodes() if n.role not in _CENTRAL or (n.role, n.place) == ("relay", SITES[1])))

@@ -18,6 +18,7 @@ from siteswitch.guard.lease import Lease
 from siteswitch.guard.writes import Writer
 from siteswitch.network.caller import TlsNetwork
 from siteswitch.payload import Payload
+from siteswitch.protocol import paces
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.keys import Body, Head, Key, Result, Revision, Verdict, Write
 from siteswitch.protocol.messages.keepers import Read
@@ -123,7 +124,7 @@ def follow(path: Path, name: str, auditors: int, relays: int, end: float) -> dic
             if time.monotonic() > published_at + marks_every_s(auditors):
                 published_at = time.monotonic()
                 site.tasks.spawn(publish(site))
-            await asyncio.sleep(0.05)
+            await asyncio.sleep(paces.read_every_s(auditors))
         site.tasks.cancel()
 
     async def publish(site: Site) -> None:
