@@ -39,6 +39,7 @@ _WRITES_KEPT = 200_000
 _MOST_UNREAD = 20_000
 _SILENT_S = 2.0
 _FEW_SHARDS = 3
+_COUNTING_S = 0.25
 _SHARE_MS = 10_000
 
 
@@ -155,6 +156,12 @@ class Observer:
         stuck = self._colleagues.reachable(name) and any(self.stuck(name, store) for store in STORES)
         self._troubles[name] = await why_stuck(self._site, name) if stuck else ""
 
+    async def _count_again(self, name: str) -> None:
+        """While a long copy is under way, since the last count may be a second old."""
+        if any(in_words(*one) for one in self._left.get(name, {}).items()):
+            with contextlib.suppress(*FAULTS):
+                self._left[name] = await asyncio.wait_for(what_is_left(self._site, name), _COUNTING_S)
+
     def stuck(self, site: str, store: Store) -> bool:
         return site in self._backlogs and clock.now() - self._backlogs[site][store].moved_at > 1.5
 
@@ -216,6 +223,7 @@ class Observer:
         site, journal = self._site, self._journal
         await journal.refresh_nearest()
         ledger, reading = self._ledger, site.tasks.spawn(self._latest())
+        counting = site.tasks.spawn(together(map(self._count_again, site.config.sites)))
         judging = site.tasks.spawn(together(map(self.survey.verdict, site.config.sites)))
         status = Status(None, None, None, None, None, {}, quorum.holding(journal.places, voting(journal.tips)))
         with contextlib.suppress(*FAULTS):
@@ -226,6 +234,7 @@ class Observer:
                 status.conflicts = await site.stores.casebook.conflicts()
                 status.operation = next(filter(self._is_running, await notable(site)), None)
         latest, verdicts = await reading, dict(zip(site.config.sites, await judging, strict=True))
+        await counting
         status.unprotected_tables = self.survey.unprotected_tables()
         if not any(tip.state for tip in journal.tips.values()):
             unknown = {store: StoreLag() for store in STORES}
