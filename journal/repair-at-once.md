@@ -7,10 +7,11 @@ Nor would any repair take a file from the old site before its rejoin, even if it
 
 ## The design
 
-Once the report is written, the leading controller has each cell's auditors make the pass that `reconcile` makes without the other site. Four things differ.
+Once the report is written, the leading controller has each cell's auditors make the pass that `reconcile` makes without the other site. That includes the replay of a lost write whose row has trickled in since. Five things differ.
 
 - **It takes bodies from whichever of the old site's stores answer.** Each is checked against a digest in this site's row, so nothing about that site need be trusted. A probe of each store comes first, so a dead site costs the pass 0.3 s and no timeout.
 - **It writes nothing that could spoil the rejoin.** It gives nothing up and relinks nothing. A page that now renders differently is not written again while a lost edit of it may yet be replayed, since that edit would become a conflict.
+- **It mends what lies beneath a lost write.** A busy page often has its newest edit lost and the one before dangling, and the report has one line for both. The first version left exactly those pages at 503. They now serve the older edit, and the line stays open.
 - **A key that is read goes first.** A read that misses a body already told the cell's auditor. That now puts the body back on the spot, and the read waits up to 0.5 s for it. The pass ends the finding later.
 - **It comes back by itself,** at once for a new line or a store that has returned, and otherwise after a rest that doubles from 2 s to ten minutes.
 
@@ -31,11 +32,15 @@ A lower priority in the limiter was not tried: that orders one process's request
 
 ## Measured
 
-`bench emergency --repair`, on one shared machine, with the old site killed. The time runs from the start of the `failover` command to the last line that was restored.
+`bench emergency --repair`, on one shared machine, with the old site killed. The time runs from the start of the `failover` command until 99% of the lines that it restores are back.
 
 | Load | Dangling | Restored unasked | Report | Restored by | Load average |
 | --- | --- | --- | --- | --- | --- |
 | 50 writes/s, content stalled for 5 s | 231 | 231 | 1.3 s | 2.1 s | 42 |
+| 300 writes/s, content and blobs stalled for 30 s | 8,581 | 7,851 | 1.3 s | 3.9 s | 23 to 29 |
+
+In the second, the other 730 lines needed a file. All were restored once the old site's stores were up, before its rejoin.
+An earlier run of it took 11.7 s, on a machine whose load average was passing 100. That run and the first row timed the very last line, which can wait for a client to replace a file.
 
 ## Tests
 

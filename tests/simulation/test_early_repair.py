@@ -3,15 +3,20 @@
 import asyncio
 import contextlib
 from functools import partial
+from unittest import mock
 
 import pytest
 from steps import FILE, PAGE, until, write
+from test_unseen_tries import west_unaware_of
 
 from siteswitch.operations import early_repair
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
+from siteswitch.recovery.repair.early import ReadRepair
+from siteswitch.replication import rendering
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.sequences import Stage
 from siteswitch_lab.simulation.servers import at_once
 
 
@@ -167,3 +172,48 @@ async def compare_meanwhile(world, clients, faults, operator):
 
 def test_the_comparison_of_the_stores_gives_way_to_a_repair():
     check(compare_meanwhile)
+
+
+async def change_the_renderer_beneath_an_unseen_edit(world, clients, faults, operator):
+    operator.repairs_at_once = True
+    await asyncio.sleep(2)
+    world.kill("west-auditor-0")
+    with faults.lagging("content", 300), mock.patch.object(rendering, "_renderer", lambda _: bytes.upper):
+        await write(clients, PAGE)
+        await asyncio.sleep(1)
+        (rows := world.storage.sites["west"].shard(PAGE)).replicate = lambda *_: None  # The edit does not cross.
+        editing = partial(clients.write, clients.new_put(PAGE), "east")
+        async with west_unaware_of(editing, Stage(world, clients, faults, operator)) as edit:
+            world.start("west-auditor-0")
+            await asyncio.sleep(5)
+            assert states(world) == {PAGE: "open"}
+            del rows.replicate
+            world.storage.weather.lag_seconds.clear()
+    assert (await clients.read(PAGE, "west")).found.data == edit.change.data
+
+
+def test_it_writes_nothing_that_would_turn_an_unseen_edit_into_a_conflict():
+    check(change_the_renderer_beneath_an_unseen_edit, witness=False)
+
+
+async def lose_an_edit_above_a_dangling_page(world, clients, faults, operator):
+    operator.repairs_at_once = True
+    await asyncio.sleep(2)
+    world.kill("west-auditor-0")
+    with faults.lagging("content", 300):
+        older = await write(clients, PAGE)
+        await asyncio.sleep(1)
+        with faults.lagging("rows", 300):
+            await write(clients, PAGE)
+            with faults.stopped("east"):
+                world.start("west-auditor-0")
+                await operator.order(Failover("west"))
+                await asyncio.sleep(3)
+                assert await served(clients, PAGE) == older
+                assert states(world) == {PAGE: "open"}
+
+
+@pytest.mark.parametrize("without", [(early_repair._CellRepair, "look"), (ReadRepair, "restore")], ids=["read", "pass"])
+def test_a_key_whose_newest_edit_is_lost_serves_the_one_before(without, monkeypatch):
+    monkeypatch.setattr(*without, lambda *_: asyncio.sleep(0, []))
+    check(lose_an_edit_above_a_dangling_page)

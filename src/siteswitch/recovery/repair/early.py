@@ -9,10 +9,11 @@ import contextlib
 import math
 
 from siteswitch.config import BodyStore
+from siteswitch.protocol.cases import newest_by_key
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.operations import Operation
-from siteswitch.recovery.repair.bulk import put_back, source_for
-from siteswitch.replication.pace import Pace
+from siteswitch.recovery.repair.bulk import source_for
+from siteswitch.replication.restore import restore_bodies
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.site import Site
@@ -82,7 +83,11 @@ class ReadRepair:
 
     async def _in_cell(self, _: Rows, keys: list[Key]) -> list[Key]:
         site, cell = self._site, self._site.stores.cell(keys[0])
-        if not (findings := await site.stores.findings_of(keys, "open")):
+        listed = newest_by_key(await site.stores.findings_of(keys, "open"))
+        # The line of a lost write also stands for the older revision that its key serves meanwhile.
+        heads = [head for key, head in (await site.stores.heads(listed)).items() if head.version <= listed[key]]
+        if not (heads := [head for head in heads if head.body]):
             return []
         source = source_for(site, cell, await self._survivors[cell.index].stores())
-        return [head.key for _, head in await put_back(site, cell, source, Pace(), findings)]
+        flawed = await restore_bodies(source, site.stores, cell, heads, on_failure=lambda *_: None)
+        return [head.key for head in heads if head.version not in flawed]

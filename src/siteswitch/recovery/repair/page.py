@@ -42,7 +42,8 @@ async def restore_keys(means: Means, findings: Sequence[Finding]) -> Repaired:
     """`repair_page`, for keys that are not rows of adopted tables."""
     repaired = await repair_page(means, partial(replay_write, means), partial(make_whole, means), findings)
     whole = {finding.key for finding in repaired.ended} | {listing.finding.key for listing in repaired.listing}
-    if means.peer and (left := [finding for finding in findings if finding.is_loss and finding.key not in whole]):
+    left = [finding for finding in findings if finding.is_loss and finding.key not in whole]
+    if left and (means.peer or means.early_from is not None):
         await put_back_beneath(means, left)
     return repaired
 
