@@ -103,3 +103,12 @@ def test_an_open_breaker_allows_ever_rarer_trials_until_one_succeeds(monkeypatch
         return trials, [breaker.allows() for _ in range(3)]
 
     assert VirtualLoop().run(main()) == ([1, 3, 7, 11], [True] * 3)
+
+
+async def test_the_pause_between_batches_does_not_hold_back_what_did_not_fit():
+    async def send(items):
+        return [len(items)] * len(items)
+
+    batcher = Batcher(Tasks(), send, at_once=5, apart_s=3600, weigh=len, max_bytes=2)
+    async with asyncio.timeout(20):
+        assert await asyncio.gather(*map(batcher.submit, "abcde")) == [2, 2, 2, 2, 1]

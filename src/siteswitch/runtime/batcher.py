@@ -111,12 +111,12 @@ class Batcher(Generic[T, R]):
             await self._beat.wait()
         if not self._queue:  # It was shed meanwhile.
             return
-        if self._apart_s:
-            self._next_at = clock.now() + self._apart_s
         batch += self._queue[: self._size]
         if self._weigh:
             del batch[fitting([self._weigh(item) for item, _ in batch], self._max_bytes) :]
         del self._queue[: len(batch)]
+        if self._apart_s and not self._queue:  # What did not fit follows at once, or the pause would cap the rate.
+            self._next_at = clock.now() + self._apart_s
         self._gathering = None
         self._start()
         began = clock.now()
