@@ -216,6 +216,12 @@ async def test_a_write_crosses_nothing_above_its_basis_that_it_has_not_waived(wr
     assert (await commit(writer, what(A, 9), request=request_, basis=v(2), waived=(v(4), v(5)))).committed
 
 
+async def test_a_commit_says_whether_it_was_the_resend_of_a_lost_write(writer):
+    await writer.strand([Loss(Intent(A, v(1), request=b"lost"), certain=False)])
+    assert await commit(writer, revision(A, 2), request=b"lost") == Verdict(Result.CREATED, 0, resent=True)
+    assert await commit(writer, revision(A, 3), request=b"new") == Verdict(Result.REPLACED, v(2))
+
+
 @pytest.mark.parametrize("sent", [None, b"sent"])
 async def test_a_replay_passes_its_own_write_and_that_ones_lost_replays(writer, sent):
     request = sent or replaying(v(3))

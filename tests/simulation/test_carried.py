@@ -8,21 +8,22 @@ from functools import partial
 import pytest
 from steps import FILE, PAGE, until
 
-from siteswitch.guard import Condition, writes
+from siteswitch.guard import Condition, admission, writes
 from siteswitch.guard.admission import Admission
 from siteswitch.journal.parcels import Depot
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import early
-from siteswitch.protocol.journal import Carriage, State
+from siteswitch.protocol.journal import LANES, Carriage
 from siteswitch.protocol.messages.parcels import Keep, Ship
 from siteswitch.protocol.messages.scribes import Confirm, Intend, Settle
-from siteswitch.protocol.operations import Failover, Rejoin, Switch
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
 from siteswitch.replication import parcels
 from siteswitch.scribe import term
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import ALL, MIXED, Layout
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.sequences import Stage
+from siteswitch_lab.simulation.stores.rows import Tables
 
 CARRYING = Layout(carry_bytes=MIXED)
 BARE = {"padding": MIXED}
@@ -344,6 +345,17 @@ async def deliver_a_parcel_after_the_seal(scene):
         assert await scene.world.network.call("witness-keeper-0", Keep(1, [(put.version + 1, b"late")]), 1) == []
 
 
+async def pin_an_open_file(scene):
+    scene.stall()
+    held = scene.hold_next_put(0)
+    scene.lose_outcomes(held.__contains__)
+    scene.put(condition=Condition(exists=False))
+    await asyncio.sleep(0.15)
+    page = await scene.put(PAGE, links=(FILE,))
+    async with scene.failed_over():
+        assert (page.outcome, page.carried, await scene.shown(PAGE)) == ("acknowledged", False, "unavailable")
+
+
 async def replace_a_keeper(scene):
     world = scene.world
 
@@ -377,6 +389,38 @@ async def use_an_expired_idempotency_key(scene):
 
 def test_a_put_whose_idempotency_key_has_expired_is_applied_as_a_new_one():
     assert {promise for promise, _ in offences(use_an_expired_idempotency_key)} == {"writes_once"}
+
+
+async def wipe_the_writers_database(scene):
+    [server] = scene.faults._servers("east", "rows")
+    scene.faults.loses_data, scene.faults.forgetful_site = True, "east"
+    scene.stall()
+    scene.lose_outcomes()
+    put = await scene.put()
+    scene.world.kill("east-web-0")
+    await scene.faults.restore(server, Tables(marks={lane: [0] for lane in LANES}))
+    scene.world.start("east-web-0")
+    scene.ending.close()
+    await asyncio.sleep(40)
+    assert await scene.shown(site="east") == put.version
+
+
+def test_an_early_put_outlives_its_guard_and_its_database():
+    assert offences(wipe_the_writers_database) == []
+
+
+async def fail_over_to_a_site_that_was_given_up(scene):
+    async with scene.failed_over():
+        await scene.operator.order(Reconcile(give_up_on="east"))
+        put = await scene.put(site="west")
+        await asyncio.sleep(5)
+    await asyncio.sleep(3)
+    async with scene.failed_over("west", "east"):
+        assert await scene.shown(site="east") == put.version
+
+
+def test_parcels_are_kept_for_a_site_that_was_given_up_and_may_yet_take_over():
+    assert offences(fail_over_to_a_site_that_was_given_up) == []
 
 
 async def go_on_alone_past_an_early_put(heard, scene):
@@ -440,9 +484,10 @@ SAFEGUARDS = {
     ),
     "it overrules a put": (partial(race_a_condition, False, False), *NOTHING_OVERRULED),
     "and a delete, which the old site undoes": (partial(race_a_condition, False, True), *NOTHING_OVERRULED),
+    "it is no safer than its pins": (pin_an_open_file, admission, "as_one", lambda calls: Ship(calls[0].parcels)),
     "a seal stops parcels": (deliver_a_parcel_after_the_seal, Depot, "keep", keep_unsealed),
     "an empty keeper refills": (replace_a_keeper, Depot, "refill", lambda _: asyncio.sleep(0)),
-    "a parcel outlives the lag": (replace_a_keeper, State, "verified_everywhere", lambda state: state.settled),
+    "a parcel outlives the lag": (replace_a_keeper, "siteswitch.journal.parcels.whole_through", lambda _: 1 << 62),
 }
 NEAR = replace(CARRYING, round_trip_seconds=0.01)
 

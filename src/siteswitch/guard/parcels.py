@@ -18,7 +18,7 @@ from siteswitch.stores.carrying import can_carry, carrying
 
 _RENDERED_TIMES = 8
 """A rendered body may be so many times larger. It repeats its row, so the two compress to little more than the row."""
-_KEY_S, _NO_KEY_S, _FIRST_KEY_S = 5.0, 0.5, 0.25
+_KEY_S, _NO_KEY_S, _FIRST_KEY_S = 60.0, 0.5, 0.25
 
 
 class Packer:

@@ -15,6 +15,7 @@ from siteswitch.journal.client import Journal
 from siteswitch.journal.parcel_files import Shelf
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import quorum
+from siteswitch.protocol.journal import whole_through
 from siteswitch.protocol.messages.parcels import FetchParcels, Keep, Kept, Parcel
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime import metrics
@@ -122,7 +123,9 @@ class Depot:
         """Parcels leave at least as much `room` for intents as they take."""
         facts, self._most_bytes = self._chain.facts, min(self._budget, room)
         if (state := self._chain.safe_state()) and not state.failover:
-            through = min(state.verified_everywhere(), state.settled)
+            # A site that was given up on may still take over, for as long as the journal reaches back to its marks.
+            marks = (whole_through(site.marks) for site in state.sites.values())
+            through = max(self._chain.start, min(state.settled, *marks))
             facts.delivered_through = max(facts.delivered_through, through)
             if self._shelf.size:
                 with suppress(OSError):

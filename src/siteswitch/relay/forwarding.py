@@ -12,7 +12,7 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import paces
 from siteswitch.protocol.journal import Carriage, Fate, Intent
 from siteswitch.protocol.leases import Holder
-from siteswitch.protocol.messages.parcels import Parcel, Ship, bytes_in
+from siteswitch.protocol.messages.parcels import Ship, as_one, bytes_in
 from siteswitch.protocol.messages.scribes import Admitted, Confirm, Intend, Settle
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import Batcher, Beat
@@ -30,7 +30,9 @@ class Forwarder:
             Batcher(site.tasks, self._intend, at_once=500, beat=beat, weigh=len, max_bytes=2_000) for _ in range(2)
         )
         # Parcels come in a burst, just after the beat that numbered their puts.
-        self._parcels = Batcher(site.tasks, self._ship, at_once=500, linger_s=beat_s / 4, weigh=bytes_in)
+        self._parcels = Batcher(
+            site.tasks, self._ship, at_once=500, linger_s=beat_s / 4, weigh=lambda call: bytes_in(call.parcels)
+        )
         self._fates = Batcher(site.tasks, self._settle, at_once=500, beat=beat)
         self._confirmations = Batcher(site.tasks, self._confirm, at_once=500, beat=beat)
 
@@ -38,14 +40,14 @@ class Forwarder:
         return await (self._carried if call.intents and call.intents[0].carriage else self._bare).submit(call.intents)
 
     async def ship(self, call: Ship) -> list[Carriage | None] | None:
-        return await self._parcels.submit(call.parcels)
+        return await self._parcels.submit(call)
 
-    async def _ship(self, calls: list[list[Parcel]]) -> Sequence[list[Carriage | None] | None]:
+    async def _ship(self, calls: list[Ship]) -> Sequence[list[Carriage | None] | None]:
         shipped = None
         with suppress(Unreachable):
-            parcels = [parcel for call in calls for parcel in call]
-            shipped = await self._site.network.call(self._in_office() or self._scribes[0], Ship(parcels), _CALL_S)
-        return [shipped and shipped[start:end] for start, end in pairwise(accumulate(map(len, calls), initial=0))]
+            shipped = await self._site.network.call(self._in_office() or self._scribes[0], as_one(calls), _CALL_S)
+        bounds = accumulate((len(call.parcels) for call in calls), initial=0)
+        return [shipped and shipped[start:end] for start, end in pairwise(bounds)]
 
     def _in_office(self) -> str:
         state = self._holder.state

@@ -42,7 +42,9 @@ def pack(key: bytes, contents: Contents) -> bytes:
 async def _unpack(
     site: Site, cell: Cell, state: State, puts: Sequence[Intent], promised: int = 0
 ) -> tuple[dict[Version, Contents], set[Version]]:
-    keys = await carrying(site.stores, cell.index).sealing_keys()
+    own = carrying(site.stores, cell.index)
+    if not (keys := await own.sealing_keys()) and state.sites[site.peer_name].standing == "member":
+        keys = await own.sealing_keys(await carrying(site.peer, cell.index).sealing_keys())  # It has come back empty.
 
     def opened(version: Version, sealed: bytes) -> Contents | None:
         return _decode(plain) if (plain := sealing.unseal_parcel(keys, version, sealed)) else None

@@ -10,7 +10,7 @@ from siteswitch.protocol import paces, quorum
 from siteswitch.protocol.budget import LATE_S, Budget, Shipment
 from siteswitch.protocol.journal import Carriage
 from siteswitch.protocol.messages.parcels import Keep, Parcel, Ship, bytes_in
-from siteswitch.protocol.versions import NEWER_THAN_ANY
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
 from siteswitch.runtime.breaker import Breaker
@@ -57,6 +57,13 @@ class Shipper:
             return None
         shipping, last = self._shipments.submit(ours), max(version for version, _ in ours)
 
+        def may_be_left_out(put: Version) -> bool:
+            return any(pin in term.open and term.carried.get(pin) != Carriage.EARLY for pin in call.pins.get(put, ()))
+
+        # A put is no safer than the writes that it pins. Its own outcome follows theirs, if they have one by then.
+        waiting = set(filter(may_be_left_out, call.pins))
+        last = max(last, term.next_entry() if call.pins else 0)
+
         def is_over() -> bool:
             return term.ended or term.withdrawn_above < NEWER_THAN_ANY
 
@@ -64,10 +71,12 @@ class Shipper:
             await asyncio.wait([shipping], timeout=0 if is_over() else LATE_S)
         carriage = shipping.result() if shipping.done() and not shipping.exception() else Carriage.SENT
         shipping.cancel()
-        answers: dict[int, Carriage] = {}
+        answers: dict[Version, Carriage] = {}
         for version, _ in ours:
             if version <= term.safe and version in term.open:
                 answers[version] = min(carriage, term.open[version][0].carriage)
+                if version in waiting:
+                    answers[version] = min(carriage, Carriage.SENT if may_be_left_out(version) else Carriage.CARRIED)
                 term.carried[version] = max(answers[version], term.carried.get(version, Carriage.BARE))
         return [answers.get(version) for version, _ in call.parcels]
 

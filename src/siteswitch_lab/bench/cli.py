@@ -6,6 +6,7 @@ from siteswitch_lab.bench.adopt import adopt
 from siteswitch_lab.bench.away import away
 from siteswitch_lab.bench.behind import behind, crowded_link
 from siteswitch_lab.bench.blobs import blobs
+from siteswitch_lab.bench.carried import carried
 from siteswitch_lab.bench.cell import cell
 from siteswitch_lab.bench.centre import centre
 from siteswitch_lab.bench.commands import commands
@@ -29,6 +30,7 @@ _ALL = [
     away,
     behind,
     blobs,
+    carried,
     cell,
     centre,
     commands,

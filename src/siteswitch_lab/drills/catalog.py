@@ -15,7 +15,7 @@ from siteswitch_lab.drills import (
     takeovers,
     zombies,
 )
-from siteswitch_lab.drills.base import NO_FAILOVER, Drill
+from siteswitch_lab.drills.base import NO_FAILOVER, NO_MOVE, Drill
 
 HA = {"size": "ha"}
 
@@ -56,6 +56,7 @@ DRILLS = (
     Drill("cuts-after-switches", links.cuts_after_switches, NO_FAILOVER),
     Drill("skewed-clocks", links.skewed_clocks),
     Drill("full-link", links.full_link, NO_FAILOVER),
+    Drill("thin-link", links.thin_link, NO_MOVE, {"carry_bytes": None}),
     large_writes.LARGE_PAGES,
     large_writes.LARGE_FILES,
     large_writes.LAGGING_REJOIN,

@@ -72,6 +72,25 @@ def skewed_clocks(trial: Trial) -> None:
         trial.fault("clock", site, 0)
 
 
+def thin_link(trial: Trial) -> None:
+    """Every link has room for a third of the puts' data. They go bare, none fails, and then they are carried again."""
+
+    def share() -> float:
+        return float(trial.status().get("carried_share") or 0)
+
+    mbit = trial.workload.writes_per_second * 0.5 * 16384 * 8 / 1e6 / 3
+    with trial.load(file_share=0.5, stray_share=0):
+        trial.premise(trial.wait_until(lambda: share() > 0.99), "puts that are carried")
+        began = trial.now()
+        trial.fault("link", mbit=round(mbit, 1))
+        time.sleep(20)
+        trial.expect((thin := share()) < 0.9, "some puts go bare", thin)
+        trial.fault("link", mbit=1000)
+        trial.expect(trial.wait_until(lambda: share() > 0.99), "puts are carried again")
+    failed = [c for c in trial.calls() if c.method == "PUT" and c.start > began and not 200 <= c.status < 500]
+    trial.expect(not failed, "no put fails", len(failed))
+
+
 def full_link(trial: Trial) -> None:
     """Uploads ask for three times what the link can carry; writes go on, and the standby catches up afterwards."""
     uploads_mbit = trial.workload.writes_per_second * 0.5 * 16384 * 8 / 1e6

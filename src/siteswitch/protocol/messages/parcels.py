@@ -1,6 +1,6 @@
 """A parcel is a put's row and body, sealed. It travels beside the journal's entries, on connections of its own."""
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from siteswitch.protocol.journal import Carriage
 from siteswitch.protocol.messages import Call
@@ -19,10 +19,16 @@ class Ship(Call[list[Carriage | None] | None]):
     for one that must not be written. The whole reply is None from a scribe that is out of office."""
 
     parcels: list[Parcel]
+    pins: dict[Version, list[Version]] = field(default_factory=dict)
+    """For each put that lists other keys, their versions."""
 
     @property
     def channel(self) -> str:
         return _CHANNEL
+
+
+def as_one(calls: list[Ship]) -> Ship:
+    return Ship([one for call in calls for one in call.parcels], {v: p for call in calls for v, p in call.pins.items()})
 
 
 class Keep(Call[list[str]]):

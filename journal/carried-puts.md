@@ -1,0 +1,54 @@
+# Carrying small puts in the journal
+
+## The problem
+
+A failover listed every put that trailed, and could bring none back without the old site. If that site had burned, the edits were gone. And since [a put waits for its outcome](acknowledging-later.md), it took two round trips.
+Each put already waited for a second place, but sent only its name there.
+
+## Where the data goes
+
+| Option | Result |
+| --- | --- |
+| In the entries, as adopted transactions' values are | Tried first, in a throw-away patch at `35bcc30`. With every link at 2 Mbit/s, all 3,001 writes failed, since each entry waits for those before it. Erasing a second's data took SQLite 43 ms on the keeper's event loop. Every auditor would read all of it. |
+| The same, with a budget | Not built. A link that narrows suddenly still puts a round trip's data ahead of a fence or a lease. |
+| Beside the entries, in *parcels* | Taken. They have their own connections, files and thread. A parcel that is late or refused leaves an ordinary bare put, so falling back needs no second protocol. The keeper's SQLite file keeps its format. |
+
+A parcel holds the row and the body, compressed together and sealed with a key of its shard. We had planned to leave a rendered body out. But the guard would have to render it again to know that the digests agree, and a failover would render every page.
+
+The scribe sends each shipment to one keeper in each place that has room. So a thin link between the sites costs nothing while the witness's is wide. The standby's auditors take a put from the journal wherever they would have copied it, so a stall leaves a failover little to do.
+
+## The rule
+
+An earlier draft applied every open carried put at a failover, judging its condition again. That needed each key's outcomes recorded in version order, and rows undone at the new site.
+Only unconditional puts need one round trip, so only they are *early*, and only they are applied without an outcome. No outcome is held back, and a row that has arrived still proves its commit. `protocol/early.py` has the rule.
+
+| Safeguard | Without it |
+| --- | --- |
+| The parcel follows the version, in a second local call | A guard sends an unanswered intent again. A failover applies the stray copy, after a delete. |
+| A refusal or a retry waits for the safe outcome | A refused put appears. |
+| Of two open tries, only the first is early | The client is told one version, and its resend another. |
+| The resend of a lost put is not acknowledged early, and not applied | It is lost, or it undoes a delete. |
+| Another try's commit rules the put out | It takes effect twice. |
+| Beneath a conditional commit it is confirmed to nobody | Both are told that they won. |
+| It overrules an open conditional write above it | A delete that failed removes an acknowledged put. |
+| A sealed keeper refuses parcels | A put is acknowledged after the failover has left it out. |
+| A put counts as carried only once the versions that it pins are | A page that was said to be safe is unavailable. |
+
+model/carried.pml holds in 3.9 million states with idempotency keys and 3.1 million without, and fails without each of twelve safeguards. It has one key, and leaves out pins, seals and rivalry between two deletes.
+tests/simulation/test_carried.py takes 14 safeguards out of the product's own code, one at a time. The first row of the table has a simulated case, but is taken out only in the model.
+
+A failover that cannot know every safe refusal applies nothing, since it might apply a refused put. Every failover without a witness is such a one, so there no put is early. Carried puts are still kept.
+
+## What we got wrong
+
+- **The old site never got an applied put** that lay beneath a delete which the failover had overruled. Its lane for rows saw the tombstone, and passed on before the lane for tombstones had undone it. A script found that, and 100 seeds had not. Every lane now undoes such deletes first.
+- **"No outcome means acknowledged to nobody"** was still believed by the rejoin. After an incomplete failover and a restore of the old site, it closed an early put's line, or made none. An independent check found both silent losses. Those lines now stay open.
+- Seeds 1107 and 1130 failed over to a site that had been given up on. The keepers had erased parcels that it lacked. They now keep them as long as the journal.
+- The independent check also found that an expired idempotency key ruled a put out, that a page could pin a file which was then left out, and that a database which came back empty had no key for its parcels.
+
+## What it costs
+
+- A small put that is in flight as its site is cut off gets 504 after up to 12 s, where it got 503. The scribe refuses new ones after 2 s.
+- After an incomplete failover with a witness, early puts that were in flight and that the old site never committed need `--give-up-on`. An unanswered conditional delete above such a put is applied, and the put becomes a conflict.
+- An early put whose guard dies just as its database goes back beyond the journal is listed, and not applied.
+- A guard makes three calls for a put, not two.

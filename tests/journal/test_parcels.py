@@ -1,0 +1,59 @@
+"""A keeper's parcel files, and the scribe's budget for a link."""
+
+import os
+from contextlib import closing
+
+import pytest
+
+from siteswitch.journal.parcel_files import ParcelFiles
+from siteswitch.protocol.budget import LATE_S, Budget
+
+
+async def test_parcels_outlive_a_crash_that_cuts_the_last_one_short(tmp_path):
+    with closing(ParcelFiles(tmp_path)) as files:
+        await files.put([(7, large := os.urandom(5 << 20))])
+        await files.put([(9, b"nine"), (8, b"eight"), (10, b"ten")])
+    [unfinished] = tmp_path.glob("*.open-parcels")
+    os.truncate(unfinished, unfinished.stat().st_size - 1)
+    with closing(ParcelFiles(tmp_path)) as files:
+        await files.put([(11, b"eleven")])
+        assert await files.get([8, 9, 10, 11, 7, 8], 100) == [b"eight", b"nine", None, b"eleven", large]
+
+
+async def test_erasing_spares_every_later_parcel_and_leaves_no_file_in_the_end(tmp_path):
+    with closing(ParcelFiles(tmp_path)) as files:
+        await files.put([(1, b"one"), (2, b"two")])
+        await files.erase(1)
+        await files.put([(3, b"three")])
+        assert await files.get([2, 3], 100) == [b"two", b"three"]
+        await files.erase(2)
+        assert await files.get([1, 2, 3], 100) == [None, None, b"three"]
+        await files.erase(3)
+        assert (files.size, os.listdir(tmp_path)) == (0, [])  # noqa: PTH208
+
+
+async def test_a_failed_write_spoils_neither_the_parcels_before_it_nor_those_after(tmp_path, monkeypatch):
+    with closing(ParcelFiles(tmp_path)) as files:
+        await files.put([(1, b"one")])
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "fdatasync", lambda _: os.close(-1))
+            with pytest.raises(OSError, match="Bad file descriptor"):
+                await files.put([(2, b"two")])
+        await files.put([(3, b"three")])
+        assert await files.get([1, 3], 100) == [b"one", b"three"]
+
+
+def test_a_budget_keeps_a_thin_links_queue_short_and_opens_again_with_the_link():
+    budget, in_flight, free_at, sent = Budget(), [], 0.0, {}
+    for tick in range(4000):  # It is offered 2 MB/s. From 5 s to 30 s the link carries a tenth of that.
+        now = tick / 100
+        budget.note_round_trip(0.08, now)
+        while in_flight and in_flight[0][0] <= now:
+            budget.end(in_flight.pop(0)[1], now)
+        if budget.has_room(now):
+            free_at = max(free_at, now) + 20_000 / (200_000 if 5 <= now < 30 else 1e8)
+            in_flight.append((free_at + 0.08, budget.send(20_000, now)))
+            sent[tick] = free_at - now
+    thin = [wait_s for tick, wait_s in sent.items() if 1500 <= tick < 3000]
+    assert len(thin) > 50 and max(thin) < LATE_S / 2
+    assert sent.keys() >= {*range(500), *range(3300, 4000)}
