@@ -193,7 +193,10 @@ class Endpoints(Generic[Client]):
                 node.breaker.failed()
                 if untried and is_worth_repeating():
                     raise NodeSilent(f"{self._store}: the node that was asked has fallen silent")
-        return await asyncio.shield(sending)
+        try:
+            return await asyncio.shield(sending)
+        finally:
+            del sending  # Its failure refers to this frame, and the cycle would keep the body's temporary file.
 
     async def _noting(self, node: _Node[Client], request: Callable[[Client], Awaitable[Answer]]) -> Answer:
         answer = await request(node.client)

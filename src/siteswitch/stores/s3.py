@@ -278,6 +278,12 @@ class S3Bodies:
         in_parts = payload.size > _PART_BYTES
 
         async def write(store: S3Store) -> str | None:
+            if in_parts and len(self._config.endpoints) == 1:  # One of its many requests may fail, with no other node.
+                with contextlib.suppress(*_errors()):
+                    return await send(store)
+            return await send(store)
+
+        async def send(store: S3Store) -> str | None:
             source = payload.chunks() if in_parts else payload.read()
             result = await obstore.put_async(
                 store,
