@@ -17,4 +17,8 @@ It was meant to last 105 minutes, and was stopped after 72 to free the machine, 
 | PostgreSQL's disk | 98 | 194 | 206 | 207 |
 
 **What it shows.** Most of the early growth is warm-up. One auditor at each site still gained 4 MiB in the last 40 minutes, which this run is too short to call a leak or to clear.
-The journal had not reached `retention.journal_records`, so its disk could not level off. The run of two hours, with a transaction left open, is still to be made.
+The journal had not reached `retention.journal_records`, so its disk could not level off.
+
+**With a transaction left open.** A second run, at `796ab58`, kept one open at each primary. It too was stopped early to free the machine, after 82 of 120 minutes and 14 switches. Every round passed the checker.
+At minutes 10, 30, 50, 70 and 80, PostgreSQL's disk held 114, 264, 316, 365, 387 MiB, so it no longer levelled off. The busier auditor had 109, 118, 119, 123, 123 MiB ([the samples](soak/open-transaction.csv)).
+No run has lasted two hours, and none has had carried puts.
