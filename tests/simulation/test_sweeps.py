@@ -71,3 +71,19 @@ async def supersede_and_then_delete(world, clients, faults, operator):
 
 def test_the_standby_leaves_a_superseded_body_to_the_writer_but_not_a_deleted_one():
     assert run_script(supersede_and_then_delete, Layout(revisions=1), 0).offences == []
+
+
+async def refuse_a_write_whose_body_lands_late(world, clients, faults, operator):
+    """The writer's own removal is lost on the way, as a hint is that was not yet on disk."""
+    west, version = world.storage.sites["west"], await write(clients, PAGE)
+    await asyncio.sleep(2)
+    refused = [(PAGE, version + 1), (("page", "Never"), version + 2)]
+    await west.rows[0].discard([Garbage("content", object_) for object_ in refused])
+    await asyncio.sleep(5)
+    for object_ in refused:
+        west.content.receive(object_, PLAIN, Payload(b"refused"))
+    assert west.content.objects.keys().isdisjoint(refused)
+
+
+def test_a_refused_body_that_reaches_the_standby_after_its_sweep_does_not_stay():
+    assert run_script(refuse_a_write_whose_body_lands_late, Layout(), 0).offences == []
