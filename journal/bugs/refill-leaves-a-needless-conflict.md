@@ -14,6 +14,7 @@ A listed write then lay beneath the edit or delete that had replaced it, and bec
 **Cost.** One more query for each such line whose key has changed.
 
 **What stays open.** In seed 410180 the key was edited and deleted again before the repair, and the replacing revision had been collected. Nothing in the rows then shows that it existed, so the conflict stays. Nothing is lost.
+Seed 106 once ended with such a conflict, under other timings, with a failover between the restore and the rejoin. That was read from its trace, and not reduced to a test.
 
 **Test.** In tests/simulation/test_refills.py, `test_a_write_that_a_refill_lost_is_a_conflict_only_beneath_one_from_after_the_restore` and `test_a_loss_that_is_found_ahead_of_the_announcement_is_dated_by_the_journal` fail without the fix.
 `test_a_write_that_a_refill_lost_is_no_conflict_once_its_replacement_has_been_collected` is expected to fail.
