@@ -18,4 +18,4 @@ To copy them from the other site after each restore would have needed no new rec
 
 **What stays.** A rejoin that release 0.5.0 or an earlier one made left no such record. Take a new backup after the upgrade.
 
-**Test.** Four cases of tests/simulation/test_voided_requests.py fail without the fix.
+**Test.** Four cases of tests/simulation/test_voided_restores.py fail without the fix.

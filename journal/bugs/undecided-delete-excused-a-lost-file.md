@@ -10,4 +10,4 @@
 
 **Cost.** At the standby, a page whose file has not arrived stays unavailable until that file's delete is decided, which takes one more round trip.
 
-**Test.** tests/simulation/test_undecided_deletes.py.
+**Test.** tests/simulation/test_undecided_links.py.

@@ -64,7 +64,7 @@ def test_a_keeper_that_rebooted_while_the_other_site_was_silent_makes_no_report_
     answers = tips("x") | {"w": replace(tips("w", attentive=False)["w"], health="checking")}
     with pytest.raises(Undecided, match="--confirm-down east"):
         stand("west", FAILOVER, answers)
-    assert stand("west", Mandate("op", ("east",)), answers).doubt
+    assert "too few places answered" in stand("west", Mandate("op", ("east",)), answers).doubt
     assert not stand("west", FAILOVER, answers | tips("e")).doubt
 
 
