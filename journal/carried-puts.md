@@ -52,3 +52,31 @@ A failover that cannot know every safe refusal applies nothing, since it might a
 - After an incomplete failover with a witness, early puts that were in flight and that the old site never committed need `--give-up-on`. An unanswered conditional delete above such a put is applied, and the put becomes a conflict.
 - An early put whose guard dies just as its database goes back beyond the journal is listed, and not applied.
 - A guard makes three calls for a put, not two.
+
+## Figures
+
+Each is one run under the checker, on a small lab at 80 ms, with a load of 39 to 78 on 32 cores. The rate was 400 writes a second, a fifth of the standard load.
+
+| `bench steady` | Bare | Carried |
+| --- | --- | --- |
+| A page put's p50 and p99, ms | 261, 394 | 119, 412 |
+| A delete's p50, which carrying does not change, ms | 245 | 204 |
+| CPU for a write, ms: all; three keepers; scribes | 18.4; 1.3; 0.6 | 20.3; 2.3; 1.1 |
+| KB for a write: to the standby; to the witness | 4.8; 0.2 | 5.9; 1.8 |
+
+So a parcel has about 1.6 KB. At 2,000 writes a second, a keeper's 4 GiB last 22 minutes while a site is away. Three switches paused writes for 0.25 to 0.30 s.
+
+| `bench carried`, 12 s of | Carried | Lost or dangling | Writes open, s | All served, s |
+| --- | --- | --- | --- | --- |
+| A stall | 100% | 0 | 1.1 | 1.9 |
+| A cut between the sites | 100% | 0 | 1.3 | 1.8 |
+| The standby's stores down | 100% | 0 | 2.0 | 4.7 |
+
+With every link at 2.2 Mbit/s, `drill thin-link` failed no put. `bench centre` took 2,007 writes a second from 40 cells, with the scribe at 0.45 cores, keepers at 0.3, and a p50 of 164 ms.
+
+Of about 290 seeds with carried puts, three failed. Two are above. The third, 1244 with `--carry some --lose-data`, restored the only writer a dozen times and gave its peer up. That peer later dropped four stranded writes whose findings had not ended. It has not been traced, and passes bare.
+
+## Not done
+
+- **The journal in place of the stores' own replication** was not built or run. Of the 5.9 KB to the standby, the journal and the other calls are 2.2 KB, so it would more than halve the link's traffic. Beside it stays the default, since bare puts need no auditor then.
+- A delete's row is still fetched from the other site. In a stall each holds a place in the window for copies, and the first holds the cache's lane, so the report lists most keys as `stale`. At the full rate that window should fill in about 20 s, which leaves the later rows to the failover. The lane could make those rows from their intents.

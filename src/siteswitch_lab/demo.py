@@ -19,6 +19,8 @@ from siteswitch_lab.judge.workload import Workload
 from siteswitch_lab.link.conditions import COPIED_STORES
 from siteswitch_lab.plan import cores
 
+CARRY_BYTES = 8 << 10
+"""The load's pages are smaller than this, and its files larger."""
 MEANINGS = {
     "dangling": "the row arrived, but not its content or file",
     "lost": "the write never arrived",
@@ -73,7 +75,11 @@ class Story:
 
     def _emergency(self, trial: Trial) -> Step:
         old, new = trial.writer, trial.standby
-        self.chapter("The copying falls behind", f"Content and files stop reaching {new}. Then the rows stop too.")
+        self.chapter(
+            "The copying falls behind",
+            f"Content and files stop reaching {new}. Then the rows stop too. Small puts also ride in the journal:"
+            f" here those of up to {CARRY_BYTES >> 10} KiB, which is every edit and no file. The default is 256 KiB.",
+        )
         with trial.load():
             trial.fault("stall", "content")
             trial.fault("stall", "blobs")
@@ -101,6 +107,8 @@ class Story:
         )
         answers = {(read.kind, read.key): read for read in trial.survey(failover)}
         findings = trial.report(failover).findings
+        lost = sum(line.kind == "page" and line.finding == "lost" for line in findings)
+        self.say(f"{lost:5,} acknowledged edits were lost. A page is unavailable while a file that it lists is.")
         for finding, count in Counter(line.finding for line in findings).most_common():
             self.say(f"{count:5,} {finding}: {MEANINGS.get(finding, '')}")
             # The coldest pages make the plainest examples, since little else has happened to them.
@@ -148,7 +156,7 @@ def demo(rate: float, runs_folder: Path, as_json: bool) -> None:
         "East and west each run PostgreSQL, Cassandra, a blob store, a cache and the Lorewiki website, 80 ms apart."
         " A small witness stands elsewhere. Starting them is the slow part.",
     )
-    with options.inconclusive_on_error(as_json=as_json), runs.lab_for(workload, None, carry_bytes=0) as lab:
+    with options.inconclusive_on_error(as_json=as_json), runs.lab_for(workload, None, carry_bytes=CARRY_BYTES) as lab:
         judged = runs.run(lab, "demo", story.play, workload, runs_folder, tell=story.tell)
     console.print(Text("\nThe five promises", "bold"))
     words.show_verdicts(console, judged.verdicts[: len(FIVE)])

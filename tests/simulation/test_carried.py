@@ -6,7 +6,7 @@ from dataclasses import replace
 from functools import partial
 
 import pytest
-from steps import FILE, PAGE, until
+from steps import FILE, PAGE, holds, until
 
 from siteswitch.guard import Condition, admission, writes
 from siteswitch.guard.admission import Admission
@@ -93,7 +93,7 @@ class Scene:
         return await self.world.ask("east-controller-0", self.world.services["east-controller-0"].status(), 5)
 
     def findings(self, site="west"):
-        return [(f.key, f.finding) for f in self.world.storage.sites[site].findings() if f.finding != "stale"]
+        return sorted({(f.key, f.finding) for f in self.world.storage.sites[site].findings() if f.finding != "stale"})
 
     def held_by(self):
         return {name for name, disk in self.world.disks.items() if disk.shelf.parcels}
@@ -102,7 +102,7 @@ class Scene:
 async def play(script, *cast):
     await asyncio.sleep(4)
     with (scene := Scene(*cast)).ending:
-        await script(scene)
+        return await script(scene)
 
 
 def offences(script, layout=CARRYING):
@@ -143,12 +143,13 @@ async def lose_a_large_put_over_a_small_one(scene):
     scene.ending.callback(scene.world.start, "west-auditor-0")
     scene.stall()
     await scene.put(PAGE)
+    await scene.put(PAGE, deleted=True)
     small, large = await scene.put(), await scene.put(**BARE)
     await asyncio.sleep(0.5)
     status = await scene.status()
     assert (small.carried, large.carried, status.at_risk_keys, status.carried_share) == (True, False, 1, 0.6667)
     async with scene.failed_over():
-        assert (await scene.shown(), scene.findings()) == (small.version, [(FILE, "lost")])
+        assert (await scene.shown(), scene.findings()) == (small.version, [(FILE, "lost"), (PAGE, "resurrected")])
 
 
 def test_only_a_bare_put_is_at_risk_and_its_key_falls_back_to_the_carried_one():
@@ -446,6 +447,35 @@ async def go_on_alone_past_an_early_put(heard, scene):
 @pytest.mark.parametrize("heard", [True, False])
 def test_an_early_put_that_an_incomplete_failover_left_out_stays_listed_if_no_site_has_it(heard):
     assert offences(partial(go_on_alone_past_an_early_put, heard)) == []
+
+
+async def go_on_alone_past_a_failed_delete(scene):
+    async def hold_deletes(node, message, real):
+        reply = await real()
+        await asyncio.sleep(0.3 * any(intent.deleted for intent in message.intents))
+        return reply
+
+    condition = Condition(one_of=((await scene.put()).version,))
+    await asyncio.sleep(1)
+    scene.stall()
+    scene.lose_outcomes()
+    scene.intercept(Intend, hold_deletes)
+    put = scene.put()
+    await asyncio.sleep(0.02)
+    scene.put(deleted=True, condition=condition)
+    await asyncio.sleep(0.6)
+    with scene.faults.stopped("east", "witness"):
+        scene.ending.close()
+        await scene.operator.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
+    await asyncio.sleep(5)
+    await scene.operator.order(Rejoin("east"))
+    assert (await put).outcome == "acknowledged"
+    return await scene.shown() != "absent"
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/incomplete-failover-deletes-an-early-put.md")
+def test_an_early_put_outlives_a_failed_delete_after_an_incomplete_failover():
+    assert holds(partial(play, go_on_alone_past_a_failed_delete), CARRYING)
 
 
 def rule_on_but(change):

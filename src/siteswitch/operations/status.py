@@ -204,9 +204,13 @@ class Observer:
                 self._puts.append((batch.elapsed_ms, len(puts), sum(puts)))
             writes = _writes_of(batch, max((tip.delivered_through for tip in self._journal.tips.values()), default=0))
             for store in STORES:
-                intents = [intent for intent in writes if _concerns(intent, store)]
+                intents = [self._as_carried(intent) for intent in writes if _concerns(intent, store)]
                 for backlogs in self._backlogs.values():
                     backlogs[store].add(intents, batch.elapsed_ms)
+
+    def _as_carried(self, write: Intent) -> Intent:
+        """No failover loses a delete. Where nothing is carried it still counts, so that 0 says that nothing trails."""
+        return replace(write, carriage=Carriage.CARRIED) if write.deleted and self._site.config.carry_bytes else write
 
     async def brief(self) -> Status:
         """Only who writes and who answers, for a caller that seeks the writer."""
@@ -282,7 +286,7 @@ class Observer:
                 if sequence_of(newest(tips).last) - sequence_of(ledger.read) < _MOST_UNREAD:
                     while ledger.read < newest(tips).last:
                         committed += _writes_of(await journal.read_toward(ledger, tips), 0)
-                    return [*committed, *ledger.open.values()]
+                    return list(map(self._as_carried, (*committed, *ledger.open.values())))
         return None
 
     def _site_status(self, name: str, state: State, keys: Callable[[str, Store], set[int]] | None) -> SiteStatus:
