@@ -14,6 +14,7 @@ from steps import FILE, PAGE, until, write
 from test_false_alarms import abandon_a_put, restore_a_site_whose_failover_was_overruled, wipe
 from test_refills import rejoin_in_the_middle_of_a_refill
 from test_resent_bodies import resend_on_condition
+from test_voided_deletes import resend_before_the_rejoin
 
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Intent, Loss
@@ -234,3 +235,17 @@ def test_a_condition_may_pass_over_only_its_own_first_try_and_only_if_that_was_g
                 book._findings.update({name: replace(line, state="restored") for name, line in book._findings.items()})
 
     assert "was acknowledged too" in offences(resend_on_condition, alter)
+
+
+@pytest.mark.parametrize("unlike", ["another request", "no void"])
+def test_only_a_resend_of_a_voided_write_may_be_taken_back(offences, unlike):
+    def alter(world, _):
+        storage = world.storage
+        [resend] = [version for version in storage.committed if storage.first_try(version) < version]
+        if unlike == "no void":
+            storage.voids = set
+        else:
+            storage.committed[resend] = replace(storage.committed[resend], request=b"another")
+
+    found = offences(partial(resend_before_the_rejoin, ["put", "put"], 0.1, False), alter)
+    assert "had been acknowledged" in found and "over the later write" in found
