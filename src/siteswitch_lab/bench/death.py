@@ -3,6 +3,7 @@
 import dataclasses
 import itertools
 import re
+import ssl
 import time
 from collections import defaultdict
 from collections.abc import Iterator
@@ -124,14 +125,15 @@ def _victim(trial: Trial, site: str, role: str) -> Node | None:
         return next((node for node in plan.shard(site, 0) if (node.name == primary) == (role == "rows")), None)
     nodes = trial.lab.nodes("witness") if role == "witness" else trial.lab.nodes(site, role)
     if role == "scribe":  # The one in office.
-        before = {node.name: _intents(node) for node in nodes}
+        before = {node.name: _intents(trial, node) for node in nodes}
         time.sleep(0.3)
-        return max(nodes, key=lambda node: _intents(node) - before[node.name])
+        return max(nodes, key=lambda node: _intents(trial, node) - before[node.name])
     return next(iter(nodes), None)
 
 
-def _intents(scribe: Node) -> float:
-    metrics = http.get(f"http://{scribe.at('http')}/metrics")
+def _intents(trial: Trial, scribe: Node) -> float:
+    tls = ssl.create_default_context(cafile=trial.lab.folder.ca_file)
+    metrics = http.get(f"https://{scribe.at('http')}/metrics", tls)
     return sum(map(float, re.findall(rb"(?m)^siteswitch_scribe_intents_total (\S+)", metrics)))
 
 
