@@ -17,6 +17,7 @@ Up to four shards nothing changes. A guard's own shard always gets six, or a com
 
 [count.py](connections/count.py) runs 13 cells, the fewest that get one connection, with a guard and an auditor each. It freezes the primaries for 4 s under load, and then switches twice.
 We had expected one connection from each process of another cell, and found two: each had read the casebook once, and kept that connection for good. Where connections are scarce, reads of the casebook now use the rows'.
+The busiest primary had 69, with the stall adding 3. We have not counted since that change. At 40 cells it should give about 190: 117 guards, 39 auditors, and 35 of the cell's own and the centre's.
 
 ## Cassandra
 

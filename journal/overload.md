@@ -5,7 +5,7 @@ Each figure is from a shared machine of 32 cores, at the load average given.
 ## Uploads to an overloaded store
 
 Each process always let 17 bodies go to a store at once, and each that failed went to two more nodes. Garage shares its time among all that it is given, and gives up on a call between its nodes after a second.
-So it worked hard and stored almost nothing. [uploads.py](overload/uploads.py) gives three nodes a tenth of a core each, finds their capacity with 8 and 24 clients, and then offers three times that for 30 s.
+So it worked hard and stored almost nothing. [uploads.py](overload/uploads.py) gives three nodes a tenth of a core each, finds their capacity with a few clients, and then offers three times that for 30 s.
 
 | One run each, load about 28 | Capacity, a second | Stored in each 3 s | Share of capacity | Median of those stored |
 | --- | --- | --- | --- | --- |
@@ -13,6 +13,7 @@ So it worked hard and stored almost nothing. [uploads.py](overload/uploads.py) g
 | A window, and a budget for repeats | 7.8 | 13 to 23 | 76% | 0.8 s |
 
 The target is 80%. We did not measure the two changes apart. The capacity was measured through the code under test, so its fall may be the window's doing or the machine's noise. By the first run's capacity, the second stored 45%.
+The script now measures capacity at the store itself, and has not been run since.
 
 [The window](../src/siteswitch/runtime/congestion.py) halves, or more, when an answer is 0.75 s late, and grows while bodies wait and answers are timely.
 
