@@ -36,6 +36,19 @@ A holder that was silent for a whole short lease gets 0.5 s at a time for the ne
 
 A guard stayed with a working relay because the one that it left would hold up deletes until its grants ran out. It now goes on confirming to that one, so a move costs nothing. Every 5 s it tries the relays that it prefers, and returns after five prompt answers.
 
+## On real processes
+
+This is one run of `bench death` on `ha`, at 40 writes a second and a load of 52 to 58. The checker passed, and no request failed for a client that resends.
+
+| Seconds | Killed | Frozen | Slow |
+| --- | --- | --- | --- |
+| The scribe, replaced each time: the gap in page writes | 0.85 | 1.2 | 1.5 |
+| The same: the slowest write | 1.1 | 3.7 | 1.7 |
+| A relay: the slowest write | 1.4 | 1.7 | 0.6 |
+| A web process: the gap in deletes | 1.5 | 1.8 | 1.6 |
+
+Deletes were so rare that their gap reached 1.9 s with no fault, so the last row is only a bound. The write of 3.7 s was not traced. By the code, a guard whose parcel the new scribe does not know still asks the frozen one, for 3.2 s.
+
 ## Tests
 
 tests/simulation/test_replacing_scribes.py and test_dead_readers.py.
