@@ -68,6 +68,7 @@ With nothing wrong that gap was 0.1 to 0.2 s. No request failed for good, and th
 
 The first column is from another client, at `35bcc30`. The floor for a frozen primary is about 1.3 s: 0.7 to detect it, 0.15 for three writes to etcd and the promotion,
 three round trips to announce the incarnation, settle the open intents and clear the readers, and two for the first write.
+A later run with `pg_rewind`, at 61, gave 2.4 s for a killed primary, 1.9 frozen and 1.6 slow. Those 0.15 s are in fact about 0.25, of which 0.2 pass between winning `/sync` and the order to promote.
 No node was given up wrongly in any run, though the load average reached 220 on 32 cores.
 
 ## What we got wrong
@@ -76,4 +77,4 @@ No node was given up wrongly in any run, though the load average reached 220 on 
 - A replica could be called synchronous before it had its own evidence, so that one death would have needed an operator. It now carries Patroni's `nosync` tag until it has.
 - We hid a suspect from Patroni by leaving it out of the list of members. The detector read the same list, and forgot its suspicion. So a frozen replica was dropped, made synchronous again, and dropped again 2 s later.
 - The connection that asks a replica whether it leads itself demanded a primary, and tried again only after a second.
-- After taking the leader key, the replica renewed it and published its position before it promoted.
+- After taking the leader key, the replica renewed it and published its position before it promoted. Leaving that out gained nothing that we could measure.

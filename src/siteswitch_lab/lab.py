@@ -112,7 +112,7 @@ class Lab:
         self._targets(targets).pause()
 
     def fitful(self, target: str, stopped_s: float, running_s: float) -> AbstractContextManager[None]:
-        """For the length of the block, a node is frozen and runs in turn. It is left frozen."""
+        """For the length of the block, a node is frozen and runs in turn."""
         return self._targets((target,)).fitful(stopped_s, running_s)
 
     def resume(self, *targets: str) -> None:

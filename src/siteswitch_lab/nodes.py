@@ -57,22 +57,29 @@ class Nodes:
     @contextmanager
     def fitful(self, stopped_s: float, running_s: float) -> Iterator[None]:
         def alternate() -> None:
-            while True:
-                began = time.monotonic()
-                family = processes.freeze(self._roots)  # It takes a while to find them all.
-                if ended.wait(stopped_s - (time.monotonic() - began)):
-                    return
+            processes.send(family, signal.SIGSTOP)
+            while not ended.wait(stopped_s):
                 processes.send(family, signal.SIGCONT)
                 time.sleep(running_s)
                 processes.send(family, signal.SIGSTOP)
 
-        ended, thread = threading.Event(), threading.Thread(target=alternate)
-        thread.start()
+        def find_children() -> None:
+            """On a crowded machine this takes longer than a stop may last."""
+            nonlocal family
+            while not ended.wait(1):
+                family = processes.family(family & processes.all_parents().keys())
+
+        ended, family = threading.Event(), processes.family(self._roots())
+        threads = [threading.Thread(target=work) for work in (alternate, find_children)]
+        for thread in threads:
+            thread.start()
         try:
             yield
         finally:
             ended.set()
-            thread.join()
+            threads[0].join()
+            processes.send(family, signal.SIGCONT)
+            threads[1].join()
 
     def kill(self) -> None:
         running = [server for server in self.servers if server.roots()]

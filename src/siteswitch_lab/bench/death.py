@@ -147,7 +147,10 @@ def _primaries(trial: Trial, site: str) -> list[str]:
 
 def _go_without(trial: Trial, row: str, node: Node, fault: str, down_s: float, move: str | None) -> _Episode:
     primaries, epoch, start, moved = _primaries(trial, trial.writer), trial.status().get("epoch"), trial.now(), None
-    trial.fault("kill" if fault == "killed" else "pause", node.name)
+    if fault in _STOPS:
+        trial.note(Step("fault", "pause", [node.name], start, start))
+    else:
+        trial.fault("kill" if fault == "killed" else "pause", node.name)
     with trial.lab.fitful(node.name, *_STOPS[fault]) if fault in _STOPS else nullcontext():
         time.sleep(down_s)
         if move == "switch":
@@ -159,6 +162,8 @@ def _go_without(trial: Trial, row: str, node: Node, fault: str, down_s: float, m
     span = start - _IN_FLIGHT_SECONDS, trial.now()
     if move != "failover":
         _cure(trial, node, fault)
+    elif fault in _STOPS:
+        trial.fault("pause", node.name)
     replaced = []
     if not move:
         replaced = sorted({*primaries} - {*_primaries(trial, trial.writer)})

@@ -139,6 +139,7 @@ def stalled_replica(trial: Trial) -> None:
             trial.fault("start", primary)
             patroni.settle()
             trial.settle()
+    patroni.control("edit-config", "--set", "detection_seconds=null")
     switch_under_load(trial)
 
 
