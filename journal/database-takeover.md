@@ -78,3 +78,5 @@ No node was given up wrongly in any run, though the load average reached 220 on 
 - We hid a suspect from Patroni by leaving it out of the list of members. The detector read the same list, and forgot its suspicion. So a frozen replica was dropped, made synchronous again, and dropped again 2 s later.
 - The connection that asks a replica whether it leads itself demanded a primary, and tried again only after a second.
 - After taking the leader key, the replica renewed it and published its position before it promoted. Leaving that out gained nothing that we could measure.
+- The benchmark listed a node's processes while it was stopped, which took up to 0.5 s. So pauses of 0.3 s replaced a primary and a scribe, and every slow node above was stopped for too long.
+  With exact stops, 12 s of such pauses replaced neither, a slow primary gave 1.5 s and a slow replica 0.5 s (one run each, at load averages near 100).

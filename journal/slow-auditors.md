@@ -36,3 +36,4 @@ An auditor whose network is slow, and whose processor is not, is still not passe
 - The drain gave a frozen auditor the 5 s meant for a busy one. The followers stand aside meanwhile, so the new site's reads failed. It now pings first.
 - Our first test made the rows lag by 2 s, which also delays copies. It failed with the fix and without.
 - The benchmark first woke a frozen auditor and then checked the failover's report. The auditor stored three bodies that it had in hand, and the checker called their lines false alarms.
+- Its slow nodes were [stopped for too long](database-takeover.md#what-we-got-wrong) in these runs. The tests in the simulator have exact stops.
