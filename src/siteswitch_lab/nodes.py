@@ -56,6 +56,8 @@ class Nodes:
 
     @contextmanager
     def fitful(self, stopped_s: float, running_s: float) -> Iterator[None]:
+        ended, family = threading.Event(), processes.family(self._roots())
+
         def alternate() -> None:
             processes.send(family, signal.SIGSTOP)
             while not ended.wait(stopped_s):
@@ -69,7 +71,6 @@ class Nodes:
             while not ended.wait(1):
                 family = processes.family(family & processes.all_parents().keys())
 
-        ended, family = threading.Event(), processes.family(self._roots())
         threads = [threading.Thread(target=work) for work in (alternate, find_children)]
         for thread in threads:
             thread.start()
