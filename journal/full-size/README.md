@@ -1,13 +1,13 @@
 # Runs at the full size
 
 The brief's site has 40 cells: 40 million pages, 400 million files, 2,000 edits and 400,000 reads a second. [Four cells](../the-climb.md) have run. This page has the steps for the four runs that
-lead to the whole, and what was done to the lab so that they waste no machine time. **None of the four has been made yet.** Run C burns 11.5 core-hours a minute.
+lead to the whole, and what was done to the lab so that they waste no machine time. [A and B have been made](first-runs.md), and **C and D have not.** Run C burns 16.8 core-hours a minute.
 
 | Run | Its question | Machines, as count x cores | Options of the run |
 | --- | --- | --- | --- |
-| A. One full cell | Do its p99 and its comparison hold with cold disks and a real network? Do its disks fit? | 10, with 28 cores. Each site 2 x 4 and 2 x 2; witness 1 x 1; clients 1 x 3 | `--rate 50 --reads 10000` |
+| A. One full cell | Do its p99 and its comparison hold with cold disks and a real network? Do its disks fit? | 10, with 36 cores. Each site 4 x 4; witness 1 x 1; clients 1 x 3 | `--rate 50 --reads 10000` |
 | B. Forty thin cells, with 1% of the data | Do the central roles and a move hold at 40 shards? What does a cell pay for having 39 neighbours? | 90, with 367 cores. Each site 3 x 6 and 40 x 4; witness 3 x 1; clients 1 x 8 | `--reads 4000 --step steady --step switches --step emergency` |
-| C. The whole data and load | Does the brief's site move? | 250, with 687 cores. Each site 3 x 6, 40 x 4 and 80 x 2; witness 3 x 1; clients 1 x 8 | `--limit-s comparing 330` |
+| C. The whole data and load | Does the brief's site move? | 250, with 1,007 cores. Each site 3 x 6 and 120 x 4; witness 3 x 1; clients 1 x 8 | `--limit-s comparing 330` |
 | D. A machine for each role, with 1% of the data | Does a move depend on the number of machines? | 998, with 1,039 cores. Each site 17 x 2 and 480 x 1; witness 3 x 1; clients 1 x 8 | `--reads 40000` |
 
 In A and C a cell has three machines at each site, each with a Garage node. The *front* has three web processes, their readers and Valkey. The *primary* has PostgreSQL and the auditor, and the *replica*
@@ -81,29 +81,24 @@ One run each, on a shared 32-core machine. The builders had two cores, at load a
 So a front holds 9 GB, a primary 17 and a replica 20, besides 1.5 for the pack and about 1.3 of scratch while the index is built (computed). The primary has the most to do, 490 s of CPU on two cores.
 The machines of the climb took 1.3 to 2.4 times as long as this one over an index, which gives 5 to 10 minutes.
 
-- **The pack** is 335 MiB, and unpacks to 1,061 MiB in 4.5 s. `bench cell` ran on its servers and libraries alone, in a network namespace with only loopback. No other machine has unpacked it.
+- **The pack** is 335 MiB, and unpacks to 1,061 MiB in 4.5 s. `bench cell` ran on its servers and libraries alone, in a network namespace with only loopback.
 - **The record** of 650 s of edits at the full rate is 4.9 million calls and 45 MiB, packed in 66 s. Those calls were made up by [record_size.py](record_size.py), at 9.6 bytes each; the rehearsal's real ones took 7.2.
   It would pass 64 MiB after about 15 minutes of edits, which is why run C gives up on the comparison after 330 s.
 
 | Run C, predicted | Starting the machines | Copying, and starting the stores | Loading | Filling | Steady, and ten switches | The emergency, with the second fill | Lost machines | The last reads | In all |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Minutes | 3.5 | 2 | 5 to 10 | 4 | 2.5 | 7 | 2 | 2 | **28 to 33**, or 320 to 380 core-hours |
+| Minutes | 2 | 2 | 6.5 | 2.5 | 4 | 7.5 | 2 | 4 | **About 30**, or 500 core-hours |
 
-Only the loading rests on these measurements. The fills are the climb's, and the rest is estimated. Run A's `seconds` and `loading` will replace them.
+These are the times of runs A and B. Run D's one-core machines will probably be saturated, as run B's two-core ones were.
 
 ## The rehearsal
 
 `tests/lab/test_fleet.py` makes run C with two cells on 22 loopback addresses, of which a primary's never comes, and gives `steady` too little time. It took 337 s. Every promise held over 41,117 recorded requests,
 each figure of the table came out, the five planted losses were found, and Patroni rewound the primary that had lost power. `tests/lab/test_lost_machines.py` loads a lab without its first controller, Cassandra node and Garage node.
 
-`bench fleet rehearse --missing west-web-0` passed too. With only two cells, its last step then took west's one remaining front, so it gave no figure for the other cells. The layouts of A, B and D are only checked, and have not been started.
+`bench fleet rehearse --missing west-web-0` passed too. With only two cells, its last step then took west's one remaining front, so it gave no figure for the other cells.
 
-Loopback cannot show these, so watch for them in run A or B:
-
-- **The stall and the lags.** They need nftables between machines. Their code ran in the climb, but the order of the emergency's steps has changed since.
-- A real loss of unsynced writes under `--wal-dir`, and a missing machine that is silent instead of refusing.
-- A ring of 80 Cassandra nodes with six seeds. If one never comes, the next node takes a range whose pages it was not loaded with, and the comparison will be slower for it.
-- Autovacuum's first pass over the loaded rows, which will probably fall in the fill.
+No run has had a machine that is silent instead of refusing, or a Cassandra node that never comes. The next node then takes a range whose pages it was not loaded with.
 
 ## Before any tuning
 
