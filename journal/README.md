@@ -41,6 +41,12 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [status](status.md) | `status` asks two places, so that its zero is true. |
 | [readiness](readiness.md) | One verdict on a site, who looks for it, and how a move tries its new site |
 | [wire](wire.md) | The nodes speak a small protocol of their own, not gRPC. |
+| [carried-puts](carried-puts.md) | Small puts travel to the keepers beside the chain. |
+| [repair-at-once](repair-at-once.md) | A failover starts every repair that needs no rejoin. |
+| [one-home](one-home.md) | Each rule of recovery is written once. |
+| [one-bad-shard](one-bad-shard.md) | A dead shard leaves the other cells their caches. |
+| [quicker-detection](quicker-detection.md) | A dead or slow scribe, relay or reader is passed over sooner. |
+| [slow-auditors](slow-auditors.md) | One function chooses an auditor, and passes over a slow one. |
 
 ## The stores
 
@@ -61,6 +67,8 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [collection](collection.md) | What had to change for disk use to level off |
 | [real-stores](real-stores.md), [other-peoples-stores](other-peoples-stores.md), [assumptions](assumptions.md) | Where the adapters were wrong about real servers, and the fix for each |
 | [cache-servers](cache-servers.md) | The journal names each cache node's server, so its name may move. |
+| [database-takeover](database-takeover.md) | A database node leads only on evidence, and a silent one is given up in a second. |
+| [overload](overload.md) | A store that is offered too much gets a narrower window. |
 
 ## Applications and operators
 
@@ -87,6 +95,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [balancer](balancer.md) | A client that has written reads at the writer. |
 | [file-changes-as-notes](file-changes-as-notes.md) | A file's delete travels in its transaction. |
 | [no-conversions](no-conversions.md) | `ALTER TABLE` may change no adopted value. |
+| [gateway](gateway.md) | A gateway speaks PostgreSQL's protocol for unchanged applications. |
 
 ## Speed
 
@@ -115,6 +124,10 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [earlier-figures](earlier-figures.md) | The measurements from before 0.6.0 |
 | [comparison](comparison.md) | The same drill against the customary runbook |
 | [soak](soak.md) | Memory over 72 minutes |
+| [cost-of-a-cell](cost-of-a-cell.md) | Where a cell's cores go |
+| [connections](connections.md) | What a process opens, among forty cells |
+| [shared-content](shared-content.md) | Forty cells share one Cassandra without swamping it. |
+| [fewer-calls](fewer-calls.md) | Fewer calls to the central roles, and fewer steps at rest |
 
 ## Evidence
 
@@ -149,3 +162,4 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [patroni-last-copy](patroni-last-copy.md) | A former primary keeps its old copy until the new one is whole, and is promoted if that is the last. |
 | [bulk-load](bulk-load.md) | The lab loads small data through the product's own adapters, and large data straight into the stores. |
 | [full-size](full-size/README.md) | The steps and costs of the runs at full size |
+| [first-runs](full-size/first-runs.md) | One full cell and forty thin ones, on real machines |

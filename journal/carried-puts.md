@@ -5,6 +5,8 @@
 A failover listed every put that trailed, and could bring none back without the old site. If that site had burned, the edits were gone. And since [a put waits for its outcome](acknowledging-later.md), it took two round trips.
 Each put already waited for a second place, but sent only its name there.
 
+**The one-trip acknowledgement is off by default** (`acknowledge_early`), until [its open bug](bugs/incomplete-failover-deletes-an-early-put.md) is fixed. The carried figures below were taken with it on.
+
 ## Where the data goes
 
 | Option | Result |

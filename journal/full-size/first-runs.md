@@ -34,7 +34,7 @@ At `23945ff`, on four cores, for 66 core-hours. It took 600 to 1,300 writes a se
 **Question.** With frozen rows, four-core store machines and the new comparison, does a full cell take writes from its first second, and compare its stores in five minutes? Does the quick takeover raise false alarms on real machines,
 and do carried puts outlast a real power cut?
 
-At `c360479`, with carried puts and the early repair, for 17 core-hours. **Every promise held** over 193,873 requests ([run-a-again.json](run-a-again.json)). No database was replaced by a false alarm.
+At `c360479`, with carried puts acknowledged early, and the early repair, for 17 core-hours. **Every promise held** over 193,873 requests ([run-a-again.json](run-a-again.json)). No database was replaced by a false alarm.
 
 | | First | Again |
 | --- | --- | --- |

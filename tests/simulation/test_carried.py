@@ -132,6 +132,7 @@ async def destroy_the_writer(trouble, scene):
         *((trouble, {}) for trouble in ("stalled", "cut apart", "stores down")),
         ("stores down", {"keepers": 3, "shards": 2, "relays": 1}),
         ("stores down", {"witness": False}),
+        *((trouble, {"acknowledge_early": False}) for trouble in ("stalled", "cut apart", "stores down")),
     ],
 )
 def test_a_failover_loses_no_carried_put(trouble, shape):
@@ -156,16 +157,18 @@ def test_only_a_bare_put_is_at_risk_and_its_key_falls_back_to_the_carried_one():
     assert offences(lose_a_large_put_over_a_small_one) == []
 
 
-async def time_puts(scene):
+async def time_puts(trips, scene):
     first = await scene.put()
     puts = [await scene.put(condition=Condition(one_of=(first.version,))), await scene.put(**BARE), await scene.put()]
     await scene.operator.order(Switch("west"))
     puts.append(await scene.put(site="west", idempotent=True))
-    assert [int((put.end - put.start) / 0.25) for put in puts] == [2, 2, 1, 1]
+    assert [int((put.end - put.start) / 0.25) for put in puts] == [2, 2, trips, trips]
 
 
-def test_an_unconditional_carried_put_takes_one_round_trip():
-    assert offences(time_puts, replace(CARRYING, round_trip_seconds=0.25)) == []
+@pytest.mark.parametrize(("early", "trips"), [(True, 1), (False, 2)])
+def test_an_unconditional_carried_put_takes_one_round_trip_if_it_may_be_early(early, trips):
+    layout = replace(CARRYING, round_trip_seconds=0.25, acknowledge_early=early)
+    assert offences(partial(time_puts, trips), layout) == []
 
 
 async def squeeze(how, scene):

@@ -36,11 +36,8 @@ class Packer:
         small = max(len(revision.data), body_size(revision) / times, 1) <= self._most_bytes
         if not small or (state and state.alone) or not await self._has_key(self._site.stores.shard_index(revision.key)):
             return Carriage.BARE
-        return (
-            Carriage.EARLY
-            if put.condition is None and not put.basis and state and allows_early(state)
-            else Carriage.CARRIED
-        )
+        early = self._site.config.acknowledge_early and put.condition is None and not put.basis
+        return Carriage.EARLY if early and state and allows_early(state) else Carriage.CARRIED
 
     def pack(self, put: Write, version: Version, body: Payload | None) -> bytes:
         revision = replace(

@@ -33,6 +33,7 @@ class Layout:
     revisions: int = 3
     journal_records: int = 1_000_000
     relays: int = 0
+    acknowledge_early: bool = True
     carry_bytes: int = 0
 
     @property
@@ -82,5 +83,6 @@ class Layout:
             tls=Tls(ca_file=Path()),
             slices=self.slices,
             carry_bytes=self.carry_bytes,
+            acknowledge_early=self.acknowledge_early,
             retention=Retention(revisions=self.revisions, journal_records=self.journal_records),
         )
