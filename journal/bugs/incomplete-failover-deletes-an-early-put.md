@@ -1,6 +1,6 @@
 # An incomplete failover lets a failed delete remove an early put
 
-**Open.** An independent check found it in the simulator. Until it is fixed, puts are early only with `acknowledge_early`, which is off by default. The simulator turns it on.
+**Open.** An independent check found it in the simulator. Until it is fixed, puts are early only with `acknowledge_early`, which is off by default. The simulator's scripts turn it on, and so do its seeds that end in 00 to 39.
 Seed 1244, with `--carry some --lose-data`, also broke the rule of custody once with early puts. That was not traced, and the seed has another history now.
 
 ## How it shows

@@ -1,6 +1,6 @@
 # A rejoined site answers 404 for old keys until they are replayed
 
-**Open.** Found by seed 4293 of the simulator with `--lose-data`, the only failure among 244 fresh seeds.
+**Open.** Found by seed 4293 of the simulator with `--lose-data`, the only failure among 244 fresh seeds. Seed 7043, with `--carry some` too, gave the same answer after a restored standby had taken over.
 
 **How it showed.** The writer's database was restored from a backup older than the journal, and the writer went on alone. After the other site had been admitted again, and for some 7 s until the replay, it answered 404 for pages that it had served before.
 

@@ -56,3 +56,21 @@ So five minutes need about 16 at once, with the pass over the rows beside them. 
 ## Run B a third time
 
 **Question.** With those fixes and a ramp, do forty cells take 2,000 edits a second, ten switches, and a power cut that loses 60,000 keys?
+
+At `3a21a09`, with nothing carried and the early repair, for 113 core-hours. **Every promise held** over 3.2 million requests, and no write failed in the steady phases.
+[The manual](../../docs/scale.md#on-many-machines) has the figures against their targets, and [run-b.json](run-b.json) the rest. The fixes landed together, so this does not say what each gained.
+
+| Cores at the writer, at Zipf 1.0 | Second run, 1,300 writes/s | Third, 1,940 |
+| --- | --- | --- |
+| A cell's whole machine | 3.82 | 3.26 |
+| Its web processes; PostgreSQL; Cassandra; auditor | 0.74; 0.58; 0.82; 0.21 | 0.71; 0.34; 0.65; 0.20 |
+| The scribe; the busiest keeper; relay | 0.70; 0.50; 0.35 | 0.40; 0.34; 0.29 |
+
+What to follow next, worst first. None has been profiled.
+
+1. **The rejoin's repair took 183 of its 188 s.** The pages are few, so 21,477 lost writes had been edited over and became conflicts.
+2. **The failover's report took 11.9 of its 15.6 s.** Applying the tombstones took 1.8.
+3. **Writes failed:** 147 during the ten switches, 411 in the stall, and about 70 a second while the old site was away. Some of those last are edits that name a lost file or version.
+4. **The pages' read p99 is 0.6 to 1.1 s.** We guess that it is the standby waiting for lagging content, since each page is edited a hundred times as often as at the full size.
+5. The comparison found the five planted losses, but had not ended at its limit of 120 s.
+6. Each auditor still has a session with all forty Cassandra nodes. The record took 36 MiB for 12 minutes of edits.

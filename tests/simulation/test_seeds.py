@@ -15,7 +15,7 @@ def test_the_promises_hold_and_the_sites_recover(seed):
     assert not outcome.offences, outcome.offences[0]
 
 
-@pytest.mark.parametrize("seed", range(200, 240))
+@pytest.mark.parametrize("seed", range(200, 260))
 def test_they_hold_with_carried_puts(seed):
     """Add `--carry all` for an odd seed, and `--carry some` for an even one."""
     [outcome] = run_seeds([seed], carry_bytes=ALL if seed % 2 else MIXED)

@@ -97,6 +97,7 @@ def run_script(script: Script, layout: Layout, verbosity: int = 1) -> Outcome:
 def _run(layout: Layout | None, script: Script, verbosity: int, seed: int, carry_bytes: int = 0) -> Outcome:
     if carry_bytes:
         layout = replace(Layout.draw(random.Random(f"{seed} layout")), carry_bytes=carry_bytes)
+        layout = replace(layout, acknowledge_early=seed % 100 < 40)
     loop = VirtualLoop()
     events = Events(loop, verbosity)
     paths.count_endings(events)
