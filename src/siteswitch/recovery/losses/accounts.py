@@ -105,7 +105,9 @@ async def _list(site: Site, cell: Cell, rows: Rows, losses: list[Loss]) -> None:
     # An auditor of a release up to 0.4.0 records no end for a moot loss. After a restore the epoch shows nothing.
     restored = max(one.rolled_back for one in state.sites.values())
     peer, move = state.sites[site.peer_name], await site.stores.casebook.operation(state.operation)
-    lost_through = peer.wrote_until if move and isinstance(move.order, Failover) else 0
+    # A restore may have taken the move's record. The journal still shows a failover since the other site last wrote.
+    journaled = any(opened > peer.wrote_until for opened in state.failovers[1:])
+    lost_through = peer.wrote_until if (isinstance(move.order, Failover) if move else journaled) else 0
     findings, moot, voids = [], [], await cell.rows.voids()
     for loss in losses:
         key, version = loss.intent.key, loss.intent.version
