@@ -59,7 +59,7 @@ def plan_of_run(tmp_path, run):
     {
         "A": (10, 36, 1_000_000, 10_000_000),
         "B": (90, 367, 400_000, 4_000_000),
-        "C": (250, 1007, 40_000_000, 400_000_000),
+        "C": (250, 1087, 40_000_000, 400_000_000),
         "D": (998, 1039, 400_000, 4_000_000),
     }.items(),
 )
@@ -73,7 +73,7 @@ def test_each_reader_has_the_keys_of_a_web_process_beside_it_and_none_of_an_abse
     plan, cores = plan_of_run(tmp_path, "C")
     webs = plan.select("west", "web")
     host_of_part = {plan.share_of(web).member * 40 + plan.share_of(web).cell: web.host for web in webs}
-    assert {cores[web.host] for web in webs} == {4} and plan.options.memory_mib.web == 2400
+    assert {cores[web.host] for web in webs} == {6} and plan.options.memory_mib.web == 2400
     for reader in (reader for reader in deal(plan, ()) if reader.sites == ["west"]):
         assert [host_of_part[part] for part in reader.parts] == [reader.node.host]
     rest = [reader for reader in deal(plan, {webs[7].host}) if reader.sites == ["west"]]

@@ -34,8 +34,8 @@ def _central(cells: int) -> list[Machine]:
 
 def _packed(cells: int) -> list[Machine]:
     """A cell's readers are beside its web processes, so that a held read crosses no network."""
-    front = Machine(4, ("web", "web", "web", "reader", "reader", "reader", "cache", "blobs"))
-    primary, replica = Machine(4, ("rows", "auditor", "blobs")), Machine(4, ("rows", "content", "blobs"))
+    front = Machine(6, ("web", "web", "web", "reader", "reader", "reader", "cache", "blobs"))
+    primary, replica = Machine(3, ("rows", "auditor", "blobs")), Machine(4, ("rows", "content", "blobs"))
     return _central(cells) + [front, primary, replica] * cells
 
 
