@@ -209,3 +209,19 @@ def test_all_the_requests_at_a_node_that_freezes_go_to_another():
         return loop.time() - began
 
     assert VirtualLoop().run(main()) < 0.5
+
+
+def test_a_request_that_times_out_at_its_node_with_no_repeat_left_fails_as_the_store():
+    asked = []
+
+    async def request(node):
+        asked.append(node)
+        await asyncio.sleep(2.5)
+        raise ConnectionResetError
+
+    async def main():
+        nodes = Endpoints("test", range(40), (OSError,))
+        return await asyncio.gather(*(nodes.call(request) for _ in range(100)), return_exceptions=True)
+
+    assert {type(failure) for failure in VirtualLoop().run(main())} == {StoreError}
+    assert len(asked) < 150

@@ -111,7 +111,7 @@ class Endpoints(Generic[Client]):
         failure: BaseException = TimeoutError("no answer")
         node, started, next_is_due = untried[-1], now, True
         try:
-            while (tries or untried) and now < deadline:
+            while (tries or (untried and next_is_due)) and now < deadline:
                 if untried and next_is_due:
                     node, started = untried.pop(), now
                     tries[asyncio.ensure_future(request(node.client))] = node
