@@ -32,7 +32,8 @@ Only unconditional puts need one round trip, so only they are *early*, and only 
 | The resend of a lost put is not acknowledged early, and not applied | It is lost, or it undoes a delete. |
 | Another try's commit rules the put out | It takes effect twice. |
 | Beneath a conditional commit it is confirmed to nobody | Both are told that they won. |
-| It overrules an open conditional write above it | A delete that failed removes an acknowledged put. |
+| It overrules an open conditional put above it | Both are told that they won. |
+| [A conditional delete waits for its outcome](bugs/incomplete-failover-deletes-an-early-put.md) | A delete that failed removes an acknowledged put. |
 | A sealed keeper refuses parcels | A put is acknowledged after the failover has left it out. |
 | A put counts as carried only once the versions that it pins are | A page that was said to be safe is unavailable. |
 

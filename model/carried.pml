@@ -97,6 +97,16 @@ inline intend(carried) {
     }
 #endif
     w[last].parcel = carried && !w[last].deletes && !w[last].early;
+#ifndef DELETE_PASSES_AN_OPEN_PUT
+    for (u : 1 .. last - 1) { /* `follows_puts`: it is turned away, and may be tried again */
+        if
+        :: w[last].deletes && w[last].conditional && !w[u].deletes && w[u].fate == none ->
+            w[last].verdict = fails; w[last].fate = refused
+        :: else
+        fi
+    }
+#endif
+    skip
 }
 
 inline again(i, carried) {
@@ -149,9 +159,6 @@ inline decide() {
         if
         :: w[v].fate != none
         :: w[v].fate == none && w[v].deletes ->
-#ifndef DELETE_NOT_OVERRULED
-            three = three || w[v].expected < put;
-#endif
             w[v].row = !one && !(w[v].conditional && three);
             w[v].fate = (w[v].row -> committed : refused)
         :: else ->

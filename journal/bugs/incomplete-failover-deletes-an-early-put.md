@@ -1,22 +1,36 @@
-# An incomplete failover lets a failed delete remove an early put
+# An incomplete failover let a failed delete remove an acknowledged put
 
-**Open.** An independent check found it in the simulator. Until it is fixed, puts are early only with `acknowledge_early`, which is off by default. The simulator's scripts turn it on, and so do its seeds that end in 00 to 39.
-Seed 1244, with `--carry some --lose-data`, also broke the rule of custody once with early puts. That was not traced, and the seed has another history now.
+## How it showed
 
-## How it shows
+An independent check found it in the simulator. An [early put](../carried-puts.md) was acknowledged, and a conditional delete that named the version before it failed. The standby had both intents and neither outcome, and went on alone.
+It applied the delete and listed the put. After the rejoin the key was not found, and the put was a conflict beneath the delete.
 
-An [early put](../carried-puts.md) is acknowledged. A conditional delete that names the version before it fails. The site is lost before either outcome is safe, and the failover's report is incomplete.
-The failover applies the delete and lists the put. After the rejoin the key is not found, and the put is a conflict beneath the delete.
+We blamed the early acknowledgement, and turned it off. That was only half right: a bare put meets the same end if the writer and the witness make its outcome safe while the standby is cut off.
 
 ## Cause
 
-Such a failover cannot tell this history from one in which the delete won and was acknowledged, by places that it did not hear. It keeps the promise about deletes. Before puts were early, the put's safe outcome usually ruled the delete out.
+Two histories left the same journal. In one the put won, and in the other the delete won and was acknowledged. The failover could not tell them apart, and kept the promise about deletes.
 
-## What would fix it
+## Options
 
-The rejoin learns from the old site's rows that the put committed, which proves that the delete failed. It could then replay the put over the tombstone.
-But a resend of the delete may have been acknowledged meanwhile, so the failover must first record it as confirmed to nobody, and the replay must waive only such a tombstone.
+| Option | Result |
+| --- | --- |
+| The rejoin replays the put over the tombstone, once the old site's rows show that it committed | Not built. The key is wrongly absent until the rejoin, a resend of the delete must be confirmed to nobody, and it would be the only replay that may cross a delete. |
+| The delete's commit waits for the put's outcome | It does not help: the journal still holds both intents with no outcome. |
+| The delete's intent waits for the put's outcome | Taken. The journal is a chain, so whoever has the delete has that outcome too. |
 
-## Test
+## Fix
 
-`test_an_early_put_outlives_a_failed_delete_after_an_incomplete_failover`, in tests/simulation/test_carried.py, is expected to fail.
+The scribe turns a conditional delete away while a put of its key is open (`follows_puts`). The guard previews the delete again, which usually shows that its condition has failed, so it never enters the journal.
+A put that is in the way for a second, such as a slow upload or a dead guard's, is settled against the database. If it has not committed, its guard tries it again after the delete.
+
+An early put no longer has to overrule a delete at a failover, so that code is gone.
+
+## Cost
+
+A conditional delete that races a put waits for the put's local commit, and about a second at worst. An upload that it overtakes is stored twice, where it used to be refused.
+A journal that 0.5.0 left can still hold both intents open.
+
+## Tests
+
+In tests/simulation/test_carried.py, `test_a_put_outlives_a_failed_delete_after_an_incomplete_failover` runs with an early put and a bare one, with and without the rule. model/carried.pml fails with `DELETE_PASSES_AN_OPEN_PUT`.

@@ -19,7 +19,7 @@ BROKEN = [
     ("carried", "COMMITTED_TRY_IGNORED"),
     ("carried", "LOST_TRY_IGNORED"),
     ("carried", "LATER_CONDITION_IGNORED"),
-    ("carried", "DELETE_NOT_OVERRULED"),
+    ("carried", "DELETE_PASSES_AN_OPEN_PUT"),
     ("carried", "OPEN_PUT_NOT_APPLIED"),
     ("carried", "PUT_NOT_OVERRULED"),
     ("carried", "PARCEL_SENT_WITH_THE_INTENT"),

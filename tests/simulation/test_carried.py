@@ -6,7 +6,7 @@ from dataclasses import replace
 from functools import partial
 
 import pytest
-from steps import FILE, PAGE, holds, until
+from steps import FILE, PAGE, until
 
 from siteswitch.guard import Condition, admission, writes
 from siteswitch.guard.admission import Admission
@@ -18,7 +18,7 @@ from siteswitch.protocol.messages.parcels import Keep, Ship
 from siteswitch.protocol.messages.scribes import Confirm, Intend, Settle
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
 from siteswitch.replication import parcels
-from siteswitch.scribe import term
+from siteswitch.scribe import office, term
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import ALL, MIXED, Layout
 from siteswitch_lab.simulation.run import run_script
@@ -452,33 +452,59 @@ def test_an_early_put_that_an_incomplete_failover_left_out_stays_listed_if_no_si
     assert offences(partial(go_on_alone_past_an_early_put, heard)) == []
 
 
-async def go_on_alone_past_a_failed_delete(scene):
-    async def hold_deletes(node, message, real):
+async def go_on_alone_past_a_failed_delete(changes, scene):
+    """West hears of all the intents, and of no outcome."""
+
+    async def hold(node, message, real):
         reply = await real()
-        await asyncio.sleep(0.3 * any(intent.deleted for intent in message.intents))
+        await asyncio.sleep(max((0.6 if intent.deleted else 0.3 for intent in message.intents), default=0))
         return reply
 
     condition = Condition(one_of=((await scene.put()).version,))
     await asyncio.sleep(1)
     scene.stall()
-    scene.lose_outcomes()
-    scene.intercept(Intend, hold_deletes)
-    put = scene.put()
+    scene.intercept(Intend, hold)
+    put = scene.put(**changes)
     await asyncio.sleep(0.02)
     scene.put(deleted=True, condition=condition)
-    await asyncio.sleep(0.6)
+    await asyncio.sleep(0.25)
+    scene.ending.enter_context(scene.faults.isolated("west"))
+    assert (await put).outcome == "acknowledged"
     with scene.faults.stopped("east", "witness"):
+        scene.world.links._held.clear()
         scene.ending.close()
         await scene.operator.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
     await asyncio.sleep(5)
     await scene.operator.order(Rejoin("east"))
-    assert (await put).outcome == "acknowledged"
-    return await scene.shown() != "absent"
+    found = (await scene.clients.read(FILE, "west")).found
+    assert found, "the delete has removed it"
+    assert found.data == put.result().change.data
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/incomplete-failover-deletes-an-early-put.md")
-def test_an_early_put_outlives_a_failed_delete_after_an_incomplete_failover():
-    assert holds(partial(play, go_on_alone_past_a_failed_delete), CARRYING)
+@pytest.mark.parametrize("changes", [{}, BARE], ids=["early", "bare"])
+def test_a_put_outlives_a_failed_delete_after_an_incomplete_failover(changes, monkeypatch):
+    script = partial(go_on_alone_past_a_failed_delete, changes)
+    assert offences(script) == []
+    monkeypatch.setattr(*DELETES_PASS)
+    with pytest.raises(AssertionError, match="the delete has removed it"):
+        offences(script)
+
+
+async def delete_past_a_stuck_put(scene):
+    condition = Condition(one_of=((await scene.put()).version,))
+    await scene.put(PAGE)
+    await asyncio.sleep(1)
+    scene.hold_next_put(2.5)
+    put = scene.put()
+    await asyncio.sleep(0.1)
+    held, other = await asyncio.gather(scene.put(deleted=True, condition=condition), scene.put(PAGE, deleted=True))
+    assert {held.outcome, other.outcome, (await put).outcome} == {"acknowledged"}
+    assert other.end - other.start < 0.4 < held.end - held.start < 1.6
+    assert await scene.shown(site="east") == put.result().version > held.version
+
+
+def test_a_stuck_put_holds_up_its_key_s_conditional_delete_briefly_and_no_other():
+    assert offences(delete_past_a_stuck_put) == []
 
 
 def rule_on_but(change):
@@ -496,6 +522,7 @@ def keep_unsealed(depot, call, *, voting, keep=Depot.keep):
 
 NOTHING_APPLIED = parcels, "may_apply", lambda *_: False
 NOTHING_OVERRULED = parcels, "rule_on", rule_on_but(lambda rulings: rulings._replace(overruled={}))
+DELETES_PASS = office, "follows_puts", lambda _: False
 SAFEGUARDS = {
     "a failover applies an early put": (lose_the_outcome, *NOTHING_APPLIED),
     "so does a restore": (restore_with_the_guard_dead, *NOTHING_APPLIED),
@@ -516,7 +543,7 @@ SAFEGUARDS = {
         ignoring_conditions,
     ),
     "it overrules a put": (partial(race_a_condition, False, False), *NOTHING_OVERRULED),
-    "and a delete, which the old site undoes": (partial(race_a_condition, False, True), *NOTHING_OVERRULED),
+    "a conditional delete waits for it": (partial(race_a_condition, False, True), *DELETES_PASS),
     "it is no safer than its pins": (pin_an_open_file, admission, "as_one", lambda calls: Ship(calls[0].parcels)),
     "a seal stops parcels": (deliver_a_parcel_after_the_seal, Depot, "keep", keep_unsealed),
     "an empty keeper refills": (replace_a_keeper, Depot, "refill", lambda _: asyncio.sleep(0)),

@@ -1,4 +1,4 @@
-"""A repair replays a presumed write, does not get to end its finding, and comes back to it."""
+"""A repair comes back to a write that it may have replayed, whose request is confirmed to nobody."""
 
 import asyncio
 
@@ -6,8 +6,9 @@ import pytest
 from steps import PAGE, write
 
 from siteswitch.guard.errors import OutcomeUnknown
-from siteswitch.protocol.journal import UNCONFIRMED
+from siteswitch.protocol.journal import UNCONFIRMED, Intent
 from siteswitch.protocol.keys import Condition, Write
+from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch.recovery.repair.means import Means, repair_writer
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -35,3 +36,21 @@ async def replay_twice(world, clients, faults, operator):
 
 def test_a_repair_learns_that_a_presumed_write_has_been_replayed_already():
     assert run_script(replay_twice, Layout()).offences == []
+
+
+async def write_over_a_presumed_replay(world, clients, faults, operator):
+    """The replay was open when its database went backwards. The auditors note its request, though it has no row."""
+    with faults.lagging("rows", 20):
+        lost = await write(clients, PAGE, idempotent=True)
+        with faults.stopped("east"):
+            await operator.order(Failover("west", no_repair=True))
+    later = await write(clients, PAGE, "west")
+    replay = Intent(PAGE, later - 1, request=world.storage.committed[lost].request, origin=UNCONFIRMED)
+    await (west := world.storage.sites["west"]).shard(PAGE).apply([replay])
+    await asyncio.sleep(3)
+    await operator.order(Rejoin("east"))
+    assert [line.state for line in west.findings() if line.version == lost] == ["conflict"]
+
+
+def test_a_presumed_replay_that_left_no_row_is_not_taken_for_done():
+    assert run_script(write_over_a_presumed_replay, Layout()).offences == []

@@ -10,6 +10,7 @@ import pytest
 from siteswitch.protocol.keys import Condition, Result
 from siteswitch.protocol.messages.scribes import Settle
 from siteswitch.protocol.operations import Failover, Rejoin
+from siteswitch.scribe import office
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout
@@ -48,7 +49,8 @@ async def fail_over_while_east_hears_nothing(kinds, answers, world, clients, fau
         (["put if", "delete if"], ["refused", "acknowledged"]),
     ],
 )
-def test_resent_deletes_succeed_only_if_all_of_them_could_have(kinds, answers):
+def test_resent_deletes_succeed_only_if_all_of_them_could_have(kinds, answers, monkeypatch):
+    monkeypatch.setattr(office, "follows_puts", lambda _: False)  # Up to 0.5.0 a delete could pass an open put.
     assert run_script(partial(fail_over_while_east_hears_nothing, kinds, answers), Layout()).offences == []
 
 

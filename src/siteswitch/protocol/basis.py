@@ -36,6 +36,15 @@ def basis_of_delete(delete: Intent, state: State) -> Version:
     return max([delete.expected, *(version for version in emergencies if version < delete.version)])
 
 
+def follows_puts(write: Intent) -> bool:
+    """A conditional delete enters the journal only after the outcomes of its key's earlier puts.
+
+    A recovery applies a delete unless a commit proves it refused. So whatever part of the journal has the delete must
+    also have that proof, since a site that goes on alone may lack all that follows.
+    """
+    return write.deleted and bool(write.expected) and not write.part
+
+
 def rules_out(committed: Intent, delete: Intent) -> bool:
     """Whether this commit proves that the database refused the delete, whose basis has been filled in."""
     if committed.key != delete.key or committed.origin == UNCONFIRMED or committed.version >= delete.version:

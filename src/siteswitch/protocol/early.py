@@ -31,7 +31,7 @@ class Known(NamedTuple):
 class Rulings(NamedTuple):
     applied: dict[Version, Fate]
     overruled: dict[Version, Version]
-    """Writes that nobody has acknowledged, each with an applied put beneath it that its condition may exclude."""
+    """Puts that nobody has acknowledged, each with an applied put beneath it that its condition may exclude."""
 
 
 def allows_early(state: State) -> bool:
@@ -67,23 +67,20 @@ def rule_on(absent: Iterable[Intent], at_hand: Container[Version], known: Mappin
             contested = any(one.version > write.version and one.committed and one.conditional for one in others)
             rulings.applied[write.version] = Fate.PRESUMED if contested else Fate.COMMITTED
             beneath[write.key] = write.version
-        elif (put := beneath.get(write.key)) and _may_exclude(write, put):
-            rulings.overruled[write.version] = put
+        elif (put := beneath.get(write.key)) and not write.deleted and write.carriage != Carriage.EARLY:
+            rulings.overruled[write.version] = put  # Its intent does not say whether it has a condition.
     return rulings
 
 
 def loss_of_open(write: Intent, rulings: Rulings, unsure: Container[Version]) -> Loss:
     """For one that a failover does not apply. An `unsure` put may have been acknowledged, but its parcel is gone.
 
-    The old site may have committed an overruled write instead of the put. It must undo such a delete, and can offer
-    such a put only as a conflict.
+    The old site may have committed an overruled put instead of the early one, and can offer it only as a conflict.
     """
     if write.version in unsure:
         return Loss(replace(write, origin=UNCONFIRMED), certain=True)
     if not (put := rulings.overruled.get(write.version)):
         return Loss(write, certain=False)
-    if write.deleted:
-        return Loss(replace(write, request=None), certain=False, moot=True)
     return Loss(replace(write, basis=write.basis or put - 1), certain=False)
 
 
@@ -91,8 +88,3 @@ def _is_a_try_of(put: Intent, other: Known) -> bool:
     """The database would then have called the put a duplicate or a resend. Or it has been given up already."""
     same_request = put.request is not None and other.request == put.request
     return other.version == put.version or (same_request and (other.committed or other.version < put.version))
-
-
-def _may_exclude(write: Intent, put: Version) -> bool:
-    """A put's intent does not say whether it has a condition."""
-    return bool(write.expected) and write.expected < put if write.deleted else write.carriage != Carriage.EARLY
