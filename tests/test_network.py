@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import os
 import pickle
 import signal
 import socket
@@ -66,7 +67,7 @@ class Link:
     def __init__(self):
         self.dropping = False
         self.pause_s = 0
-        self.connections = 0
+        self.connections = self.bytes = 0
 
     async def relay(self, address, reader, writer):
         self.connections += 1
@@ -78,19 +79,20 @@ class Link:
             while data := await reader.read(1 << 16):
                 await asyncio.sleep(self.pause_s)
                 if not self.dropping:
+                    self.bytes += len(data)
                     writer.write(data)
         writer.close()
 
 
 @asynccontextmanager
-async def pair(tls, handler, caller_tls=None, link=None):
+async def pair(tls, handler, caller_tls=None, link=None, place="east"):
     """Yields a function that calls `handler` through the network."""
     node = dialled = free_node()
     async with serve(config_for(node, tls), node, handler):
         if link:
             relay = await asyncio.start_server(functools.partial(link.relay, node.address), "127.0.0.1", 0)
             dialled = Node(address=f"127.0.0.1:{relay.sockets[0].getsockname()[1]}")
-        net = TlsNetwork(config_for(dialled, caller_tls or tls))
+        net = TlsNetwork(config_for(dialled, caller_tls or tls), place)
         yield lambda message, timeout_s=PATIENCE_S: net.call("peer", message, timeout_s)
         await net.close()
         if link:
@@ -122,6 +124,19 @@ async def test_calls_start_in_order_and_each_gets_its_own_reply(tls):
     async with pair(tls, handler) as call:
         assert await asyncio.gather(*map(call, calls)) == [Progress(c.operation, []) for c in calls]
     assert handler.calls == calls
+
+
+@pytest.mark.parametrize(("place", "compressed"), [("east", False), ("west", True)])
+@on_uvloop
+async def test_what_calls_repeat_crosses_between_places_only_once(tls, place, compressed):
+    async def echo(call):
+        return Progress(call.operation, [])
+
+    link, state = Link(), os.urandom(1000).hex()
+    async with pair(tls, echo, link=link, place=place) as call:
+        for text in (*(f"{state} {number}" for number in range(200)), state * 500):
+            assert (await call(text_call(text))).operation == text
+    assert link.bytes < 100_000 if compressed else link.bytes > 2_800_000
 
 
 @on_uvloop

@@ -133,7 +133,7 @@ async def serve(config: Config, node: Node, handler: Handler) -> AsyncIterator[C
     peers: set[_Answerer] = set()
     tasks: set[asyncio.Task[None]] = set()
     serving, wills = True, Executor(lambda call: handler(_decode_call(call)))
-    renewed = Renewed(config.tls, lambda: tls_context(config.tls, ssl.Purpose.CLIENT_AUTH))
+    renewed = Renewed(config.tls, lambda: tls_context(config.tls, ssl.Purpose.CLIENT_AUTH, compressed=True))
     withdrawals = 0
 
     async def follow_authorities() -> None:

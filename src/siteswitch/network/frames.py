@@ -1,6 +1,8 @@
 """What both ends of a connection share: mutual TLS, and frames with a bound on how much may wait.
 
 The wire's version is the TLS application protocol. A frame is a header (body length, type, call number) and a body.
+
+Between places the frames are compressed as one stream, since most of them repeat a state that has hardly changed.
 """
 
 import asyncio
@@ -10,12 +12,15 @@ import ssl
 import struct
 from typing import cast
 
+import zstandard
 from msgspec import msgpack
 
 from siteswitch.config import ConfigError, Tls
 from siteswitch.runtime.keepalive import keep_alive
 
 WIRE = "siteswitch/2"
+_COMPRESSED_WIRE = f"{WIRE}+zstd"
+_COMPRESSION = zstandard.ZstdCompressionParameters.from_level(1, window_log=15, hash_log=13)
 MAX_FRAME_BYTES = 64 << 20
 MAX_BACKLOG_BYTES = 2 * MAX_FRAME_BYTES
 MAX_OPEN_CALLS = 50_000
@@ -37,7 +42,7 @@ def channel_name(channel: str) -> str:
     return f"siteswitch-{channel}"
 
 
-def tls_context(tls: Tls, purpose: ssl.Purpose, channel: str = "") -> ssl.SSLContext:
+def tls_context(tls: Tls, purpose: ssl.Purpose, channel: str = "", *, compressed: bool = False) -> ssl.SSLContext:
     """A caller names its channel in clear, as a second protocol that nobody takes up, for traffic shapers to see."""
     if tls.cert_file is None:
         raise ConfigError("A node or a guard needs `tls.cert_file` and `tls.key_file`.")
@@ -50,7 +55,8 @@ def tls_context(tls: Tls, purpose: ssl.Purpose, channel: str = "") -> ssl.SSLCon
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     if purpose == ssl.Purpose.CLIENT_AUTH:
         context.num_tickets = 0  # A process that dies with a ticket unread resets its connection, which voids its will.
-    context.set_alpn_protocols([WIRE, channel_name(channel)] if channel else [WIRE])
+    wires = [_COMPRESSED_WIRE, WIRE] if compressed else [WIRE]
+    context.set_alpn_protocols([*wires, channel_name(channel)] if channel else wires)
     return context
 
 
@@ -64,10 +70,15 @@ class Framed(asyncio.Protocol):
         self._inbox = bytearray()
         self._outbox: dict[int, bytes] = {}
         self._outbox_bytes = 0
+        self._compressor: zstandard.ZstdCompressionObj | None = None
+        self._decompressor: zstandard.ZstdDecompressionObj | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        if transport.get_extra_info("ssl_object").selected_alpn_protocol() != WIRE:
+        if (wire := transport.get_extra_info("ssl_object").selected_alpn_protocol()) == _COMPRESSED_WIRE:
+            self._compressor = zstandard.ZstdCompressor(compression_params=_COMPRESSION).compressobj()
+            self._decompressor = zstandard.ZstdDecompressor().decompressobj()
+        elif wire != WIRE:
             reason = f"it does not speak {WIRE}; run the same release of siteswitch on every node"
             log.error("Refused the peer at %s: %s", transport.get_extra_info("peername"), reason)
             self.close(reason)
@@ -87,7 +98,7 @@ class Framed(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         inbox, start = self._inbox, 0
-        inbox += data
+        inbox += self._decompressor.decompress(data) if self._decompressor else data
         while len(inbox) - start >= _HEADER.size and not self.closed:
             size, kind, number = _HEADER.unpack_from(inbox, start)
             end = start + _HEADER.size + size
@@ -123,4 +134,7 @@ class Framed(asyncio.Protocol):
     def _flush(self) -> None:
         if self._outbox and self.transport and not self.closed and not self.transport.is_closing():
             frames, self._outbox, self._outbox_bytes = self._outbox, {}, 0
-            self.transport.write(b"".join(frames.values()))
+            data = b"".join(frames.values())
+            if self._compressor:
+                data = self._compressor.compress(data) + self._compressor.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK)
+            self.transport.write(data)

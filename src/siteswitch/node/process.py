@@ -62,7 +62,7 @@ async def _serve(config: Config, name: str, data_dir: Path) -> None:
             await _host(config, node, service, probing(service.handle, site, name))
         return
     data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
-    links, path, damaged = TlsNetwork(config), data_dir / FILE_NAME, False
+    links, path, damaged = TlsNetwork(config, place), data_dir / FILE_NAME, False
 
     async def host(keeper: Keeper | Mender) -> None:
         await _host(config, node, keeper, describing(keeper.handle, config, name, links))

@@ -17,7 +17,7 @@ from siteswitch.stores.connect import connect
 async def open_site(config: Config, name: str) -> AsyncIterator[Site]:
     if exposed := list(exposures(config)):
         raise ConfigError("\n".join(exposed))
-    network, own = TlsNetwork(config), connect(config.site(name))
+    network, own = TlsNetwork(config, name), connect(config.site(name))
     peer = connect(config.places[config.peer_of(name)], far=True)
     site = Site.assemble(config, name, network, own, peer)
     site.reconnect = partial(connect, config.site(name))

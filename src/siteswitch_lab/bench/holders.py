@@ -60,7 +60,7 @@ def _hold(path: Path, site: str, count: int, begin: float, end: float) -> int:
     async def hold() -> int:
         settings = config.load(path)
         stores = connect(settings.places[site])
-        sites = [Site.assemble(settings, site, TlsNetwork(settings), stores, stores) for _ in range(count)]
+        sites = [Site.assemble(settings, site, TlsNetwork(settings, site), stores, stores) for _ in range(count)]
         leases, lapsed = [Lease(each, secrets.token_hex(8)) for each in sites], set[Lease]()
         await asyncio.sleep(begin - time.monotonic())
         while time.monotonic() < end:

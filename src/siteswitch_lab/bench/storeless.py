@@ -73,7 +73,7 @@ def _sites(path: Path, name: str, count: int) -> list[Site]:
     settings = config.load(path)
     nowhere: Any = _Nowhere()
     stores = SiteStores([nowhere], {"blobs": nowhere}, [], connect(settings.places[name]).casebook)
-    return [Site.assemble(settings, name, TlsNetwork(settings), stores, stores) for _ in range(count)]
+    return [Site.assemble(settings, name, TlsNetwork(settings, name), stores, stores) for _ in range(count)]
 
 
 def write(path: Path, guards: int, begin: float, end: float) -> list[Written]:
