@@ -14,7 +14,7 @@ from siteswitch.journal.parcels import Depot
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import early
 from siteswitch.protocol.journal import LANES, Carriage
-from siteswitch.protocol.messages.parcels import Keep, Ship
+from siteswitch.protocol.messages.parcels import FetchParcels, Keep, Ship
 from siteswitch.protocol.messages.scribes import Confirm, Intend, Settle
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
 from siteswitch.replication import parcels
@@ -488,6 +488,26 @@ def test_a_put_outlives_a_failed_delete_after_an_incomplete_failover(changes, mo
     monkeypatch.setattr(*DELETES_PASS)
     with pytest.raises(AssertionError, match="the delete has removed it"):
         offences(script)
+
+
+async def bring_the_row_amid_the_promotion(scene):
+    async def bring(node, message, real):
+        east, west = (site.rows[0] for site in scene.world.storage.sites.values())
+        await west.copy_in(await east.revisions([put.version]))
+        return await real()
+
+    scene.stall()
+    scene.lose_outcomes()
+    put = await scene.put()
+    with scene.faults.stopped("east"):
+        scene.ending.close()
+        scene.intercept(FetchParcels, bring)
+        await scene.operator.order(Failover("west", no_repair=True))
+        assert (await scene.shown(), scene.findings()) == (put.version, [])
+
+
+def test_an_early_put_is_applied_though_its_row_arrives_just_after_the_failover_has_missed_it():
+    assert offences(bring_the_row_amid_the_promotion) == []
 
 
 async def delete_past_a_stuck_put(scene):

@@ -110,9 +110,10 @@ async def rule_on_early(
     first = await cell.rows.remembered([put.request for put in early if put.request])
     puts = [put for put in early if put.version in found and first.get(put.request or b"", put.version) == put.version]
     known: dict[Key, list[Known]] = {put.key: [] for put in puts}
+    late = {intent.version for intent in absent}  # The old site's rows may still be arriving.
     applied = min((await cell.rows.marks())["tombstones"])  # Up to here, a request that is not remembered has expired.
     for history in await each(known, lambda key: cell.rows.history(key, data=False), at_once=6):
-        for one in history:
+        for one in (one for one in history if one.version not in late):
             known[one.key].append(
                 Known(one.version, one.request if one.version > applied else None, True, one.conditional)
             )
