@@ -5,8 +5,6 @@
 A failover listed every put that trailed, and could bring none back without the old site. If that site had burned, the edits were gone. And since [a put waits for its outcome](acknowledging-later.md), it took two round trips.
 Each put already waited for a second place, but sent only its name there.
 
-**The one-trip acknowledgement is off by default** (`acknowledge_early`), until [its open bug](bugs/incomplete-failover-deletes-an-early-put.md) is fixed. The carried figures below were taken with it on.
-
 ## Where the data goes
 
 | Option | Result |
@@ -46,6 +44,7 @@ A failover that cannot know every safe refusal applies nothing, since it might a
 
 - **The old site never got an applied put** that lay beneath a delete which the failover had overruled. Its lane for rows saw the tombstone, and passed on before the lane for tombstones had undone it. A script found that, and 100 seeds had not. Every lane now undoes such deletes first.
 - **"No outcome means acknowledged to nobody"** was still believed by the rejoin. After an incomplete failover and a restore of the old site, it closed an early put's line, or made none. An independent check found both silent losses. Those lines now stay open.
+- Seed 20200 lost an acknowledged early put, which was listed. Its row arrived from the old site between the failover's two looks, and the second took it for another try of the same put. A row that arrives so late now counts for nothing.
 - Seeds 1107 and 1130 failed over to a site that had been given up on. The keepers had erased parcels that it lacked. They now keep them as long as the journal.
 - The independent check also found that an expired idempotency key ruled a put out, that a page could pin a file which was then left out, and that a database which came back empty had no key for its parcels.
 
@@ -77,7 +76,7 @@ So a parcel has about 1.6 KB. At 2,000 writes a second, a keeper's 4 GiB last 22
 
 With every link at 2.2 Mbit/s, `drill thin-link` failed no put. `bench centre` took 2,007 writes a second from 40 cells, with the scribe at 0.45 cores, keepers at 0.3, and a p50 of 164 ms.
 
-Of about 290 seeds with carried puts, three failed. Two are above. The third, 1244 with `--carry some --lose-data`, restored the only writer a dozen times and gave its peer up. That peer later dropped four stranded writes whose findings had not ended. It has not been traced, and passes bare.
+Of the first 290 seeds with carried puts, three failed. Two are above, and the third found [a bug of the repair](bugs/presumed-replay-taken-for-done.md).
 
 ## Not done
 
