@@ -106,7 +106,7 @@ def test_a_forked_worker_connects_by_itself_and_leaves_its_parent_connected(modu
 
 
 FORKING = """
-import faulthandler, os, sys, threading, time
+import asyncio, contextlib, ctypes, faulthandler, os, sys, threading, time
 from pathlib import Path
 from siteswitch.guard import Payload, connect_sync, load_config
 
@@ -119,11 +119,41 @@ def fork():
         guard.put("page", "Forked", body=Payload(b"hello"))
         sys.exit()
     print(os.wait()[1])
+
+def end_slowly():
+    # As OpenSSL does, it gives this thread native work for after Python has finished with it.
+    libc, key, task = ctypes.CDLL(None), ctypes.c_uint(), f"/proc/self/task/{threading.get_native_id()}"
+    libc.pthread_key_create(ctypes.byref(key), libc.sleep)
+    libc.pthread_setspecific(key, ctypes.c_void_p(1))
+    os.register_at_fork(after_in_parent=lambda: os.path.exists(task) and print("forked-beside-a-thread"))
+
+async def on_its_thread(_):
+    end_slowly()
+
+def on_a_worker(_):
+    return asyncio.to_thread(end_slowly)
 """
 MOMENTS = {
     "after a guard was closed": """
         with connect_sync(config, "east") as first:
             first.put("page", "Forked", body=Payload(b"hello"))
+        fork()""",
+    "as a closed guard's thread ends": """
+        with connect_sync(config, "east") as first:
+            first.run(on_its_thread)
+        fork()""",
+    "as a closed guard's worker ends": """
+        with connect_sync(config, "east") as first:
+            first.run(on_a_worker)
+        fork()""",
+    "beside an open guard's worker": """
+        guard.run(on_a_worker)
+        fork()
+        guard.run(on_a_worker)""",
+    "as the thread of a guard that could not connect ends": """
+        from unittest import mock
+        with mock.patch("siteswitch.guard.sync.connect", lambda *_, **__: end_slowly()), contextlib.suppress(TypeError):
+            guard.readable()
         fork()""",
     "during the first call": """
         importing = threading.Event()
