@@ -92,11 +92,15 @@ def test_a_dead_blob_store_or_scribe(lab, operator, node, cause):
 
 
 def test_accounts_that_have_the_default_single_copy(lab, operator):
+    def execute(site, statement):
+        node = Cassandra(lab.folder, lab.nodes(site, "content")[0])
+        return node._execute(configs.USER, lab.folder.secret("content"), statement)
+
     def replicate(how):
-        node = Cassandra(lab.folder, lab.nodes("east", "content")[0])
-        node._execute(
-            configs.USER, lab.folder.secret("content"), f"ALTER KEYSPACE system_auth WITH replication = {how}"
-        )
+        """West's node learns of it a moment after east's has answered."""
+        execute("east", f"ALTER KEYSPACE system_auth WITH replication = {how}")
+        shown = "SELECT replication FROM system_schema.keyspaces WHERE keyspace_name = 'system_auth'"
+        operator.until(lambda: execute("west", shown) == execute("east", shown))
 
     replicate({"class": "SimpleStrategy", "replication_factor": 1})
     try:

@@ -1,7 +1,7 @@
 """Looks at some of a site's stores for a controller, which only asks and adds up.
 
 Each store is tried with a write, asked about its nodes and settings, and judged by its state. What was found is kept,
-so any number of controllers cost the stores no more than one.
+so any number of controllers cost the stores no more than one. A switch and `check` never rest on what was kept.
 """
 
 import asyncio
@@ -64,7 +64,7 @@ class Prober:
         return {part.name: probed for part, probed in zip(parts, found, strict=True) if probed}
 
     async def _probe(self, part: Part, depth: Depth, stores: Stores) -> Probed | None:
-        trial, review = self._trials[part.name], self._reviews[part.name]
+        trial, review, bare = self._trials[part.name], self._reviews[part.name], self._bare[part.name]
         if depth == "write":
             cell = part.indexes[0]
             return Probed(await attempt(f"{self._of} cell {cell}", "write", write_each_kind(self._site, cell)))
@@ -76,15 +76,13 @@ class Prober:
                 review.get(TRIAL_S if failing else REVIEW_S, 0, _FIRST_S),
             )
         else:
-            # A switch does not wait long for a node that is frozen, if others stand in for it.
             tried, reviewed = await asyncio.gather(
-                self._try(part, stores, f"{self._name} {next(self._numbers)}", LONGEST_S),
-                review.get(0, _BRIEF_S if depth == "switch" else LONGEST_S + 1, LONGEST_S + 1),
+                self._try(part, stores, f"{self._name} {next(self._numbers)}", LONGEST_S), review.fresh()
             )
         if tried is None or reviewed is None:
             return Probed(tried) if tried else None
-        bare = self._bare[part.name].get(*((0, LIMIT_S) if depth == "check" and not tried else (TRIAL_S, 0)))
-        probed = Probed(tried + reviewed, unprotected=await bare)
+        unprotected = bare.fresh() if depth == "check" and not tried else bare.get(TRIAL_S)
+        probed = Probed(tried + reviewed, unprotected=await unprotected)
         if depth == "check" and part.store == "rows" and not any(found.severity == "outage" for found in tried):
             try:
                 probed.shape = await self._stores.rows[part.indexes[0]].shape()
@@ -98,7 +96,8 @@ class Prober:
             from siteswitch.stores.postgres.unprotected import unprotected
 
             with contextlib.suppress(ConfigError, *FAULTS):
-                return await unprotected(tables, self._site.config.adopt.leave_out)
+                async with asyncio.timeout(LONGEST_S):
+                    return await unprotected(tables, self._site.config.adopt.leave_out)
         return self._bare[part.name].value
 
     def _state(self) -> State | None:

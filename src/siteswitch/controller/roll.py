@@ -2,7 +2,10 @@
 
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from siteswitch.guard.health import CHECK_IN_S
+from siteswitch.protocol import readiness
 from siteswitch.protocol.messages.readiness import CheckIn, Process
 from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import Signal
@@ -17,6 +20,12 @@ class _Entry:
     process: Process
     answered: int
     heard_at: float
+    trying: bool
+
+
+def _unchecked(guard: Process) -> Process:
+    slow = readiness.unchecked(f"{guard.place} guards", "the stores are slow to answer")
+    return replace(guard, problems=[*guard.problems, slow])
 
 
 class Roll:
@@ -45,14 +54,14 @@ class Roll:
         name, now, self._inherited = call.guard.name, clock.now(), None
         if name not in self._entries:  # Those that fell silent matter only while nobody has taken their place.
             self._entries = {n: entry for n, entry in self._entries.items() if now - entry.heard_at < _SILENT_S}
-        self._entries[name] = _Entry(call.guard, call.answered, now)
+        self._entries[name] = _Entry(call.guard, call.answered, now, call.trying)
         if call.leaving:
             self._entries = {n: e for n, e in self._entries.items() if n != name and now - e.heard_at < _SILENT_S}
         self._answered.notify()
-        await self._called.until(lambda: call.leaving or call.answered != self._roll_call, CHECK_IN_S)
+        await self._called.until(lambda: call.leaving or call.trying or call.answered != self._roll_call, CHECK_IN_S)
         return self._roll_call
 
-    async def guards(self, *, roll_call: bool) -> tuple[list[Process], list[str]]:
+    async def guards(self, *, roll_call: bool, patience_s: float) -> tuple[list[Process], list[str]]:
         """Those that are running, and the names of those that have fallen silent."""
 
         def heard() -> list[_Entry]:
@@ -63,6 +72,12 @@ class Roll:
             number = self._roll_call = self._roll_call + 1
             self._called.notify()
             await self._answered.until(lambda: all(entry.answered >= number for entry in heard()), _ROLL_CALL_S)
-        running = {entry.process.name: entry.process for entry in heard() if entry.answered >= number}
+        if patience_s:
+            await self._answered.until(lambda: not any(entry.trying for entry in heard()), patience_s)
+        running = {
+            entry.process.name: _unchecked(entry.process) if patience_s and entry.trying else entry.process
+            for entry in heard()
+            if entry.answered >= number
+        }
         inherited = self._inherited if self._inherited and clock.now() - self._started_at > _SILENT_S else []
         return list(running.values()), inherited + [name for name in self._entries if name not in running]

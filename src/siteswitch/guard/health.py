@@ -102,7 +102,7 @@ class Health:
             for tried in ("read", "write") if use == "write" else ("read",):
                 latest = self._found[tried, part.name]
                 max_age_s = 0 if now else slower * (_AGAIN_S["read"] / 2 if latest.value else _AGAIN_S[tried])
-                found = await latest.get(max_age_s, _ROLL_CALL_S if now else 0, first_wait_s)
+                found = await latest.get(max_age_s, first_wait_s if now else 0, first_wait_s)
                 if found is None:
                     return [readiness.unchecked(f"{self._site.name} {part.name}", "it has yet to answer")]
                 if found:
@@ -144,16 +144,17 @@ class Health:
     async def _check_in(self, controller: str) -> None:
         """The controller holds each call until it has a roll call, so one is answered at once."""
         answered, theirs = -1, dict[str, str]()
+        trials: set[asyncio.Task[object]] = set()
         with contextlib.suppress(Unreachable):
             while True:
-                call = CheckIn(await self._describe(theirs), answered)
+                call = CheckIn(await self._describe(theirs), answered, trying=bool(trials))
                 roll_call, theirs = await self._site.network.call(controller, call, 2 * CHECK_IN_S)
                 if 0 <= answered < roll_call:
                     await self._scribe.get(0)  # A switch is near, and must not wait for every guard to connect.
-                    looking = self._site.tasks.spawn(self._look("write", self._cells(), LIMIT_S + 1, now=True))
-                    await asyncio.gather(
-                        asyncio.wait([looking], timeout=2 * _ROLL_CALL_S), self._anew.get(0, _ROLL_CALL_S)
-                    )
+                    looking = self._look("write", self._cells(), LIMIT_S + 1, now=True)
+                    trials = {self._site.tasks.spawn(looking), self._site.tasks.spawn(self._anew.fresh())}
+                if trials:
+                    _, trials = await asyncio.wait(trials, timeout=_ROLL_CALL_S)
                 answered = roll_call
                 await asyncio.sleep(0)
 

@@ -108,21 +108,27 @@ class Survey:
         return [found for found in problems if found.severity == "blocker" or found.where == f"{of} guards"]
 
     async def try_site(self, of: str) -> Verdict:
-        """From a write of each kind that is tried now, on new connections and by each guard."""
+        """From a write of each kind that is tried now, on new connections and by each guard. The only earlier
+        finding that it believes is that a node is silent."""
         leaving = self._site.config.peer_of(of)
-        nodes = together(self._nodes[node].get(0, _BRIEF_S, ANSWER_S + 1) for node in self._roles(of))
+        silent = self.silent()
+        nodes = together(
+            self._nodes[node].get(0, _BRIEF_S, ANSWER_S + 1) if node in silent else self._nodes[node].fresh()
+            for node in self._roles(of)
+        )
         _, answers, tables = await asyncio.gather(nodes, self.ask(of, "switch"), self._tables(leaving))
         answers.problems = _without_flaws(answers.problems, tables)
         return self._judge(of, answers)
 
     async def failing_guards(self, of: str) -> list[Problem]:
         """What keeps every one of the application's guards from writing, by a roll call."""
-        return [found for found in (await self._guards(of, "switch"))[0] if found.severity == "outage"]
+        problems, _ = await self._guards(of, "switch", patient=False)
+        return [found for found in problems if found.severity == "outage"]
 
     async def check(self) -> tuple[list[Problem], list[Process]]:
         """Everything that is wrong anywhere, looked for now, and every node and guard that is running."""
         config = self._site.config
-        await asyncio.gather(self._site.journal.survey(), *(n.get(0, ANSWER_S + 1) for n in self._nodes.values()))
+        await asyncio.gather(self._site.journal.survey(), *(n.fresh() for n in self._nodes.values()))
         await self._lost_journal.get(0, LONGEST_S)
         sites, tables = await asyncio.gather(together(self.ask(of, "check") for of in config.sites), self._tables())
         found = [problem for of, answers in zip(config.sites, sites, strict=True) for problem in self._all(of, answers)]
@@ -228,14 +234,15 @@ class Survey:
             parts = [part for left in await together(ask(*share) for share in shares.items()) for part in left]
         return probed
 
-    async def _guards(self, of: str, depth: Depth) -> tuple[list[Problem], list[Process]]:
+    async def _guards(self, of: str, depth: Depth, *, patient: bool = True) -> tuple[list[Problem], list[Process]]:
         """With no controller there, nothing is known of them. That the controllers are silent is a problem already."""
-        call = Guards(roll_call=depth in ("switch", "check"), listed=depth == "check")
+        roll_call = depth in ("switch", "check")
+        call = Guards(roll_call, listed=depth == "check", patience_s=LONGEST_S if roll_call and patient else 0)
         controllers = sorted(self._site.config.places[of].controllers, key=self._name.__ne__)
         problems = []
         for controller in self._able(controllers) if depth != "write" else ():
             try:
-                return await self._site.network.call(controller, call, ANSWER_S)
+                return await self._site.network.call(controller, call, ANSWER_S + call.patience_s)
             except Unreachable as error:
                 problems = [] if depth == "routine" else [readiness.unchecked(f"{of} guards", str(error))]
         return problems, []

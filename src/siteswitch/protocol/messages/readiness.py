@@ -44,6 +44,8 @@ class CheckIn(Call[tuple[int, dict[str, str]]]):
     guard: Process
     answered: int
     leaving: bool = False
+    trying: bool = False
+    """It is still trying its stores for a roll call, so its problems are earlier ones. The reply is not held."""
 
 
 class Guards(Call[tuple[list[Problem], list[Process]]]):
@@ -52,6 +54,8 @@ class Guards(Call[tuple[list[Problem], list[Process]]]):
     roll_call: bool = False
     listed: bool = False
     """Otherwise the reply has only their problems."""
+    patience_s: float = 0
+    """How long to wait for the guards that have answered the roll call and are still trying."""
 
 
 class Probed(Struct):
