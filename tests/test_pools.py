@@ -6,9 +6,11 @@ import sys
 from collections import Counter
 from pathlib import Path
 
+import psutil
 import pytest
 from pools import times
 from pools.__main__ import divide
+from pools.membership import SHORT_LIVED
 
 SETTINGS = "[pytest]\nmarkers = lab\naddopts = -p pools.membership -p pools.times -p pools.failures\npythonpath = {}"
 SUITE = """
@@ -58,9 +60,14 @@ def test_a_test_that_wants_servers_in_the_wrong_pool_fails_and_is_told_why(run, 
 
 def test_a_large_machine_gives_each_pool_its_own_cores_and_starts_only_the_labs_that_fit():
     labs, others = divide(list(range(32)), 120 << 30)
-    assert (labs.cores, labs.workers, others.cores, others.workers) == ([*range(26)], 8, [*range(26, 32)], 6)
+    assert (labs.cores, labs.workers, others.cores, others.workers) == ([*range(25)], 8, [*range(25, 32)], 7)
     assert divide(list(range(32)), 16 << 30)[0].workers == 3
     assert [(pool.cores, pool.workers) for pool in divide([0, 1], 20 << 30)] == [([0, 1], 1), ([0, 1], 2)]
+
+
+def test_the_options_for_a_short_life_reach_cassandra(stores_lab):
+    command = psutil.Process(stores_lab.pid("east-content-0")).cmdline()
+    assert " ".join(command[:-1]).endswith(SHORT_LIVED)
 
 
 def test_the_longest_start_first_and_only_a_few_labs_are_under_load_at_once():

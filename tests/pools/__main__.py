@@ -16,9 +16,11 @@ from pytest import ExitCode
 from siteswitch_lab.plan import CORES_VARIABLE
 
 REPORTS = Path("build/tests")
-LABS_SHARE_OF_CORES = 13 / 16
-CORES_PER_LAB, BYTES_PER_LAB = 3.2, 5 << 30
+LABS_SHARE_OF_CORES = 25 / 32
+CORES_PER_LAB, BYTES_PER_LAB = 3.1, 5 << 30
 LEAST_CORES_TO_DIVIDE = 8
+MEMORY, MEMORY_FOR_DISKS = "/dev/shm", 64 << 30
+"""Labs that share one disk stall on each other's syncs. No test loses by this, as `kill` spares the page cache."""
 
 
 class Pool(NamedTuple):
@@ -26,9 +28,11 @@ class Pool(NamedTuple):
     markers: str
     cores: list[int]
     workers: int
+    environment: tuple[str, ...] = ()
 
     def command(self, arguments):
         return [
+            *("env", *self.environment),
             *("taskset", "--cpu-list", ",".join(map(str, self.cores)), sys.executable, "-m", "pytest"),
             *("-m", self.markers, f"-n{self.workers}", "--dist=loadgroup", "--no-loadscope-reorder"),
             f"--junit-xml={REPORTS / self.name}.xml",
@@ -45,6 +49,12 @@ def divide(cores, free_bytes, labs_at_once=None):
     fitting = min(int(len(cores) * LABS_SHARE_OF_CORES / CORES_PER_LAB), free_bytes // BYTES_PER_LAB)
     labs = Pool("labs", "lab and not long", ours, labs_at_once or max(1, fitting))
     return labs, Pool("others", "not lab and not long", theirs, len(theirs))
+
+
+def has_memory_for_disks():
+    """Some tests install programs there, and run them."""
+    room = min(psutil.virtual_memory().available, shutil.disk_usage(MEMORY).free)
+    return room >= MEMORY_FOR_DISKS and not os.statvfs(MEMORY).f_flag & os.ST_NOEXEC
 
 
 def run(labs, others, arguments):
@@ -81,12 +91,15 @@ def main():
     os.environ.pop("PYTHONPATH", None)  # It led Python here. The labs' processes must not import from tests/.
     cores = sorted(os.sched_getaffinity(0))
     os.environ.setdefault(CORES_VARIABLE, str(len(cores)))
-    pools = divide(cores, psutil.virtual_memory().available, int(os.environ.get("WORKERS") or 0))
-    for pool in pools:
-        print(f"{pool.name}: {pool.workers} at once, on {len(pool.cores)} of {len(cores)} cores", flush=True)
+    labs, others = divide(cores, psutil.virtual_memory().available, int(os.environ.get("WORKERS") or 0))
+    if has_memory_for_disks():
+        labs = labs._replace(environment=(f"TMPDIR={MEMORY}",))
+    for pool in (labs, others):
+        share = f"{pool.workers} at once, on {len(pool.cores)} of {len(cores)} cores"
+        print(f"{pool.name}: {share}", *pool.environment, sep=", with ", flush=True)
     shutil.rmtree(REPORTS, ignore_errors=True)
     REPORTS.mkdir(parents=True)
-    codes = run(*pools, sys.argv[1:])
+    codes = run(labs, others, sys.argv[1:])
     print(closing_line())
     return exit_code(codes)
 

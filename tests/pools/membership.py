@@ -3,6 +3,7 @@
 import pytest
 
 from siteswitch_lab.binaries import CACHE_VARIABLE
+from siteswitch_lab.servers.cassandra import JAVA_VARIABLE
 
 LAB_FOLDERS = {"deploy", "drills", "lab", "packaging", "stores"}
 """Their tests also start servers without a fixture."""
@@ -11,6 +12,8 @@ LOADED = {"drills", "packaging", "test_django_drills", "test_fleet", "test_lost_
 SHARED_STORES = {"stores_lab", "shard", "unopened_bodies", "unopened_cache"}
 """The session's lab, and the fixtures that ask for it as they run."""
 NO_SERVERS = "/dev/null/a test that starts servers needs a lab fixture or pytest.mark.lab"
+SHORT_LIVED = "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=128m -Dcassandra.approximate_time_precision_ms=10"
+"""The optimising compiler doubles the work of starting Cassandra, and a test's few minutes do not repay it."""
 
 
 def needs_a_lab(item):
@@ -45,13 +48,12 @@ def pytest_collection_modifyitems(items):
 
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_setup(item):
-    """The environment also reaches the labs that a command or an earlier release starts."""
+    """The environment also reaches the labs that a command starts."""
     with pytest.MonkeyPatch.context() as patch:
         if not item.get_closest_marker("lab"):
             patch.setenv(CACHE_VARIABLE, NO_SERVERS)
-        elif not LOADED & {item.path.parent.name, item.path.stem}:
-            # The optimising compiler nearly doubles the work of starting Cassandra, and only a load repays it.
-            patch.setenv("_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1")
+        elif not item.get_closest_marker("long"):
+            patch.setenv(JAVA_VARIABLE, SHORT_LIVED)
         return (yield)
 
 
