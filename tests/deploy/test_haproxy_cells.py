@@ -44,10 +44,15 @@ async def routed(haproxy, request):
         async with session.request(method, url_of(balancer, kind, name)) as response:
             return tuple(await response.json())
 
+    def edit(text):
+        for shipped, instead in getattr(request, "param", {}).items():
+            assert shipped in text
+            text = text.replace(shipped, instead)
+        return placed({name: f"127.0.0.1:{server.port}" for name, server in servers.items()})(text)
+
     async with AsyncExitStack() as stack:
         servers = {name: await stack.enter_async_context(RawTestServer(partial(answer, name))) for name in SERVERS}
-        place, counted = placed({n: f"127.0.0.1:{s.port}" for n, s in servers.items()}), getattr(request, "param", 100)
-        balancer = haproxy("haproxy-cells.cfg", lambda text: place(text).replace("div(100)", f"div({counted})"))
+        balancer = haproxy("haproxy-cells.cfg", edit)
         session = await stack.enter_async_context(aiohttp.ClientSession())
         yield goes_to, servers
 
@@ -68,7 +73,7 @@ async def test_a_dead_servers_keys_go_to_their_second_home_and_then_to_the_other
                 await asyncio.sleep(0.1)
 
 
-@pytest.mark.parametrize("routed", [5], indirect=True, ids=["a server for each 50 reads a second"])
+@pytest.mark.parametrize("routed", [{"div(100)": "div(5)"}], indirect=True, ids=["a server for each 50 reads a second"])
 async def test_a_hot_key_is_spread_over_ever_more_servers_of_the_site(routed):
     goes_to, _ = routed
     seen = Counter()
@@ -81,6 +86,20 @@ async def test_a_hot_key_is_spread_over_ever_more_servers_of_the_site(routed):
         await asyncio.gather(*(read() for _ in range(32)))
     assert {site for site, _, _ in seen} == {"east"}
     assert await goes_to("GET", "page", "Other") == ("east", *homes(("page", "Other"), CELLS, MEMBERS)[:2])
+
+
+@pytest.mark.parametrize(
+    "routed", [{"4s store http_req_rate(2s)": "4h store http_req_rate(2h)"}], indirect=True, ids=["in slow motion"]
+)
+async def test_a_hot_key_takes_one_more_server_for_each_2000_reads_in_two_seconds(routed):
+    """HAProxy counts a random twentieth of the reads. Each bound is over five standard deviations away."""
+    goes_to, _ = routed
+    first_read = {}
+    for number in range(13_000):
+        first_read.setdefault(await goes_to("GET", "page", "Main"), number)
+    assert sorted(first_read) == SERVERS[: CELLS * MEMBERS]
+    _, second, *_, sixth = first_read.values()
+    assert 1000 < second < 3400 and sixth > 7500
 
 
 async def test_held_pages_outlive_a_web_process_a_switch_and_every_database_and_content_store(haproxy, make_lab, capfd):

@@ -42,8 +42,10 @@ RULES = "host all app all scram-sha-256\nhost all raw all password\nhost all all
 
 class Server:
     def __init__(self, folder):
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            self.port = free.getsockname()[1]
+        self.reservation = socket.socket()  # It keeps outgoing connections off the port, and lets the server listen.
+        self.reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self.reservation.bind(("127.0.0.1", 0))
+        self.port = self.reservation.getsockname()[1]
         self.ca, self.ca_file, self.cert_file = trustme.CA(), folder / "ca.pem", folder / "server.pem"
         self.ca.cert_pem.write_to_path(self.ca_file)
         self.ca.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(self.cert_file)
@@ -63,7 +65,8 @@ def server_lab(tmp_path_factory):
     with (folder / "data/postgresql.conf").open("a") as file:
         file.writelines(f"{name} = '{value}'\n" for name, value in settings.items())
     control = unprivileged(program("pg_ctl"), "--timeout=600", "-D", str(folder / "data"))
-    subprocess.run([*control, "-l", str(folder / "log"), "start"], check=True)
+    with server.reservation:
+        subprocess.run([*control, "-l", str(folder / "log"), "start"], check=True)
     try:
         with psycopg.connect(server.url) as admin:
             admin.execute(SETUP)

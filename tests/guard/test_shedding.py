@@ -59,6 +59,7 @@ def test_reads_have_a_few_places_of_their_own_for_as_long_as_writes_are_refused(
         assert admitted(front, "write", held, 40) == 40
         assert admitted(front, "read", held, 900) == 500
         assert admitted(front, "write", held, 100) == 24
+        assert [admitted(front, kind, held, 1) for kind in ("write", "read")] == [0, 0]
         skip(1.1)
         assert admitted(front, "read", held, 900) == 900
 
