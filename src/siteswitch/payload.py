@@ -97,11 +97,15 @@ class Payload:
             return Payload(self._held[offset:]) if offset else self
         rest, digest = Payload(), hashlib.sha256()
         rest._file, rest._start, rest.size = self._file, self._start + offset, self.size - offset
-        for chunk in rest.chunks():
-            digest.update(chunk)
-            await asyncio.sleep(0)
+        await rest.feed(digest.update)
         rest.digest = digest.digest()
         return rest
+
+    async def feed(self, take: Callable[[bytes], None]) -> None:
+        """Other tasks run between its chunks."""
+        for chunk in self.chunks():
+            take(chunk)
+            await asyncio.sleep(0)
 
     def read(self) -> bytes:
         return self._held if self._file is None else b"".join(self.chunks())

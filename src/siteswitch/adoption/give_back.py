@@ -8,7 +8,8 @@ from siteswitch.adoption.first_copy import ARCHIVED, CLASH, GIVEN_UP
 from siteswitch.adoption.job import Job, patiently
 from siteswitch.guard.file_changes import FileChanges
 from siteswitch.protocol.keys import Head
-from siteswitch.protocol.originals import Original, original_of
+from siteswitch.protocol.objects import recorded
+from siteswitch.protocol.originals import Original
 from siteswitch.runtime.tasks import each
 from siteswitch.stores.adopted_bucket import Archived, is_regular
 from siteswitch.stores.postgres.file_notes import keys_with_work
@@ -90,8 +91,8 @@ class GiveBack:
             self._troubles.note(_MISSING, name)
 
     async def _headers(self, head: Head) -> dict[str, str]:
-        """A file that is still as it was copied keeps its object's, whichever bucket it goes to."""
+        """A file that is still as it was copied, or came through the gateway, keeps its own."""
         for revision in await self._job.site.stores.revisions([(head.key, head.version)]):
-            if original := original_of(revision.data):
-                return original.headers
+            if revision.body and (description := recorded(revision.data, revision.body.digest)):
+                return description.headers
         return {"Content-Type": mimetypes.guess_type(head.key[1])[0] or "application/octet-stream"}

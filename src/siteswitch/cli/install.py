@@ -8,6 +8,8 @@ from siteswitch.cli.outcome import Failure
 from siteswitch.cli.session import Session, complete_site, examples, with_session
 from siteswitch.config import Tls
 
+_SQL = "127.0.0.1:6432"
+
 
 @click.command(epilog=examples("init", "-c /etc/siteswitch/siteswitch.toml init"))
 @with_session
@@ -51,20 +53,27 @@ def guard(session: Session, site: str, listen: str, plain: bool) -> None:
     serve(session.config, session.site("--site", site), listen, plain=plain)
 
 
-@click.command(epilog=examples("gateway --site east --sql 127.0.0.1:6432 --http 127.0.0.1:7600"))
+@click.command(epilog=examples("gateway --site east --sql 127.0.0.1:6432 --s3 127.0.0.1:9000 --http 127.0.0.1:7600"))
 @click.option("--site", required=True, shell_complete=complete_site, help="The site that this process runs in.")
-@click.option("--sql", default="127.0.0.1:6432", show_default=True, metavar="HOST:PORT", help="Where to serve SQL.")
+@click.option("--sql", metavar="HOST:PORT", help=f"Where to serve SQL. Without --s3, the default is {_SQL}.")
+@click.option("--s3", metavar="HOST:PORT", help="Where to serve S3.")
 @click.option("--http", metavar="HOST:PORT", help="Where to serve /readable, /writable and /metrics.")
 @click.option("--cert-file", type=Path, help="Require TLS even on loopback, and use this in place of `tls.cert_file`.")
 @click.option("--key-file", type=Path, help="That certificate's key.")
 @with_session
 def gateway(
-    session: Session, site: str, sql: str, http: str | None, cert_file: Path | None, key_file: Path | None
+    session: Session,
+    site: str,
+    sql: str | None,
+    s3: str | None,
+    http: str | None,
+    cert_file: Path | None,
+    key_file: Path | None,
 ) -> None:
-    """Serve the adopted database to an unchanged application, by PostgreSQL's own protocol."""
+    """Serve the adopted database and the files to an unchanged application, as PostgreSQL and S3 would."""
     if key_file and not cert_file:
         raise click.UsageError("--key-file needs --cert-file.")
-    from siteswitch.gateway.process import run
+    from siteswitch.gateway.process import Addresses, run
 
     certificate = Tls(session.config.tls.ca_file, cert_file, key_file) if cert_file else None
-    run(session.config, session.site("--site", site), sql, http, certificate)
+    run(session.config, session.site("--site", site), Addresses(sql or (None if s3 else _SQL), s3, http), certificate)

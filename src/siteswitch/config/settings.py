@@ -228,6 +228,12 @@ class Adopt(Section, frozen=True):
     """Names or patterns of the tables that each site keeps for itself. Any other that is not adopted is a problem."""
 
 
+class Gateway(Section, frozen=True):
+    access_key: Secret | None = None
+    """With `secret_key`, what the gateway's S3 clients sign with."""
+    secret_key: Secret | None = None
+
+
 class Config(Section, frozen=True, dict=True):
     format: Literal[1]
     first_writer: str
@@ -252,6 +258,7 @@ class Config(Section, frozen=True, dict=True):
     """The operator's word that nobody else can see the traffic to the stores, so that they need no TLS."""
     retention: Retention = Retention()
     adopt: Adopt = field(default_factory=Adopt)
+    gateway: Gateway = field(default_factory=Gateway)
     hooks: dict[str, Hook] = field(default_factory=dict)
 
     def __post_init__(self) -> None:

@@ -31,9 +31,14 @@ class Listing(Struct, frozen=True):
     """Pass it as `after` until it is None. A page may be short, or empty, before the end."""
 
 
+def cursor_after(name: str, shard: int = 0) -> str:
+    """A shard lists its keys in the order of their bytes, and its cursors sort as their names do."""
+    return f"{shard}.{name.encode().hex()}"
+
+
 async def list_keys(site: Site, lease: Lease, kind: str, after: str, limit: int) -> Listing:
     shards = len(site.stores.rows)
-    place = re.fullmatch(r"([0-9]{1,9})\.((?:[0-9a-f]{2}){0,255})", after or "0.")
+    place = re.fullmatch(r"([0-9]{1,9})\.((?:[0-9a-f]{2}){0,511})", after or "0.")
     if not place or int(place[1]) >= shards:
         raise InvalidRequest("`after` must be the `next` of an earlier page.")
     if not 1 <= limit <= MAX_KEYS:
@@ -48,7 +53,7 @@ async def list_keys(site: Site, lease: Lease, kind: str, after: str, limit: int)
         scanned, live = await _page(site, lease, shard, (kind, bytes.fromhex(place[2]).decode(errors="replace")), limit)
     keys = [Listed(head.key[1], head.version, head.body.size if head.body else 0) for head in live]
     if scanned:
-        return Listing(keys, f"{shard}.{scanned[-1].key[1].encode().hex()}")
+        return Listing(keys, cursor_after(scanned[-1].key[1], shard))
     return Listing(keys, f"{shard + 1}." if shard + 1 < shards else None)
 
 

@@ -30,6 +30,7 @@ from siteswitch.stores.cached import CachedRow
 from siteswitch.stores.wholeness import broken_links, is_whole
 
 T = TypeVar("T")
+R = TypeVar("R")
 
 _CACHED_BYTES = {"content": 256 << 10, "blobs": 64 << 10}
 _CACHED_DATA_BYTES = 256 << 10
@@ -49,7 +50,7 @@ _LINK_BYTES = 80
 
 def _size_of(found: Found) -> int:
     links = sum(_LINK_BYTES + sys.getsizeof(kind) + sys.getsizeof(name) for kind, name in found.links)
-    return 300 + len(found.data) + found.size + links + (len(str(found.headers)) + 600 if found.headers else 0)
+    return 300 + len(found.data) + found.size + links + (len(str(found.original)) + 900 if found.original else 0)
 
 
 AS_FOUND = Form[Found](lambda _, found: found, _size_of)
@@ -133,6 +134,32 @@ class Reader:
             return head if await is_here() or await self._wait_for(head, is_here) else None
 
         return body.size if (body := (await self._try(key, whole)).body) else 0
+
+    async def read_unless_large(
+        self, key: Key, form: Form[T], look: Callable[[Head, bytes], Awaitable[R | None]]
+    ) -> T | R:
+        """As `read`, but a body that is too large to hold is left to `look`, which gets the head and the row's data,
+        and returns None if the body is missing."""
+
+        async def complete(pointer: Pointer) -> T | R | None:
+            if not (head := pointer.row.head).body or head.body.size <= MOST_HELD_BYTES:
+                copy = await self._copy(key, form, drops, False, pointer)
+                return copy.value if copy else None
+
+            async def look_now() -> R | None:
+                data = await self.loader.data(head) if pointer.row.data is None else pointer.row.data
+                return None if data is None else await look(head, data)
+
+            await self._check_links(pointer, seen=False, wait=True)
+            if found := await look_now():
+                return found
+            await self._missed(pointer)
+            return await self._wait_for(head, look_now)
+
+        if (held := self.held.use(key, form)) and await self._is_confirmed(held):
+            return held.value
+        drops = self.held.drops
+        return await self._try(key, complete)
 
     async def _try(self, key: Key, complete: Callable[[Pointer], Awaitable[T | None]]) -> T:
         """What `complete` makes of the key's live row. A part may be missing just because a newer write has replaced

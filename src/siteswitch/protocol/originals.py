@@ -20,6 +20,8 @@ class Original(Struct, frozen=True, array_like=True):
     """A checksum of the bucket's name and prefix."""
     etag: str
     headers: dict[str, str]
+    modified: int = 0
+    """In seconds since 1970. Releases up to 0.5.0 did not record it."""
 
     @classmethod
     def absent(cls, source: int) -> "Original":

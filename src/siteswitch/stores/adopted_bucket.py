@@ -9,6 +9,7 @@ import re
 import zlib
 from collections.abc import AsyncIterator, Mapping
 from datetime import datetime
+from email.utils import mktime_tz, parsedate_tz
 from functools import cached_property
 from urllib.parse import quote, unquote_plus, urlencode
 from xml.etree import ElementTree
@@ -27,9 +28,16 @@ from siteswitch.stores.s3_throttling import patiently
 
 _PAGE = 1000
 _IRREGULAR = re.compile(r"(^|/)\.{0,2}(/|\Z)|[\x00-\x1f\x7f]")
-_HEADERS = ("Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type")
+STORED_HEADERS = (
+    "Cache-Control",
+    "Content-Disposition",
+    "Content-Encoding",
+    "Content-Language",
+    "Content-Type",
+    "Expires",
+)
 _ASCII = bytes(range(128))
-_METADATA = "x-amz-meta-"
+METADATA = "x-amz-meta-"
 _PATIENCE = aiohttp.ClientTimeout(sock_connect=3, sock_read=60)
 _ERRORS = (aiohttp.ClientError, OSError)
 
@@ -103,14 +111,17 @@ class ExactBucket:
                 raise Archived from error
             raise
         sent = {name.decode().lower(): value.decode(errors="replace") for name, value in response.raw_headers}
-        headers = {name: sent[name.lower()] for name in _HEADERS if name.lower() in sent}
-        headers |= {name.removeprefix(_METADATA): sent[name] for name in sent if name.startswith(_METADATA)}
-        return Original(self.source, sent.get("etag", ""), headers), await self._body(response)
+        headers = {name: sent[name.lower()] for name in STORED_HEADERS if name.lower() in sent}
+        headers |= {name.removeprefix(METADATA): sent[name] for name in sent if name.startswith(METADATA)}
+        modified = mktime_tz(date) if (date := parsedate_tz(sent.get("last-modified", ""))) else 0
+        return Original(self.source, sent.get("etag", ""), headers, modified), await self._body(response)
 
     async def write(self, name: str, payload: Payload, headers: Mapping[str, str]) -> str:
         """Returns the new ETag."""
         # A store may refuse a signed header that is not ASCII.
-        sent = {name if name in _HEADERS else _METADATA + name: quote(value, _ASCII) for name, value in headers.items()}
+        sent = {
+            name if name in STORED_HEADERS else METADATA + name: quote(value, _ASCII) for name, value in headers.items()
+        }
         return await self._change("PUT", name, payload, sent)
 
     async def delete(self, name: str) -> None:

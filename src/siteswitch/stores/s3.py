@@ -60,9 +60,9 @@ def _errors() -> tuple[type[Exception], ...]:
     return obstore.exceptions.BaseError, OSError
 
 
-async def _open(store: S3Store, name: str) -> "obstore.GetResult | None":
+async def _open(store: S3Store, name: str, span: range | None = None) -> "obstore.GetResult | None":
     try:
-        return await obstore.get_async(store, name)
+        return await obstore.get_async(store, name, options={"range": (span.start, span.stop)} if span else None)
     except FileNotFoundError as error:
         # A missing bucket, or a proxy with no route, answers 404 too.
         if "<Code>NoSuchKey</Code>" in str(error):
@@ -175,6 +175,18 @@ class S3Bodies:
 
     async def get(self, object_: ObjectId) -> Payload | None:
         return await _again_if_broken(partial(self._get, object_))
+
+    async def get_range(self, object_: ObjectId, span: range) -> AsyncIterator[bytes] | None:
+        async def read(store: S3Store) -> AsyncIterator[bytes] | None:
+            try:
+                response = await _open(store, name_of(object_), span)
+            except obstore.exceptions.BaseError as error:
+                if "<Code>InvalidRange</Code>" in str(error):
+                    return None
+                raise
+            return self._chunks(response.stream(CHUNK_BYTES // 4)) if response else None
+
+        return await self._call(read)
 
     async def get_nearest(self, objects: Sequence[ObjectId]) -> list[Payload | None]:
         await self.ownership.vet(self.owner)

@@ -23,7 +23,7 @@ _STREAM_BYTES = _PIECE_BYTES + (96 << 10)
 
 
 async def receive(request: web.BaseRequest, limit_bytes: int, guard: Guard) -> AsyncIterator[bytes]:
-    """Yield the body in pieces. Ending without an error means that every byte arrived."""
+    """The `pieces` of a write's body, unless the write is bound to be refused."""
     declared = request.content_length
     if request.headers.get("Content-Encoding", "identity").lower() != "identity":
         raise Problem(415, "Send the body without a Content-Encoding.")
@@ -34,7 +34,14 @@ async def receive(request: web.BaseRequest, limit_bytes: int, guard: Guard) -> A
         ordinary.admit()
     if declared is None or declared > SMALL_BYTES:
         await guard.expect_write()
-    size = 0
+    async for chunk in pieces(request, limit_bytes):
+        yield chunk
+        del chunk
+
+
+async def pieces(request: web.BaseRequest, limit_bytes: int) -> AsyncIterator[bytes]:
+    """Ending without an error means that every byte arrived."""
+    size, ordinary = 0, ordinary_of(request)
     try:
         if request.headers.get("Expect", "").lower() == "100-continue" and request.version >= HttpVersion11:
             await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")

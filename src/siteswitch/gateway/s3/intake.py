@@ -1,0 +1,157 @@
+"""A request's body. It ends without an error only if it is whole, and matches every signature and checksum given."""
+
+import base64
+import hashlib
+import re
+from collections.abc import AsyncIterator, Callable
+from functools import partial
+from typing import Protocol
+from xml.etree.ElementTree import Element
+
+import anycrc  # type: ignore[import-untyped]
+
+from siteswitch.gateway.s3.calls import Call
+from siteswitch.gateway.s3.documents import Error, number, parse, unsupported
+from siteswitch.gateway.s3.signatures import UNSIGNED, Chain
+from siteswitch.guard.http import bodies
+
+_DOCUMENT_BYTES = 2 << 20
+_LINE_BYTES = 256
+_TRAILER_LINES = 8
+_UNSIGNED_CHUNKS = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
+_SIGNED_CHUNKS, _SIGNED_TRAILER = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER"
+_CHUNK = re.compile(r"([0-9a-fA-F]{1,16})(?:;chunk-signature=([0-9a-f]{64}))?")
+
+
+class _Hash(Protocol):
+    def update(self, piece: bytes, /) -> None: ...
+    def digest(self) -> bytes: ...
+
+
+class _Crc:
+    def __init__(self, calculate: Callable[[bytes, int], int], size: int) -> None:
+        self._calculate, self._size, self._value = calculate, size, 0
+
+    def update(self, piece: bytes, /) -> None:
+        self._value = self._calculate(piece, self._value)
+
+    def digest(self) -> bytes:
+        return self._value.to_bytes(self._size)
+
+
+CHECKSUMS: dict[str, Callable[[], _Hash]] = {
+    "x-amz-checksum-crc32": partial(_Crc, anycrc.Model("CRC32").calc, 4),
+    "x-amz-checksum-crc32c": partial(_Crc, anycrc.Model("CRC32-ISCSI").calc, 4),
+    "x-amz-checksum-crc64nvme": partial(_Crc, anycrc.Model("CRC64-NVME").calc, 8),
+    "x-amz-checksum-sha1": hashlib.sha1,
+    "x-amz-checksum-sha256": hashlib.sha256,
+}
+
+
+class Intake:
+    def __init__(self, call: Call, chain: Chain | None) -> None:
+        self._call, self._chain = call, chain
+        self._form = call.headers.get("x-amz-content-sha256", UNSIGNED)
+        self._trailers: dict[str, str] = {}
+        self.md5 = hashlib.md5(usedforsecurity=False)
+
+    def size(self, limit: int = bodies.MAX_BODY_BYTES) -> int:
+        name = "x-amz-decoded-content-length" if self._form.startswith("STREAMING") else "content-length"
+        if name not in self._call.headers and self._call.request.body_exists:
+            raise Error(411, "MissingContentLength", f"The request needs {name}.")
+        return expect_size(number(self._call.headers.get(name, "0"), name, range(10**18)), limit)
+
+    async def pieces(self) -> AsyncIterator[bytes]:
+        sent, left = self._call.sent, self.size()
+        promised = {name for name in (*sent, sent.get("x-amz-trailer", "").lower()) if name in CHECKSUMS}
+        hashes: dict[str, _Hash] = {name: CHECKSUMS[name]() for name in promised} | {"content-md5": self.md5}
+        async for piece in self._signed(bodies.pieces(self._call.request, 2 * left + (1 << 16))):
+            if (left := left - len(piece)) < 0:
+                break
+            for hash_ in hashes.values():
+                hash_.update(piece)
+            yield piece
+        if left:
+            raise Error(400, "IncompleteBody", "The body does not have the length that was declared.")
+        for name in promised | ({"content-md5"} & sent.keys()):
+            if (sent.get(name) or self._trailers.get(name)) != base64.b64encode(hashes[name].digest()).decode():
+                raise Error(400, "BadDigest", f"The body does not match its {name}.")
+
+    async def document(self, name: str) -> Element:
+        self.size(_DOCUMENT_BYTES)
+        return parse(b"".join([piece async for piece in self.pieces()]), name)
+
+    def _signed(self, raw: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
+        if self._form in (_UNSIGNED_CHUNKS, _SIGNED_CHUNKS, _SIGNED_TRAILER) and self._chain:
+            return self._unchunked(_Lines(raw), None if self._form == _UNSIGNED_CHUNKS else self._chain)
+        if self._form.startswith("STREAMING"):
+            raise unsupported(self._form)
+        return raw if self._form == UNSIGNED else self._hashed(raw)
+
+    async def _hashed(self, raw: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
+        digest = hashlib.sha256()
+        async for piece in raw:
+            digest.update(piece)
+            yield piece
+        if digest.hexdigest() != self._form:
+            raise Error(400, "XAmzContentSHA256Mismatch", "The body is not the one that was signed.")
+
+    async def _unchunked(self, lines: "_Lines", chain: Chain | None) -> AsyncIterator[bytes]:
+        while True:
+            if not (head := _CHUNK.fullmatch(await lines.line())):
+                raise _malformed()
+            size, digest = int(head[1], 16), hashlib.sha256()
+            async for piece in lines.exactly(size):
+                if chain:
+                    digest.update(piece)
+                yield piece
+            if chain:
+                chain.expect_chunk(digest.hexdigest(), head[2] or "")
+            if not size:
+                break
+            if await lines.line():
+                raise _malformed()
+        for _ in range(_TRAILER_LINES):
+            name, _colon, value = (await lines.line()).partition(":")
+            self._trailers |= {name.lower(): value.strip()} if name else {}
+        if chain and self._form == _SIGNED_TRAILER:
+            given = self._trailers.pop("x-amz-trailer-signature", "")
+            text = "".join(f"{name}:{value}\n" for name, value in self._trailers.items())
+            chain.expect_trailer(hashlib.sha256(text.encode()).hexdigest(), given)
+
+
+class _Lines:
+    def __init__(self, pieces: AsyncIterator[bytes]) -> None:
+        self._pieces, self._held = pieces, bytearray()
+
+    async def line(self) -> str:
+        """It is empty at the end of the body, too."""
+        while (end := self._held.find(b"\n", 0, _LINE_BYTES)) < 0:
+            if len(self._held) >= _LINE_BYTES:
+                raise _malformed()
+            self._held += await anext(self._pieces, b"\n")
+        return self._take(end + 1).decode(errors="replace").strip()
+
+    async def exactly(self, size: int) -> AsyncIterator[bytes]:
+        while size:
+            while not self._held:
+                if (more := await anext(self._pieces, None)) is None:
+                    raise _malformed()
+                self._held += more
+            size -= len(piece := self._take(size))
+            yield piece
+
+    def _take(self, most: int) -> bytes:
+        taken = bytes(memoryview(self._held)[:most])
+        del self._held[:most]
+        return taken
+
+
+def expect_size(size: int, limit: int = bodies.MAX_BODY_BYTES) -> int:
+    if size > limit:
+        raise Error(400, "EntityTooLarge", f"It has {size} bytes, and the limit is {limit}.")
+    return size
+
+
+def _malformed() -> Error:
+    return Error(400, "IncompleteBody", "The body's chunks are malformed, or break off.")

@@ -1,0 +1,275 @@
+"""What each of S3's calls does to a file. Every change is one put or one delete of the guard's."""
+
+import asyncio
+import hashlib
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from contextlib import suppress
+from typing import Any
+from urllib.parse import unquote
+
+from aiohttp import web
+
+from siteswitch.gateway.s3 import documents, headers, listings
+from siteswitch.gateway.s3.calls import Call, key_in
+from siteswitch.gateway.s3.documents import FAILURES, Error, Fields, number, respond, unsupported
+from siteswitch.gateway.s3.intake import Intake, expect_size
+from siteswitch.gateway.s3.listings import timestamp
+from siteswitch.gateway.s3.uploads import PART_NUMBERS, Uploads, etag_of
+from siteswitch.guard import Condition, Guard, Key, NotFound
+from siteswitch.guard.files import BlockDigests, File, Files, Opened
+from siteswitch.guard.http import bodies
+from siteswitch.protocol.keys import MAX_NAME_BYTES
+from siteswitch.protocol.objects import Description
+from siteswitch.runtime.retry import repeat
+from siteswitch.runtime.tasks import each
+from siteswitch.site import Site
+
+_ONE_WRITE_BYTES = 64 << 10
+_DELETES_AT_ONCE = 100
+_SILENT_S = 5.0
+_SWEEP_S = 60.0
+
+
+class Operations:
+    def __init__(self, site: Site, guard: Guard) -> None:
+        self._tasks, self._guard, self._files, self._uploads = site.tasks, guard, Files(site, guard), Uploads()
+        self._buckets = sorted(name for name, kind in site.config.kinds.items() if kind.body and not kind.render)
+        site.tasks.spawn(repeat("dropping abandoned uploads", self._uploads.drop_the_abandoned, _SWEEP_S))
+
+    def expect_valid(self, key: Key) -> Key:
+        if key[0] not in self._buckets:
+            raise Error(
+                404, "NoSuchBucket", "A bucket is a kind that has a `body` and no `render`. Address it by path."
+            )
+        if len(key[1].encode()) > MAX_NAME_BYTES:
+            raise Error(400, "KeyTooLongError", f"A name may have {MAX_NAME_BYTES} bytes.")
+        return key
+
+    async def list_buckets(self, call: Call, body: Intake) -> web.StreamResponse:
+        buckets = [{"Name": name, "CreationDate": timestamp(0)} for name in self._buckets]
+        return respond("ListAllMyBucketsResult", {"Buckets": {"Bucket": buckets}})
+
+    async def confirm_bucket(self, call: Call, body: Intake) -> web.StreamResponse:
+        return web.Response()
+
+    async def describe_bucket(self, call: Call, body: Intake) -> web.StreamResponse:
+        return respond("LocationConstraint" if "location" in call.query else "VersioningConfiguration", "")
+
+    async def list_files(self, call: Call, body: Intake) -> web.StreamResponse:
+        return await listings.list_files(self._files, call)
+
+    async def get(self, call: Call, body: Intake) -> web.StreamResponse:
+        asked, is_get = call.headers.get("range", ""), call.request.method == "GET"
+
+        def part_of(file: File) -> range | None:
+            is_the_same = call.headers.get("if-range", file.description.etag) == file.description.etag
+            return headers.span_of(asked, file.size) if is_the_same else None
+
+        def choose(file: File) -> range:
+            headers.expect_conditions(call.headers, file)
+            return part_of(file) or range(file.size) if is_get else range(0)
+
+        opened = await self._files.open(call.key, choose)
+        file, sent = opened.file, headers.to_send(call, opened.file)
+        if part := part_of(file):
+            sent["Content-Range"] = f"bytes {part.start}-{part.stop - 1}/{file.size}"
+        sent["Content-Length"], status = str(len(part) if part else file.size), 206 if part else 200
+        if is_get and len(opened.span) <= _ONE_WRITE_BYTES:
+            return web.Response(status=status, headers=sent, body=b"".join([piece async for piece in opened.content]))
+        return await _stream(call, web.StreamResponse(status=status, headers=sent), opened.content)
+
+    async def put(self, call: Call, body: Intake) -> web.StreamResponse:
+        stored, condition = headers.to_store(call), await self._condition(call)
+        if "x-amz-copy-source" in call.headers:
+            return await self._at_length(call, "CopyObjectResult", self._copy(call, stored, condition))
+        if body.size() > bodies.SMALL_BYTES:
+            await self._guard.expect_write()
+        description = await self._store(call, body.pieces(), lambda: f'"{body.md5.hexdigest()}"', stored, condition)
+        return web.Response(headers={"ETag": description.etag})
+
+    async def _copy(self, call: Call, stored: dict[str, str], condition: Condition | None) -> Fields:
+        source, md5 = await self._source(call, ""), hashlib.md5(usedforsecurity=False)
+        if call.headers.get("x-amz-metadata-directive") != "REPLACE":
+            stored = source.file.description.headers
+        pieces = _watched(source.content, md5.update)
+        description = await self._store(call, pieces, lambda: f'"{md5.hexdigest()}"', stored, condition)
+        return {"ETag": description.etag, "LastModified": timestamp(description.modified)}
+
+    async def _source(self, call: Call, asked: str) -> Opened:
+        def choose(file: File) -> range:
+            headers.expect_conditions(call.headers, file, headers.OF_THE_SOURCE)
+            span = headers.span_of(asked, file.size) or range(file.size)
+            if asked not in ("", f"bytes={span.start}-{span.stop - 1}"):
+                raise Error(400, "InvalidArgument", f"The range must be bytes=FIRST-LAST, below {file.size}.")
+            expect_size(len(span))
+            return span
+
+        if "?" in (source := call.headers["x-amz-copy-source"]):
+            raise unsupported("versions")
+        try:
+            key = self.expect_valid(key_in(unquote(source, errors="strict")))
+        except UnicodeError:
+            raise Error(400, "InvalidArgument", "The source's name must be UTF-8.") from None
+        await self._guard.expect_write()
+        return await self._files.open(key, choose)
+
+    async def _store(
+        self,
+        call: Call,
+        pieces: AsyncIterator[bytes],
+        etag: Callable[[], str],
+        stored: dict[str, str],
+        condition: Condition | None,
+    ) -> Description:
+        payload = await bodies.gather(_watched(pieces, (blocks := BlockDigests()).update))
+        description = Description(payload.digest, etag(), int(time.time()), stored, blocks.digest())
+        resent = f"{invocation} {payload.digest.hex()}" if (invocation := _invocation(call)) else None
+        data = description.data()
+        await self._guard.put(*call.key, data=data, body=payload, condition=condition, idempotency_key=resent)
+        return description
+
+    async def _condition(self, call: Call) -> Condition | None:
+        match, none_match = call.headers.get("if-match"), call.headers.get("if-none-match")
+        if none_match not in (None, "*") or (match and none_match) or "if-unmodified-since" in call.headers:
+            raise unsupported("any condition on a write but If-Match, or If-None-Match: *")
+        if match is None:
+            return Condition(exists=False) if none_match else None
+        await self._guard.expect_write()
+        file = (await self._files.open(call.key, lambda _: range(0))).file
+        # The guard still answers a resend whose first try is what changed the file.
+        return Condition(one_of=(file.version,) if headers.matches(match, file) else ())
+
+    async def delete(self, call: Call, body: Intake) -> web.StreamResponse:
+        await self._delete(call, call.key, await self._condition(call))
+        return web.Response(status=204)
+
+    async def _delete(self, call: Call, key: Key, condition: Condition | None = None) -> None:
+        with suppress(NotFound):
+            await self._guard.delete(*self.expect_valid(key), condition=condition, idempotency_key=_invocation(call))
+
+    async def delete_many(self, call: Call, body: Intake) -> web.StreamResponse:
+        async def delete(name: str) -> dict[str, object]:
+            try:
+                await self._delete(call, (call.key[0], name))
+            except FAILURES as error:
+                return {"Key": name, **Error.of(error).fields}
+            return {"Key": name}
+
+        order = await body.document("Delete")
+        if any(len(one) != 1 or one.find("{*}Key") is None for one in order.iterfind("{*}Object")):
+            raise unsupported("versions or conditions in a list of files to delete")
+        if not 1 <= len(names := [one.text or "" for one in order.iterfind("{*}Object/{*}Key")]) <= listings.MOST:
+            raise Error(400, "MalformedXML", f"Name 1 to {listings.MOST} files.")
+        await self._guard.expect_write()
+        ends = await each(dict.fromkeys(names), delete, _DELETES_AT_ONCE)
+        deleted = [] if order.findtext("{*}Quiet") == "true" else [end for end in ends if "Code" not in end]
+        return respond("DeleteResult", {"Deleted": deleted, "Error": [end for end in ends if "Code" in end]})
+
+    async def begin_upload(self, call: Call, body: Intake) -> web.StreamResponse:
+        await self._guard.expect_write()
+        name = self._uploads.begin(call.key, headers.to_store(call))
+        return respond("InitiateMultipartUploadResult", {"Bucket": call.key[0], "Key": call.key[1], "UploadId": name})
+
+    async def put_part(self, call: Call, body: Intake) -> web.StreamResponse:
+        upload = self._uploads.find(call.query["uploadId"], call.key)
+        place = number(call.query.get("partNumber", ""), "partNumber", PART_NUMBERS)
+
+        async def copy() -> Fields:
+            source = await self._source(call, call.headers.get(f"{headers.OF_THE_SOURCE}range", ""))
+            part = await upload.add(place, len(source.span), source.content)
+            return {"ETag": part.etag, "LastModified": timestamp(time.time())}
+
+        if "x-amz-copy-source" in call.headers:
+            return await self._at_length(call, "CopyPartResult", copy())
+        return web.Response(headers={"ETag": (await upload.add(place, body.size(), body.pieces())).etag})
+
+    async def list_parts(self, call: Call, body: Intake) -> web.StreamResponse:
+        upload = self._uploads.find(name := call.query["uploadId"], call.key)
+        after = number(call.query.get("part-number-marker", "0"), "part-number-marker", range(PART_NUMBERS.stop))
+        most = min(number(call.query.get("max-parts", "1000"), "max-parts", range(1, 1 << 31)), listings.MOST)
+        later = sorted(place for place in upload.parts if place > after)
+        parts = [
+            {"PartNumber": n, "ETag": upload.parts[n].etag, "Size": len(upload.parts[n].span)} for n in later[:most]
+        ]
+        fields = {"Bucket": call.key[0], "Key": call.key[1], "UploadId": name, "IsTruncated": len(later) > most}
+        fields |= {"PartNumberMarker": after, "NextPartNumberMarker": max(later[:most], default=after)}
+        return respond("ListPartsResult", fields | {"MaxParts": most, "Part": parts})
+
+    async def complete_upload(self, call: Call, body: Intake) -> web.StreamResponse:
+        named = tuple(
+            (
+                number(one.findtext("{*}PartNumber", ""), "PartNumber", PART_NUMBERS),
+                one.findtext("{*}ETag", "").strip('"'),
+            )
+            for one in (await body.document("CompleteMultipartUpload")).iterfind("{*}Part")
+        )
+        name, completed = call.query["uploadId"], self._uploads.completed
+
+        async def complete() -> Fields:
+            if not (etag := completed.get(order := (name, call.key, hash(named)), "")):
+                await self._guard.expect_write()
+                upload, condition = self._uploads.find(name, call.key), await self._condition(call)
+                etag = etag_of(parts := upload.chosen(named))
+                await self._store(call, upload.joined(parts), lambda: etag, upload.headers, condition)
+                completed[order] = etag
+                self._uploads.end(name)
+            return {"Bucket": call.key[0], "Key": call.key[1], "ETag": etag}
+
+        return await self._at_length(call, "CompleteMultipartUploadResult", complete())
+
+    async def abort_upload(self, call: Call, body: Intake) -> web.StreamResponse:
+        self._uploads.find(call.query["uploadId"], call.key)
+        self._uploads.end(call.query["uploadId"])
+        return web.Response(status=204)
+
+    async def _at_length(self, call: Call, result: str, work: Coroutine[Any, Any, Fields]) -> web.StreamResponse:
+        """As S3 does, it keeps a client waiting with 200 and blanks, and then sends the result or an error."""
+        task = self._tasks.spawn(_outcome(work))
+
+        async def patiently() -> AsyncIterator[bytes]:
+            yield documents.DECLARATION
+            while not (await asyncio.wait([task], timeout=_SILENT_S))[0]:
+                yield b" "
+            end = task.result()
+            yield documents.render("Error", end.fields) if isinstance(end, Error) else documents.render(result, end)
+
+        if not (await asyncio.wait([task], timeout=_SILENT_S))[0]:
+            return await _stream(call, web.StreamResponse(headers={"Content-Type": "application/xml"}), patiently())
+        return end.response() if isinstance(end := task.result(), Error) else respond(result, end)
+
+
+def _invocation(call: Call) -> str | None:
+    """What all tries of one call share."""
+    return call.query.get("uploadId") or call.headers.get("amz-sdk-invocation-id") or None
+
+
+async def _outcome(work: Awaitable[Fields]) -> Fields | Error:
+    try:
+        return await work
+    except FAILURES as error:
+        return Error.of(error)
+
+
+async def _watched(pieces: AsyncIterator[bytes], watch: Callable[[bytes], None]) -> AsyncIterator[bytes]:
+    async for piece in pieces:
+        watch(piece)
+        yield piece
+        await asyncio.sleep(0)  # A source on disk never waits, and the lease must keep renewing.
+
+
+async def _stream(call: Call, response: web.StreamResponse, pieces: AsyncIterator[bytes]) -> web.StreamResponse:
+    """Once the headers have gone, the only way to report a failure is to drop the connection."""
+    try:
+        await response.prepare(call.request)
+        async for piece in pieces:
+            for start in range(0, len(piece), bodies.SMALL_BYTES):
+                async with asyncio.timeout(bodies.STALL_TIMEOUT_S):
+                    await response.write(memoryview(piece)[start : start + bodies.SMALL_BYTES])
+            await asyncio.sleep(0)
+    except BaseException as error:
+        if call.request.transport:
+            call.request.transport.abort()
+        if not isinstance(error, (*FAILURES, OSError)):
+            raise
+    return response

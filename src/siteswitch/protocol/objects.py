@@ -1,0 +1,43 @@
+"""What S3 tells of a file besides its bytes. The gateway stores it as the row's data."""
+
+from contextlib import suppress
+
+import msgspec
+from msgspec import Struct
+
+from siteswitch.protocol.originals import Original, original_of
+
+BLOCK_BYTES = 1 << 20
+DIGEST_BYTES = 32
+_MARK = b"\0siteswitch object 1\0"
+
+
+class Description(Struct, frozen=True, array_like=True):
+    digest: bytes
+    """Of the body that it describes. A program that uses the guard may store the same data beside other bytes."""
+    etag: str
+    modified: int = 0
+    """In seconds since 1970, or 0 if nobody recorded it."""
+    headers: dict[str, str] = msgspec.field(default_factory=dict)
+    """As in an `Original`: `Content-Type` and the like, and the user's metadata under names in lower case."""
+    blocks: bytes = b""
+    """The SHA-256 of each block, if there are several. With them, a range is checked without the rest of the body."""
+
+    def data(self) -> bytes:
+        return _MARK + msgspec.msgpack.encode(self)
+
+
+def recorded(data: bytes | Original, digest: bytes) -> Description | None:
+    """None for a file that came neither through the gateway nor from an adopted bucket."""
+    if isinstance(data, Original):
+        return Description(digest, data.etag, data.modified, data.headers)
+    if data.startswith(_MARK):
+        with suppress(msgspec.DecodeError):
+            description = msgspec.msgpack.decode(data[len(_MARK) :], type=Description)
+            return description if description.digest == digest else None
+    return recorded(original, digest) if (original := original_of(data)) else None
+
+
+def described(data: bytes | Original, digest: bytes) -> Description:
+    """Clients take an ETag with a dash for that of an upload in parts, and so do not compare it with an MD5."""
+    return recorded(data, digest) or Description(digest, f'"{digest[:16].hex()}-1"')

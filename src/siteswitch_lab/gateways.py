@@ -1,0 +1,47 @@
+"""Runs `siteswitch gateway` at one of a lab's sites, on the address of its first web node."""
+
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from siteswitch_lab import http
+from siteswitch_lab.errors import LabError
+from siteswitch_lab.lab import Lab
+from siteswitch_lab.waiting import wait_for
+
+SQL_PORT, S3_PORT, HTTP_PORT = 6432, 9000, 7600
+ACCESS_KEY = "lab"
+
+
+def host_of(lab: Lab, site: str) -> str:
+    return lab.nodes(site, "web")[0].host
+
+
+def secret_key(lab: Lab) -> str:
+    return lab.folder.secret("blobs-secret")
+
+
+def settings(lab: Lab) -> str:
+    """To add to a configuration."""
+    return f'\n[gateway]\naccess_key = "{ACCESS_KEY}"\nsecret_key = "{secret_key(lab)}"\n'
+
+
+@contextmanager
+def serving(lab: Lab, site: str, config: Path, *, tls: bool = False) -> Iterator["subprocess.Popen[bytes]"]:
+    """It raises at the end if the gateway has failed in any way."""
+    host, log = host_of(lab, site), lab.log(f"gateway-{site}")
+    command = [sys.executable, "-m", "siteswitch", "-c", str(config), "gateway", f"--site={site}"]
+    command += [f"--sql={host}:{SQL_PORT}", f"--s3={host}:{S3_PORT}", f"--http={host}:{HTTP_PORT}"]
+    command += [f"--cert-file={lab.folder.cert_file}", f"--key-file={lab.folder.key_file}"] if tls else []
+    with log.open("ab") as output, subprocess.Popen(command, stderr=output) as process:
+        try:
+            url = f"http://{host}:{HTTP_PORT}/readable"
+            wait_for(lab.folder, "a gateway", lambda: process.poll() is not None or http.get(url))
+            if process.poll() is None:
+                yield process
+        finally:
+            process.terminate()
+    if process.returncode or "Traceback" in log.read_text():
+        raise LabError(f"The gateway at {site} has failed:\n{log.read_text()[-4000:]}")

@@ -1,0 +1,380 @@
+"""boto3 and rclone, behind `siteswitch gateway`. West's uses TLS, over which boto3 sends its bodies in chunks."""
+
+import base64
+import contextlib
+import gzip
+import hashlib
+import http.client
+import io
+import os
+import random
+import runpy
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import boto3
+import pytest
+from botocore import auth, awsrequest, credentials
+from botocore.config import Config
+from botocore.exceptions import ClientError, IncompleteReadError, ResponseStreamingError
+
+from siteswitch.protocol.objects import BLOCK_BYTES
+from siteswitch_lab import configs, gateways
+from siteswitch_lab.binaries import program
+from siteswitch_lab.waiting import wait_for
+
+SITES = ("east", "west")
+ON_LAB = Path(__file__).parents[2] / "examples/django_site/on_lab.py"
+ADOPT = '\n[adopt]\nbuckets.media = { site = "east", bucket = "uploads" }\n'
+LARGE = random.Random(1).randbytes(9 * BLOCK_BYTES + 5)
+
+
+class Bucket:
+    """Each of boto3's calls, with a file's name first."""
+
+    def __init__(self, lab, url, name, keys, *, tries=8, **options):
+        self.lab, self.url, self.name = lab, url, name
+        config = Config(proxies={}, retries={"mode": "legacy", "total_max_attempts": tries}, **options)
+        session = boto3.Session(*keys, region_name=options.get("region_name", "us-east-1"))
+        self.client = session.client("s3", endpoint_url=url, verify=str(lab.folder.ca_file), config=config)
+
+    def __getattr__(self, call):
+        def make(*name, **options):
+            return getattr(self.client, call)(Bucket=self.name, **dict(zip(["Key"], name, strict=False)), **options)
+
+        return make
+
+    def read(self, name, **options):
+        return self.get_object(name, **options)["Body"].read()
+
+    def names(self, call="list_objects_v2", page=1000, **options):
+        pages = self.client.get_paginator(call).paginate(
+            Bucket=self.name, PaginationConfig={"PageSize": page}, **options
+        )
+        found = pages.build_full_result()
+        return [one["Key"] for one in found.get("Contents", ())], [f["Prefix"] for f in found.get("CommonPrefixes", ())]
+
+    def presign(self, call, name, seconds=3600, **options):
+        return self.client.generate_presigned_url(call, {"Bucket": self.name, "Key": name, **options}, seconds)
+
+
+def through_gateway(lab, site, keys=None, **options):
+    url = f"{'https' if site == 'west' else 'http'}://{gateways.host_of(lab, site)}:{gateways.S3_PORT}"
+    return Bucket(lab, url, "media", keys or (gateways.ACCESS_KEY, gateways.secret_key(lab)), **options)
+
+
+def in_store(lab, site, name=None):
+    blobs = lab.config().places[site].blobs
+    keys = blobs.access_key.reveal(), blobs.secret_key.reveal()
+    options = {"region_name": configs.REGION, "response_checksum_validation": "when_required"}
+    return Bucket(lab, blobs.endpoints[0], name or blobs.bucket, keys, **options)
+
+
+def code_of(call, *arguments, **options):
+    try:
+        call(*arguments, **options)
+    except ClientError as error:
+        return error.response["Error"]["Code"]
+
+
+def send(lab, method, url, headers=None, body=None):
+    """Exactly that request, until the gateway is sure of its answer."""
+
+    def attempt():
+        parts = urlsplit(url)
+        with contextlib.closing(http.client.HTTPConnection(parts.netloc)) as connection:
+            connection.request(method, url.partition(parts.netloc)[2], body, headers or {})
+            response = connection.getresponse()
+            return response.status not in (503, 504) and (response.status, response.read())
+
+    return wait_for(lab.folder, "an answer", attempt, retry=())
+
+
+def sign(lab, method, url, payload, headers=None):
+    """Returns the headers, and what signs a chunk."""
+    request = awsrequest.AWSRequest(method, url, headers)
+    signer = auth.S3SigV4Auth(credentials.Credentials(gateways.ACCESS_KEY, gateways.secret_key(lab)), "s3", "anywhere")
+    signer.payload = lambda _: payload
+    signer.add_auth(request)
+    signatures = [request.headers["Authorization"][-64:]]
+
+    def chunk(data):
+        lines = ["AWS4-HMAC-SHA256-PAYLOAD", request.context["timestamp"], signer.credential_scope(request)]
+        lines += [signatures[-1], hashlib.sha256().hexdigest(), hashlib.sha256(data).hexdigest()]
+        signatures.append(signer.signature("\n".join(lines), request))
+        return b"%x;chunk-signature=%b\r\n%b\r\n" % (len(data), signatures[-1].encode(), data)
+
+    return dict(request.headers), chunk
+
+
+@pytest.fixture(scope="module")
+def media(app):
+    runpy.run_path(str(ON_LAB))["prepare"](app.lab)
+    old = in_store(app.lab, "east", "uploads")
+    old.put_object("old/small", Body=b"old", ContentType="text/x-old", Metadata={"by": "ada"})
+    old.put_object("old/large", Body=LARGE)
+    app.configure(ADOPT + gateways.settings(app.lab))
+    with contextlib.ExitStack() as stack:
+        for site in SITES:
+            stack.enter_context(gateways.serving(app.lab, site, app.path_of(site), tls=site == "west"))
+        bucket = through_gateway(app.lab, "east")
+        assert bucket.read("old/small") == b"old"
+        app.must("adopt")
+        yield bucket
+
+
+def test_an_adopted_file_keeps_its_etag_its_time_and_its_headers(app, media):
+    for name in ("old/small", "old/large"):
+        heads = [bucket.head_object(name) for bucket in (media, in_store(app.lab, "east", "uploads"))]
+        for field in ("ETag", "LastModified", "ContentLength", "Metadata"):
+            assert heads[0][field] == heads[1][field]
+    assert media.head_object("old/small")["ContentType"] == "text/x-old"
+    for first in (5, 3 * BLOCK_BYTES - 2):
+        assert media.read("old/large", Range=f"bytes={first}-{first + 9}") == LARGE[first : first + 10]
+
+
+@pytest.mark.parametrize("name", ["plain", "a b+c%2F/../é?#&<x>\r\n", "/folder//", "n" * 255], ids=len)
+def test_a_file_is_stored_copied_listed_and_deleted_under_its_exact_name(media, name):
+    body = gzip.compress(b"words")
+    given = {"ContentType": "text/plain", "ContentEncoding": "gzip", "Metadata": {"by": "two  blanks"}}
+    assert media.put_object(name, Body=body, **given)["ETag"] == f'"{hashlib.md5(body).hexdigest()}"'
+    media.copy_object("copy", CopySource={"Bucket": "media", "Key": name})
+    for found in (media.get_object(name), media.get_object("copy")):
+        assert (found["Body"].read(), {field: found[field] for field in given}) == (body, given)
+    assert media.names(Prefix=name) == ([name], [])
+    order = {"Objects": [{"Key": name}, {"Key": "never written"}]}
+    wait_for(media.lab.folder, "deletes", lambda: media.delete_objects(Delete=order).get("Deleted") == order["Objects"])
+    media.delete_object("copy")
+    assert (code_of(media.read, name), code_of(media.head_object, "copy")) == ("NoSuchKey", "404")
+    assert media.names(Prefix=name) == ([], [])
+
+
+def test_conditions_hold(media):
+    etag = media.put_object("guarded", Body=b"", IfNoneMatch="*")["ETag"]
+    modified = media.head_object("guarded")["LastModified"]
+    assert code_of(media.read, "guarded", IfNoneMatch=etag) == "304"
+    assert code_of(media.read, "guarded", IfModifiedSince=modified) == "304"
+    assert code_of(media.read, "guarded", IfUnmodifiedSince=modified - timedelta(1)) == "PreconditionFailed"
+    media.put_object("guarded", Body=b"second", IfMatch=etag)
+    for condition in ({"IfMatch": etag}, {"IfNoneMatch": "*"}):
+        assert code_of(media.put_object, "guarded", Body=b"third", **condition) == "PreconditionFailed"
+    assert code_of(media.delete_object, "guarded", IfMatch=etag) == "PreconditionFailed"
+    assert code_of(media.copy_object, "x", CopySource="media/guarded", CopySourceIfMatch=etag) == "PreconditionFailed"
+    assert media.read("guarded", IfNoneMatch=etag) == b"second"
+
+
+def test_both_listings_agree_with_a_model(media):
+    chance = random.Random(2)
+    names = {"tree/" + "".join(chance.choices("ab/é\U0010ffff", k=chance.randint(0, 4))) for _ in range(120)}
+    deleted = chance.sample(sorted(names), 20)
+    with ThreadPoolExecutor(10) as threads:
+        list(threads.map(lambda name: media.put_object(name, Body=b""), names))
+        list(threads.map(media.delete_object, deleted))
+    names = sorted(names.difference(deleted))
+    for _ in range(30):
+        prefix, delimiter = chance.choice(names)[: chance.randint(4, 7)], chance.choice(["", "/", "/", "ab"])
+        after = chance.choice(["", "", chance.choice(names) + "a"])
+        call, start = chance.choice([("list_objects", "Marker"), ("list_objects_v2", "StartAfter")])
+        rests = [name.removeprefix(prefix) for name in names if name.startswith(prefix) and name > after]
+        deep = [rest for rest in rests if delimiter and delimiter in rest]
+        folders = sorted({prefix + rest.partition(delimiter)[0] + delimiter for rest in deep})
+        found = media.names(call, chance.choice([2, 7, 1000]), Prefix=prefix, Delimiter=delimiter, **{start: after})
+        assert found == ([prefix + rest for rest in rests if rest not in deep], folders), (prefix, delimiter, after)
+
+
+def test_a_large_file_goes_in_parts_and_comes_in_ranges(media):
+    media.client.upload_fileobj(io.BytesIO(LARGE), "media", "large")
+    media.client.copy({"Bucket": "media", "Key": "large"}, "media", "large copy")
+    media.client.download_fileobj("media", "large copy", received := io.BytesIO())
+    assert received.getvalue() == LARGE
+    parts = b"".join(hashlib.md5(part).digest() for part in (LARGE[: 8 << 20], LARGE[8 << 20 :]))
+    assert media.head_object("large copy")["ETag"] == f'"{hashlib.md5(parts).hexdigest()}-2"'
+    edge = BLOCK_BYTES
+    spans = {
+        "0-0": LARGE[:1],
+        "-7": LARGE[-7:],
+        f"{edge - 1}-{edge}": LARGE[edge - 1 : edge + 1],
+        "3-99999999": LARGE[3:],
+    }
+    for span, expected in spans.items():
+        assert media.read("large", Range=f"bytes={span}") == expected
+    assert code_of(media.read, "large", Range=f"bytes={len(LARGE)}-") == "InvalidRange"
+
+
+def test_an_upload_takes_effect_once_and_only_with_the_right_parts(media):
+    upload = {"UploadId": media.create_multipart_upload("parted")["UploadId"]}
+    parts = [
+        {"PartNumber": number, "ETag": media.upload_part("parted", PartNumber=number, Body=body, **upload)["ETag"]}
+        for number, body in [(1, b"replaced"), (1, b"one "), (3, b"three")]
+    ]
+    assert [part["Size"] for part in media.list_parts("parted", **upload)["Parts"]] == [4, 5]
+
+    def complete(chosen, name="parted"):
+        return code_of(media.complete_multipart_upload, name, MultipartUpload={"Parts": chosen}, **upload)
+
+    assert [complete(parts[::2]), complete(parts[:0:-1])] == ["InvalidPart", "InvalidPartOrder"]
+    assert (complete(parts[1:], "another"), code_of(media.read, "parted")) == ("NoSuchUpload", "NoSuchKey")
+    assert (complete(parts[1:]), media.read("parted")) == (None, b"one three")
+    media.delete_object("parted")
+    assert (complete(parts[1:]), code_of(media.read, "parted")) == (None, "NoSuchKey")
+    upload = {"UploadId": media.create_multipart_upload("parted")["UploadId"]}
+    media.abort_multipart_upload("parted", **upload)
+    assert complete(parts[1:]) == "NoSuchUpload"
+
+
+def test_a_range_reads_only_its_blocks_and_a_bad_block_is_never_sent(app, media):
+    body = LARGE[: 3 * BLOCK_BYTES]
+    app.lab.stall("blobs")
+    media.put_object("rotten", Body=body)
+    store = in_store(app.lab, "east")
+    for name in store.names(Prefix="v1/media/rotten.")[0]:
+        store.put_object(name, Body=body[:-1] + bytes([body[-1] ^ 1]))
+    assert media.read("rotten", Range=f"bytes=9-{2 * BLOCK_BYTES - 1}") == body[9 : 2 * BLOCK_BYTES]
+    impatient = through_gateway(app.lab, "east", tries=1)
+    assert code_of(impatient.read, "rotten", Range="bytes=-9") == "ServiceUnavailable"
+    with pytest.raises((ResponseStreamingError, IncompleteReadError)):
+        media.read("rotten")
+    media.delete_object("rotten")
+
+
+@pytest.mark.parametrize("version", ["s3", "s3v4"])
+def test_a_presigned_url_allows_only_what_was_signed(app, media, version):
+    lab, signer = app.lab, through_gateway(app.lab, "east", signature_version=version)
+    put = signer.presign("put_object", "shared é", Metadata={"by": "ada"})
+    get = signer.presign("get_object", "shared é", ResponseContentDisposition='attachment; filename="a b"')
+    signed = {"x-amz-meta-by": "ada"}
+    assert send(lab, "PUT", put, signed, b"shared")[0] == 200
+    refused = [
+        ("PUT", put, signed | {"x-amz-copy-source": "media/old/small"}),
+        ("PUT", put + "&x-amz-copy-source=media/old/small", signed),
+        ("PUT", put + "&uploadId=1&partNumber=1", signed),
+        ("DELETE", get),
+        ("GET", get.replace("shared%20%C3%A9", "old/small")),
+        ("GET", get.replace("shared%20%C3%A9", "")),
+        ("GET", get.replace("Expires=", "Expires=1")),
+        ("GET", get + "&response-content-type=text/html"),
+        ("GET", get.partition("?")[0]),
+        ("GET", signer.presign("get_object", "shared é", seconds=0)),
+    ]
+    assert [send(lab, *request)[0] for request in refused] == [403] * len(refused)
+    assert send(lab, "GET", get) == (200, b"shared")
+
+
+def test_a_wrong_key_time_or_body_stores_nothing(app, media, monkeypatch):
+    lab, url = app.lab, f"{media.url}/media/forged"
+    wrong = {"InvalidAccessKeyId": ("other", gateways.secret_key(lab)), "SignatureDoesNotMatch": ("lab", "other")}
+    for code, keys in wrong.items():
+        assert code_of(through_gateway(lab, "east", keys).put_object, "forged", Body=b"x") == code
+    assert send(lab, "PUT", url, sign(lab, "PUT", url, hashlib.sha256(b"meant").hexdigest())[0], b"other")[0] == 400
+    for checksum in ("ContentMD5", "ChecksumCRC32", "ChecksumCRC32C", "ChecksumCRC64NVME", "ChecksumSHA256"):
+        assert (
+            code_of(through_gateway(lab, "east", tries=1).put_object, "forged", Body=b"x", **{checksum: "AAAAAA=="})
+            == "BadDigest"
+        )
+    headers, chunk = sign(lab, "PUT", url, "STREAMING-AWS4-HMAC-SHA256-PAYLOAD", {"x-amz-decoded-content-length": "6"})
+    one, two, end = chunk(b"one"), chunk(b"two"), chunk(b"")
+    bodies = {two + one + end: 403, one.replace(b"one", b"1ne") + two + end: 403, one + two: 400, b"x" * 999: 400}
+    assert {body: send(lab, "PUT", url, headers, body)[0] for body in bodies} == bodies
+    too_large = sign(lab, "PUT", url, "UNSIGNED-PAYLOAD", {"Content-Length": str(2 << 30)})[0]
+    assert b"EntityTooLarge" in send(lab, "PUT", url, too_large)[1]
+    with monkeypatch.context() as patch:
+        patch.setattr(auth, "get_current_datetime", lambda: datetime.now(UTC) - timedelta(minutes=16))
+        assert code_of(media.put_object, "forged", Body=b"x") == "RequestTimeTooSkewed"
+    assert code_of(media.read, "forged") == "NoSuchKey"
+    assert (send(lab, "PUT", url, headers, one + two + end)[0], media.read("forged")) == (200, b"onetwo")
+    for checksum, check_value in {"ChecksumCRC32C": "e3069283", "ChecksumCRC64NVME": "ae8b14860a799888"}.items():
+        media.put_object(
+            "forged", Body=b"123456789", **{checksum: base64.b64encode(bytes.fromhex(check_value)).decode()}
+        )
+
+
+def test_what_is_not_supported_changes_nothing(media):
+    media.put_object("kept", Body=b"kept")
+    assert {
+        code_of(media.put_object_acl, "kept", ACL="private"),
+        code_of(media.put_object_tagging, "kept", Tagging={"TagSet": []}),
+        code_of(media.delete_object_tagging, "kept"),
+        code_of(media.delete_object, "kept", VersionId="1"),
+        code_of(media.delete_objects, Delete={"Objects": [{"Key": "kept", "VersionId": "1"}]}),
+        code_of(media.put_object, "kept", ACL="public-read"),
+        code_of(media.put_object, "kept", ServerSideEncryption="AES256"),
+        code_of(media.put_object, "kept", WriteOffsetBytes=4),
+        code_of(media.list_object_versions),
+        code_of(media.delete_bucket),
+    } == {"NotImplemented"}
+    assert media.read("kept") == b"kept"
+    assert code_of(media.put_object, "n" * 256) == "KeyTooLongError"
+    assert code_of(media.client.create_bucket, Bucket="other") == "NoSuchBucket"
+
+
+def test_rclone_syncs_a_folder_both_ways(app, media, tmp_path):
+    def rclone(*arguments):
+        remote = {"TYPE": "s3", "PROVIDER": "Other", "ENDPOINT": media.url, "UPLOAD_CUTOFF": "5M"}
+        remote |= {"ACCESS_KEY_ID": gateways.ACCESS_KEY, "SECRET_ACCESS_KEY": gateways.secret_key(app.lab)}
+        environment = {f"RCLONE_CONFIG_SITE_{name}": value for name, value in remote.items()}
+        environment |= {"AWS_EC2_METADATA_DISABLED": "true", "HOME": str(tmp_path)}
+        subprocess.run([program("rclone"), f"--config={os.devnull}", *arguments], env=environment, check=True)
+
+    def files_in(folder):
+        files = (path for path in folder.rglob("*") if path.is_file())
+        return {path.relative_to(folder): (path.read_bytes(), path.stat().st_mtime_ns) for path in files}
+
+    (tmp_path / "sent/a b").mkdir(parents=True)
+    for name, body in {"empty": b"", "doomed": b"x", "a b/é+%.txt": b"words", "a b/large": LARGE}.items():
+        (tmp_path / "sent" / name).write_bytes(body)
+    rclone("sync", tmp_path / "sent", "site:media/first")
+    (tmp_path / "sent/doomed").unlink()
+    os.utime(tmp_path / "sent/a b/large", (1, 1))
+    rclone("sync", tmp_path / "sent", "site:media/first")
+    rclone("move", "site:media/first", "site:media/second")
+    rclone("sync", "site:media/second", tmp_path / "received")
+    assert files_in(tmp_path / "received") == files_in(tmp_path / "sent")
+    assert media.names(Prefix="first") == ([], [])
+
+
+def test_a_lost_file_is_unavailable_and_so_is_a_listing_that_would_omit_it(app, media):
+    west, impatient = through_gateway(app.lab, "west"), through_gateway(app.lab, "west", tries=1)
+    assert code_of(impatient.put_object, "moved/refused", Body=b"refused") == "ServiceUnavailable"
+    media.put_object("moved/deleted", Body=b"deleted")
+    app.must("audit")
+    for store in ("rows", "blobs"):
+        app.lab.stall(store)
+    for name in ("moved/lost", "moved/lost and deleted"):
+        media.put_object(name, Body=b"lost", ContentType="text/x-lost", Metadata={"by": "ada"})
+    media.delete_object("moved/deleted")
+    for other in ("west", "witness"):
+        app.lab.cut("east", other)
+    app.fail_over()
+    assert code_of(west.read, "moved/deleted") == "NoSuchKey"
+    assert west.names(Prefix="old/")[0] == ["old/large", "old/small"]
+    assert code_of(impatient.read, "moved/lost") == "ServiceUnavailable"
+    assert code_of(impatient.names, Prefix="moved/") == "ServiceUnavailable"
+    cut_off = through_gateway(app.lab, "east", tries=1)
+    assert (
+        wait_for(app.lab.folder, "a lease to end", lambda: code_of(cut_off.read, "old/small")) == "ServiceUnavailable"
+    )
+    west.delete_object("moved/lost and deleted")
+    west.put_object("moved/new", Body=b"new")
+    west.client.upload_fileobj(io.BytesIO(LARGE), "media", "moved/parted")
+    app.lab.heal()
+    for store in ("rows", "blobs"):
+        app.lab.unstall(store)
+    app.rejoin()
+    app.must("conflicts", "resolve", "media", "moved/lost and deleted", "--keep", "current")
+    app.switch()
+    for bucket in (media, west):
+        files = {name: bucket.read(name) for name in bucket.names(Prefix="moved/")[0]}
+        assert files == {"moved/lost": b"lost", "moved/new": b"new", "moved/parted": LARGE}
+    assert "ContentEncoding" not in media.head_object("moved/new")
+
+
+def test_a_file_goes_back_to_the_old_bucket_with_its_headers(app, media):
+    with ThreadPoolExecutor(10) as threads:
+        list(threads.map(media.delete_object, media.names(Prefix="tree/")[0]))
+    media.put_object("returned", Body=b"returned", ContentType="text/x-returned", Metadata={"by": "ada"})
+    app.must("adopt", "--remove")
+    found = in_store(app.lab, "east", "uploads").head_object("returned")
+    assert (found["ContentType"], found["Metadata"]) == ("text/x-returned", {"by": "ada"})
