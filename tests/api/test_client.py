@@ -1,6 +1,7 @@
 """The commands as clients of the API: what they print, and what they do when controllers fail."""
 
 import asyncio
+import fcntl
 import json
 import os
 import pty
@@ -218,6 +219,22 @@ def test_600000_findings_pass_through_in_little_memory(pair, format_):
                 peak_kib = int(status.read().split("VmHWM:")[1].split()[0])
     assert (process.wait(), lines) == (0, 600_000)
     assert 0 < peak_kib < 60 << 10
+
+
+def test_a_report_that_is_stopped_and_continued_amid_a_write_loses_no_line(pair, monkeypatch):
+    monkeypatch.setenv("PYTHONUNBUFFERED", "1")
+    pair.east.lose(f"Page-{n}" for n in range(5000))
+    source, sink = os.pipe()
+    fcntl.fcntl(sink, fcntl.F_SETPIPE_SZ, 4096)
+    process, output = pair.start("report", "--format", "jsonl", stdout=sink), b""
+    os.close(sink)
+    while data := os.read(source, 4096):
+        output += data
+        os.kill(process.pid, signal.SIGSTOP)
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        os.kill(process.pid, signal.SIGCONT)
+    os.close(source)
+    assert (process.wait(), output.count(b"\n")) == (0, 5000)
 
 
 def test_a_conflict_is_listed_shown_exactly_and_resolved(pair):

@@ -78,7 +78,7 @@ def test_a_mistake_is_named_by_its_key(tmp_path, old, new, expected):
     ],
 )
 async def test_no_process_opens_a_store_in_clear_on_an_unknown_network(tmp_path, monkeypatch, host, option, opens):
-    monkeypatch.setattr(wiring, "TlsNetwork", lambda _: sys.exit("went on"))
+    monkeypatch.setattr(wiring, "TlsNetwork", lambda *_: sys.exit("went on"))
     (tmp_path / "site.toml").write_text(option + TEMPLATE.replace("https://s3.west.example.org", f"http://{host}"))
     with pytest.raises(SystemExit if opens else config.ConfigError):
         async with wiring.open_site(config.load(tmp_path / "site.toml"), "east"):

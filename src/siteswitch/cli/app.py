@@ -91,7 +91,8 @@ for _command in (
 def main() -> NoReturn:
     gc.freeze()  # Or Python would walk every imported module as it exits.
     if isinstance(sys.stdout, io.TextIOWrapper):
-        sys.stdout.reconfigure(encoding="utf-8")
+        # With PYTHONUNBUFFERED, Python's own stream drops the rest of a write that a signal cuts short.
+        sys.stdout = os.fdopen(sys.stdout.fileno(), "w", buffering=1, encoding="utf-8", closefd=False)
     try:
         _run()
     except SystemExit as end:
