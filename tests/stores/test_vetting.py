@@ -80,6 +80,17 @@ async def test_another_owners_dump_is_not_admitted_over_a_connection_that_outlas
         await east.rows.record()
 
 
+async def test_a_connection_that_was_vetted_before_a_restore_puts_no_second_key_into_its_table(east, monkeypatch):
+    """A restore fills its tables before it makes their indexes, which a duplicate would then fail."""
+    monkeypatch.setattr("siteswitch.stores.postgres.database.VETTED_S", 3600)
+    await east.rows.record()
+    await east.rows.sealing_keys([b"key"])
+    await east.sql("ALTER TABLE siteswitch.sealing_keys DROP CONSTRAINT sealing_keys_pkey")
+    with pytest.raises(StoreError):
+        await east.rows.sealing_keys([b"key"])
+    await east.sql("ALTER TABLE siteswitch.sealing_keys ADD PRIMARY KEY (key)")
+
+
 async def test_a_backup_is_taken_into_a_later_history_unless_it_has_reached_that_ones_epoch(east):
     """Forced failovers after a backup can reach the epoch that a return to that backup draws."""
     expected = msgspec.structs.replace(OURS, deployment="ours+7002.beef")

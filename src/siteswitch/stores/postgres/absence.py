@@ -45,7 +45,7 @@ async def note_unsettled(tables: Tables, key: Key, owner: str) -> None:
     """It also clears away the bookmarks of processes that died long ago."""
     sql = """WITH old AS (DELETE FROM bookmarks WHERE CASE WHEN starts_with(name, 'unsettled ')
                           THEN split_part(value, '|', 1)::timestamptz < now() - interval '7 days' END)
-             INSERT INTO bookmarks VALUES ($1, now()::text) ON CONFLICT DO NOTHING"""
+             INSERT INTO bookmarks VALUES ($1, now()::text) ON CONFLICT (name) DO NOTHING"""
     await tables.database.fetch(sql, _unsettled(key) + owner)
 
 

@@ -409,12 +409,13 @@ class Tables:
                         AND (body ? 'backwards' OR {LEAVES_WORK})"""
             if notes := await other.database.fetch(sql, (await self.standing()).floors.rows):
                 sql = f"""INSERT INTO {_SCHEMA}.notes SELECT k, v, b::jsonb, true
-                          FROM unnest($1::bytea[], $2::bigint[], $3::text[]) n (k, v, b) ON CONFLICT DO NOTHING"""
+                          FROM unnest($1::bytea[], $2::bigint[], $3::text[]) n (k, v, b)
+                          ON CONFLICT (key, version) DO NOTHING"""
                 await self.database.fetch(sql, *zip(*notes, strict=True))
 
     async def set_patterns(self, patterns: Sequence[str]) -> None:
         sql = f"""WITH gone AS (DELETE FROM {_SCHEMA}.patterns WHERE pattern <> ALL ($1::text[]))
-                  INSERT INTO {_SCHEMA}.patterns SELECT unnest($1::text[]) ON CONFLICT DO NOTHING"""
+                  INSERT INTO {_SCHEMA}.patterns SELECT unnest($1::text[]) ON CONFLICT (pattern) DO NOTHING"""
         await self.database.fetch(sql, patterns)
 
     async def tend_sequences(self, parity: int) -> None:
