@@ -4,8 +4,8 @@ import asyncio
 
 from steps import FILE, until, write
 
-from siteswitch.operations.rejoin import _copy_beneath
 from siteswitch.protocol.journal import Intent, Loss
+from siteswitch.recovery.rejoin.collected import copy_beneath
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 
@@ -25,7 +25,7 @@ async def delete_during_the_copy(world, clients, faults, operator):
     world.storage.weather.hold, faults.loses_data = hold, True
     blobs.lose([(FILE, version)])
     above = [Loss(Intent(FILE, version + 1), certain=True)]
-    copying = asyncio.create_task(world.ask(CONTROLLER, _copy_beneath(above, site.peer, site.stores, 0), 200))
+    copying = asyncio.create_task(world.ask(CONTROLLER, copy_beneath(above, site.peer, site.stores, 0), 200))
     await until(storing.is_set)
     await write(clients, deleted=True)
     garbage = world.storage.sites["east"].shard(FILE).tables.garbage

@@ -12,7 +12,6 @@ from siteswitch.guard.lease import Lease
 from siteswitch.guard.writes import Writer
 from siteswitch.journal.keeper import Keeper
 from siteswitch.journal.log import Log
-from siteswitch.operations import rejoin
 from siteswitch.payload import Payload
 from siteswitch.protocol import promotion
 from siteswitch.protocol.election import Candidate
@@ -21,6 +20,7 @@ from siteswitch.protocol.operations import Failover, Rejoin, Switch
 from siteswitch.protocol.transactions import Order
 from siteswitch.recovery import drain
 from siteswitch.recovery.promote import Promotion
+from siteswitch.recovery.rejoin import collected
 from siteswitch.recovery.report import cell as report
 from siteswitch.scribe import election
 from siteswitch_lab.simulation.application import transact
@@ -128,7 +128,7 @@ def no_rivals_for_a_delete(patch):
 
 
 def no_return_of_collected_revisions(patch):
-    patch(rejoin, "_return_collected", nothing)
+    patch(collected, "_return_collected", nothing)
 
 
 def no_order_of_transactions(patch):

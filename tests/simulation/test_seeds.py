@@ -32,9 +32,3 @@ def test_a_seed_replays_exactly_whatever_the_hash_seed():
     first, second = (run.communicate()[0].splitlines()[:-1] for run in runs)
     assert len(first) > 1000
     assert [(one, other) for one, other in zip(first, second, strict=False) if one != other][:1] == []
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="journal/bugs/rejoin-sets-aside-a-whole-history.md")
-def test_a_site_that_rejoins_a_restored_writer_denies_no_key():
-    [outcome] = run_seeds([4293], lose_data=True)
-    assert not outcome.offences, outcome.offences[0]

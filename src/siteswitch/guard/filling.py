@@ -7,6 +7,7 @@ from functools import partial
 from typing import Any
 
 from siteswitch.guard import counting
+from siteswitch.guard.collected import in_doubt
 from siteswitch.guard.errors import GuardError, Missing, NotFound
 from siteswitch.guard.freshness import Pointer
 from siteswitch.guard.held import Form
@@ -159,13 +160,14 @@ class Filler:
         cell, checked = self._stores.cells[self._share.cell], reader.freshness.doubts.now
         rendering = self._renders and len(keys) >= _MANY and self._fetched >= _FETCHED_FIRST
         pointers = await self._look_up(cell, scanned, rendering=rendering)
+        doubted = await in_doubt(self._stores, self._lease.holder, cell.index, [one.row.head for one in pointers])
 
         def is_usual(pointer: Pointer) -> bool:
             head, has_data = pointer.row.head, pointer.row.data is not None or not form.uses_data
             small = _size(head) <= MOST_HELD_BYTES
             return has_data and small and not head.deleted and judge(head.key, head.version) == "live"
 
-        usual = [pointer for pointer in pointers if is_usual(pointer)]
+        usual = [pointer for pointer in pointers if is_usual(pointer) and pointer.row.head.key not in doubted]
         heads = [pointer.row.head for pointer in usual]
         found: list[Any] = await together([self._bodies(cell, usual, rendering=rendering), self._whole_links(heads)])
         (bodies, whole), done, rest, left = found, list[Pointer](), dict.fromkeys(keys), set[Key]()

@@ -15,6 +15,7 @@ from typing import Any
 
 from msgspec import Struct
 
+from siteswitch.guard.collected import no_head
 from siteswitch.guard.doubts import Doubts, Moment
 from siteswitch.guard.errors import Unavailable
 from siteswitch.guard.held import Copy
@@ -217,13 +218,9 @@ class _CacheNode:
 _Ticket = tuple[_CacheNode, bytes]
 
 
-def _absent(key: Key) -> Head:
-    return Head(key, 0, True, 0, None, ())
-
-
 async def _rows(rows: Rows, keys: list[Key]) -> list[tuple[Floors, Head, bytes | None]]:
     floors, heads, data = await rows.read(list(dict.fromkeys(keys)), _JOINED_BYTES)
-    return [(floors, heads.get(key) or _absent(key), data.get(key)) for key in keys]
+    return [(floors, heads.get(key) or no_head(key), data.get(key)) for key in keys]
 
 
 class Freshness:
@@ -350,7 +347,7 @@ class Freshness:
             floors, heads = await rows.heads(keys)
         if not self._believes(shard, floors):
             raise Unavailable("This site's database is still catching up.")
-        return floors, [heads.get(key) or _absent(key) for key in keys], data
+        return floors, [heads.get(key) or no_head(key) for key in keys], data
 
     def _may_fill(self, floors: Floors) -> bool:
         return self._lease.valid and floors.tombstones >= self._holder.fills_from

@@ -49,7 +49,7 @@ async def list_keys(site: Site, lease: Lease, kind: str, after: str, limit: int)
     with asking_the_database():
         await _expect_all_files(site, kind)
         if lease.holder.may_lack_revisions:
-            await expect_all_listed(site.stores.rows[shard], kind)
+            await expect_all_listed(site.stores, lease.holder, shard, kind)
         scanned, live = await _page(site, lease, shard, (kind, bytes.fromhex(place[2]).decode(errors="replace")), limit)
     keys = [Listed(head.key[1], head.version, head.body.size if head.body else 0) for head in live]
     if scanned:

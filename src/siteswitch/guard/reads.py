@@ -8,7 +8,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from siteswitch.guard import counting
-from siteswitch.guard.collected import expect_absent
+from siteswitch.guard.collected import expect_known
 from siteswitch.guard.doubts import HASH_BITS, UNCHECKED, Moment
 from siteswitch.guard.errors import Missing, NotFound, Unavailable
 from siteswitch.guard.found import Found
@@ -186,8 +186,8 @@ class Reader:
     async def _is_live(self, pointer: Pointer) -> bool:
         """False if only a fresh look at the stores can say."""
         head, holder = pointer.row.head, self._holder
-        if head.deleted and holder.may_lack_revisions:
-            await expect_absent(self._stores.shard(head.key), head.key, head.version)
+        if holder.may_lack_revisions:
+            await expect_known(self._stores, holder, head)
         verdict = holder.judge(head.key, head.version)
         if head.deleted and verdict == "live":
             self.freshness.fill(pointer, pointer.row)

@@ -9,6 +9,7 @@ from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.verify import verify_now
 from siteswitch.protocol import operations
 from siteswitch.protocol.journal import State
+from siteswitch.protocol.messages.scribes import Covered
 from siteswitch.protocol.naming import shard_name
 from siteswitch.recovery.losses.accounts import recall_failover
 from siteswitch.runtime.faults import FAULTS
@@ -40,8 +41,13 @@ async def reconcile(
     if order.dry_run:
         return await _rehearse(run, order, repairs, gone=gone)
     await repairs.repair_all(give_up=bool(order.give_up_on))
+    repairs.owed |= bool(state.uncovered and repairs.peer_cells)
     behind = await _hand_over(run, repairs) if repairs.owed or (repairs.peer_cells and repairs.operations) else ""
-    return await _sum_up(run, order, repairs, state.operation, behind)
+    ended = await _sum_up(run, order, repairs, state.operation, behind)
+    held_by_all = repairs.owed or site.journal.state.sites[site.peer_name].standing == "abandoned"
+    if state.uncovered and held_by_all and ended.outcome == "done":
+        await site.journal.amend(Covered(site.name, state.uncovered))
+    return ended
 
 
 async def _is_gone(run: Run, state: State) -> bool:

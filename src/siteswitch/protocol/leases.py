@@ -186,8 +186,12 @@ class Holder:
         self.serves_until = 0.0
         self.closed_shards: tuple[int, ...] = ()
         """Those that are yet to be promoted, though a failover has opened the others."""
-        self.may_lack_revisions = False
+        self.awaits_revisions = False
         """The site has undone writes, and what it had collected beneath them has yet to come back from the other."""
+        self.lacks_below: dict[int, Version] = {}
+        """See `State.lacks_below`."""
+        self.may_lack_revisions = False
+        """Either of those two holds."""
         self.gaps = 0
         """How many times it may have missed deletes, which its site's stores had applied before it asked."""
         self.era = 0
@@ -239,7 +243,9 @@ class Holder:
         opened = self.state.writer == self._site and self.state.promoted
         self.closed_shards = tuple(self.state.waiting) if opened else ()
         awaited = any(one.standing in ("fenced", "rejoining") for one in self.state.sites.values())
-        self.may_lack_revisions = awaited and self.state.sites[self._site].overcollected
+        self.awaits_revisions = awaited and self.state.sites[self._site].overcollected
+        self.lacks_below = self.state.lacks_below
+        self.may_lack_revisions = self.awaits_revisions or bool(self.lacks_below)
         member = self.state.sites[self._site].standing == "member"
         self.serves_until = quorum.agreed(self._places, self.state.voters, self._leases) if member else 0
         return Entry(self.seen, 0, 0, 0, b"", tuple(deletes), tuple(fates), urgent=bool(deletes))
