@@ -588,3 +588,13 @@ def test_only_a_resend_before_the_survey_explains_a_body_that_is_back(finding, m
 
     hooks = {"before_failover": lambda run: run.list(run.write("victim"), finding, "restored"), moment: resend}
     assert ("few_false_alarms" in failures(Run().play(**hooks))) == is_false
+
+
+@pytest.mark.parametrize("bare", [False, True])
+def test_a_small_put_in_a_stall_must_be_listed_if_it_went_bare(bare):
+    def stall(run):
+        run.step("plan", "drill", untested=[], carry_bytes=None)
+        run.step("fault", "stall", "rows")
+        run.write("victim", bare=bare)
+
+    assert failures(Run().play(before_failover=stall)) == ({"complete_report": VICTIM} if bare else {})

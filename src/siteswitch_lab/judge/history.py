@@ -144,7 +144,7 @@ class History:
         self.last_sent_before_epoch = cache(self._last_sent_before_epoch)
 
     def may_be_carried(self, put: Call) -> bool:
-        return max(put.size, 1) <= self._carry_bytes
+        return not put.bare and max(put.size, 1) <= self._carry_bytes
 
     def _take_the_unread_as_loaded(self) -> None:
         plan = next((step.result for step in self.record.steps if step.role == "plan"), {})

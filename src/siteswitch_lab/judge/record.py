@@ -73,6 +73,7 @@ class Call(msgspec.Struct, array_like=True, gc=False):
     size: int = 0  # Of the text or file that was put. 0 is the standard load's.
     serial: int | None = None  # What a site on adopted tables drew from a sequence for this write.
     cached_at: float | None = None  # When a Django site made the cache entry that it read.
+    bare: bool = False  # The site said that none of this write's data is in the journal.
 
     @property
     def acknowledged(self) -> bool:
