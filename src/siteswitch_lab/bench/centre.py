@@ -70,6 +70,8 @@ def _measure(lab: Lab, cells: int, relays: int, seconds: float) -> Figures:
         writes = [write for part in guards for write in part.result()]
         following.result()
         journal = at_standby.result()
+        if unseen := [write.version for write in writes if not write.error and write.version not in journal]:
+            journal |= pool.submit(storeless.read_back, west, SITES[1], min(unseen), max(unseen)).result()
     errors = Counter(write.error for write in writes if write.error)
     missing = sum(journal.get(write.version) != write.key for write in writes if not write.error)
     timed = [write for write in writes if write.due >= since and not write.error]

@@ -144,3 +144,17 @@ def follow(path: Path, name: str, auditors: int, relays: int, end: float) -> dic
 
     uvloop.run(main())
     return intents
+
+
+def read_back(path: Path, name: str, first: Version, last: Version) -> dict[Version, Key]:
+    """`follow` ends by the clock, so it misses the writes that were still waiting for their versions then."""
+    intents: dict[Version, Key] = {}
+
+    async def main() -> None:
+        [site], after = _sites(path, name, 1), first - 1
+        while after < last and (entries := (await site.journal.read(Read(after, wait_s=_AFTER_S))).entries):
+            after = entries[-1].version
+            intents.update((i.version, i.key) for entry in entries for i in entry.records().intents)
+
+    uvloop.run(main())
+    return intents
