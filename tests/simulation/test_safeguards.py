@@ -251,6 +251,17 @@ async def lose_power_everywhere(world, clients, faults, operator):
             await asyncio.sleep(1)
 
 
+async def lose_power_everywhere_after_a_failover(world, clients, faults, operator):
+    """East's database has never been fenced, so only the keepers' disks keep it from writing again."""
+    with faults.stopped("east"):
+        await operator.order(Failover("west"))
+        assert (await clients.write(clients.new_put(PAGE), "west")).outcome == "acknowledged"
+        with faults.stopped("west", "witness"):
+            await asyncio.sleep(1)
+    await asyncio.sleep(10)
+    await clients.write(clients.new_put(PAGE), "east")
+
+
 async def restart_two_places_while_the_third_goes_on(world, clients, faults, operator):
     await put(clients)
     with ExitStack() as later:
@@ -310,7 +321,8 @@ async def fail_over_behind_an_undecided_transaction(world, clients, faults, oper
         (no_digest_check, read_a_corrupt_body, "no_wrong_data"),
         (no_cache_eviction, read_after_each_write, "fresh_reads"),
         (no_keeper_catch_up, lose_the_writer_and_the_witness_disk, "complete_report"),
-        (no_fsync, lose_power_everywhere, "one_writer"),
+        (no_fsync, lose_power_everywhere, "progress"),
+        (no_fsync, lose_power_everywhere_after_a_failover, "one_writer"),
         (no_drain, switch_with_rows_behind, "planned_switch"),
         (no_losses_in_the_report, fail_over_with_rows_behind, "complete_report"),
         (no_wait_for_a_lone_site, restart_two_places_while_the_third_goes_on, "one_writer"),
