@@ -513,6 +513,18 @@ async def test_undone_writes_are_listed_in_pages_and_bar_no_revision(rows):
     assert list(await rows.sizes([2])) == [2]
 
 
+async def test_only_the_loss_of_an_undone_delete_can_be_lifted(rows):
+    written = [tombstone(A, 1), tombstone(B, 2), revision(C, 3)]
+    numbers = [one.version for one in written]
+    await rows.strand([Loss(Intent(one.key, one.version, one.deleted), certain=False) for one in written])
+    await rows.release([End(version, "removed") for version in numbers])
+    await rows.note_undone([v(1), v(3)])
+    await rows.lift_undone(numbers)
+    await rows.copy_in(written)
+    assert list(await rows.sizes(numbers)) == [v(1)]
+    assert [end.version for end in await rows.ends(numbers)] == [v(2), v(3)]
+
+
 async def test_a_stamp_is_kept_until_it_is_replaced_or_removed(rows):
     for records in ({1: b"a", 2: b"b", 3: b"c"}, {1: b"new", 2: None, 4: None}, {}):
         await rows.set_stamps(records)

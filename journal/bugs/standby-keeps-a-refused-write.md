@@ -32,6 +32,6 @@ We first spared only deletes. An independent check showed that such a site can a
 
 A full copy could instead drop whatever a whole source lacks. But a missing row is no proof: it may be the last copy of a damaged one. Nor can the refuser always record the loss, since it could then never take a rival history's delete.
 
-If a forced failover follows the refusal of a delete, the refuser cannot tell a tombstone from a backup from one that the rejoin carried over, and keeps it. That is reasoned, and not tested.
+A forced failover together with a second restore needed [one more fix](refused-delete-and-a-second-restore.md).
 
 **Tests.** The last two in tests/simulation/test_replaced_databases.py, and tests/simulation/test_refused_rows.py.

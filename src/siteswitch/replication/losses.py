@@ -14,10 +14,11 @@ from siteswitch.protocol.election import rival_voids
 from siteswitch.protocol.findings import End, Ending, end
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Revision
+from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.lost_writes import REPLACED
 from siteswitch.protocol.messages.scribes import Lose
 from siteswitch.protocol.transactions import LEFT_OUT, is_left_out, transaction_of
-from siteswitch.protocol.versions import NEWER_THAN_ANY, show
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version, show
 from siteswitch.replication.evict import evict_if_possible
 from siteswitch.runtime.faults import Fault
 from siteswitch.site import Site
@@ -78,11 +79,12 @@ async def applicable(site: Site, losses: list[Loss]) -> list[Loss]:
     The other history's refusal must not undo that. So its rejoin carries such a delete over, and replays such a put.
     """
     kept = [loss for loss in losses if not loss.refused_by]
-    for loss in (loss for loss in losses if loss.refused_by):
+    upheld = await _upheld(site, {loss.intent.version for loss in losses if loss.refused_by and loss.intent.deleted})
+    for loss in (loss for loss in losses if loss.refused_by and loss.intent.version not in upheld):
         intent, rows = loss.intent, site.stores.shard(loss.intent.key)
         if loss.refused_by == site.name:
             await rows.note_undone([intent.version])
-            kept += [loss] if await _may_have_returned(site, rows, intent) else []
+            kept += [loss] if await _may_have_returned(rows, intent) else []
         elif not any(intent.version <= fork for fork, _ in rival_voids(await rows.voids(), site.journal.state)):
             kept.append(loss)
         elif not intent.deleted:
@@ -90,14 +92,23 @@ async def applicable(site: Site, losses: list[Loss]) -> list[Loss]:
     return kept
 
 
-async def _may_have_returned(site: Site, rows: Rows, refused: Intent) -> bool:
-    """A later backup, or a copy from the other site, can give a database the row of a write that it had refused.
+async def _upheld(site: Site, deletes: set[Version]) -> set[Version]:
+    """Those that a rejoin has carried over from a rival history, further on in the journal."""
+    journal, upheld = site.journal, set[Version]()
+    if deletes and min(deletes) < max(journal.state.failovers, default=0):
+        async for batch in journal.replay(Ledger(max(min(deletes), journal.tip.start)), journal.tip.safe):
+            upheld |= deletes.intersection(intent.version for intent in batch.upheld)
+    return upheld
 
-    After a fork, a tombstone may instead be one that a rejoin has carried over.
-    """
-    voids = (*site.journal.state.voids, *await rows.voids())
-    if refused.deleted and any(refused.version < below for _, below in voids):
-        return False
+
+async def lift_refusals(rows: Rows, upheld: Sequence[Intent | Revision]) -> None:
+    """Before the database is given these. It may have recorded its own refusal of such a delete as a loss."""
+    if deletes := [one.version for one in upheld if one.deleted]:
+        await rows.lift_undone(deletes)
+
+
+async def _may_have_returned(rows: Rows, refused: Intent) -> bool:
+    """A later backup, or a copy from the other site, can give a database the row of a write that it had refused."""
     return (await rows.record()).owed["rows"] > refused.version or bool(await rows.sizes([refused.version]))
 
 
@@ -109,6 +120,15 @@ async def take_refusals(site: Site, rows: Rows, source: Rows, page: int) -> None
         losses = [Loss(replace(intent_of(r), request=None), False, True, refused_by=site.peer_name) for r in held]
         await set_aside(site.stores, await applicable(site, losses))
         await rows.note_undone(versions)
+        after = versions[-1]
+    await lift_kept_refusals(rows, source, page)
+
+
+async def lift_kept_refusals(rows: Rows, source: Rows, page: int) -> None:
+    """Of the deletes that the source has kept. If that only lags, the journal refuses them again."""
+    after = 0
+    while versions := await rows.list_undone(after, page):
+        await lift_refusals(rows, await source.revisions(versions))
         after = versions[-1]
 
 
