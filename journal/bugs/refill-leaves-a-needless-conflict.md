@@ -1,7 +1,5 @@
 # A rejoin in the middle of a refill left a needless conflict
 
-**Partly open.** It is fixed for as long as the key keeps the write that replaced the listed one.
-
 **Found by** the simulator, in seeds 410180 at `2be51c3` and 410435 at `5f725f2`, both with `--lose-data`. It has not been shown on real stores.
 
 **How it showed.** The writer's database was restored while the other site was fenced, so it listed the rows that it lacked as `damage`. The rejoin began before it had listed them all, and it copied the rest.
@@ -13,8 +11,10 @@ A listed write then lay beneath the edit or delete that had replaced it, and bec
 
 **Cost.** One more query for each such line whose key has changed.
 
-**What stays open.** In seed 410180 the key was edited and deleted again before the repair, and the replacing revision had been collected. Nothing in the rows then shows that it existed, so the conflict stays. Nothing is lost.
+**What that left.** In seed 410180 the key was edited and deleted again before the repair, and the replacing revision had been collected. Nothing in the rows then showed that it had existed, so the conflict stayed.
+The writer's auditor now ends such lines itself, once after each refill and before it retires any revision. That costs one walk of the shard's open `damage` lines.
+The repair could have asked the journal instead, which may have been collected by then. Keeping the revision would have kept a deleted key's bytes.
 Seed 106 once ended with such a conflict, under other timings, with a failover between the restore and the rejoin. That was read from its trace, and not reduced to a test.
 
 **Test.** In tests/simulation/test_refills.py, `test_a_write_that_a_refill_lost_is_a_conflict_only_beneath_one_from_after_the_restore` and `test_a_loss_that_is_found_ahead_of_the_announcement_is_dated_by_the_journal` fail without the fix.
-`test_a_write_that_a_refill_lost_is_no_conflict_once_its_replacement_has_been_collected` is expected to fail.
+`test_a_write_that_a_refill_lost_is_no_conflict_once_its_replacement_has_been_collected` fails without the second.

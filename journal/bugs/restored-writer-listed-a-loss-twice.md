@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** Seed 69 fails without the fix. No script pins the case yet.
+**Test.** The last in tests/simulation/test_restored_reports.py fails without the fix.

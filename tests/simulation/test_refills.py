@@ -2,7 +2,9 @@
 
 import asyncio
 import copy
+from dataclasses import replace
 from functools import partial
+from unittest import mock
 
 import pytest
 from steps import FILE, PAGE, holds, refuse, until, write
@@ -10,7 +12,7 @@ from test_false_alarms import abandon_a_put, wipe
 
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.operations import Failover, Rejoin
-from siteswitch.replication import backlog
+from siteswitch.replication import backlog, parcels
 from siteswitch.replication.rows import settle_absent_rows
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.layout import Layout
@@ -115,7 +117,6 @@ def test_a_write_that_a_refill_lost_is_a_conflict_only_beneath_one_from_after_th
     assert run_script(partial(rejoin_in_the_middle_of_a_refill, back_first), Layout()).offences == []
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Nothing in the rows shows the replacement any more.")
 def test_a_write_that_a_refill_lost_is_no_conflict_once_its_replacement_has_been_collected():
     assert holds(partial(rejoin_in_the_middle_of_a_refill, True, collected=True), Layout())
 
@@ -136,3 +137,32 @@ async def miss_a_row_before_the_restore_is_announced(world, clients, faults, ope
 
 def test_a_loss_that_is_found_ahead_of_the_announcement_is_dated_by_the_journal():
     assert run_script(miss_a_row_before_the_restore_is_announced, Layout()).offences == []
+
+
+async def refill_a_bare_put_and_a_carried_one(world, clients, faults, operator):
+    """East is fenced, so only the journal can give anything back. It has the second put, and takes a moment."""
+    faults.loses_data, west = True, world.storage.sites["west"]
+    [rows] = west.rows
+    await asyncio.sleep(2)
+    assert (await operator.order(Failover("west"))).outcome == "done"
+    await asyncio.sleep(2)
+    backup = copy.deepcopy(rows.tables)
+    bare = await clients.write(replace(clients.new_put(FILE), padding=2_000), "west")
+    carried = await clients.write(replace(clients.new_put(FILE), padding=0), "west")
+    assert (bare.carried, carried.carried) == (False, True)
+    await asyncio.sleep(2)
+    fetch = parcels.fetch_parcels
+
+    async def fetch_slowly(*arguments):
+        await asyncio.sleep(1)
+        return await fetch(*arguments)
+
+    with mock.patch.object(parcels, "fetch_parcels", fetch_slowly):
+        rows.restore(backup)
+        await until(rows.serves)
+    assert (await clients.read(FILE, "west")).found.version == carried.version
+    assert west.findings(each=True) == []
+
+
+def test_a_refill_lists_no_put_that_a_carried_one_has_replaced():
+    assert run_script(refill_a_bare_put_and_a_carried_one, Layout(carry_bytes=1_000)).offences == []

@@ -5,12 +5,14 @@ import copy
 from functools import partial
 
 import pytest
-from steps import write
+from steps import PAGE, until, write
 
+from siteswitch.protocol.messages.scribes import Standing
 from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.sequences import Stage
 
 
 async def lose_one_shards_lines(restored, world, clients, faults, operator):
@@ -47,3 +49,25 @@ async def lose_one_shards_lines(restored, world, clients, faults, operator):
 @pytest.mark.parametrize("restored", [False, True])
 def test_a_report_that_a_restore_has_shortened_is_incomplete_and_gets_its_lines_back(restored):
     assert run_script(partial(lose_one_shards_lines, restored), Layout(shards=2)).offences == []
+
+
+async def lose_the_failovers_record_during_a_rejoin(world, clients, faults, operator):
+    """West lists the loss again before it has east's copy of the report."""
+    stage, west = Stage(world, clients, faults, operator), world.storage.sites["west"]
+    await asyncio.sleep(2)
+    restore = stage.back_up("west")
+    version = (await stage.strand(PAGE)).version
+    await until(world.storage.sites["east"].findings)
+    journal, failover = world.services["west-auditor-0"]._site.journal, world.state().operation
+    with stage.without("east", "controller"):
+        await world.ask("west-auditor-0", journal.amend(Standing("east", "rejoining", failover)), 5)
+        await restore()
+        assert not west.findings()
+        await until(west.findings)
+    await asyncio.sleep(3)
+    assert (await operator.order(Rejoin("east"))).outcome == "done"
+    assert [(line.operation, line.version) for line in west.findings(each=True)] == [(failover, version)]
+
+
+def test_a_loss_is_listed_again_under_its_failover_though_a_restore_has_taken_that_record():
+    assert run_script(lose_the_failovers_record_during_a_rejoin, Layout()).offences == []
