@@ -5,13 +5,16 @@ import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from urllib.parse import quote
+
+import tomli_w
 
 from siteswitch_lab import http
 from siteswitch_lab.errors import LabError
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.waiting import wait_for
 
-SQL_PORT, S3_PORT, HTTP_PORT = 6432, 9000, 7600
+SQL_PORT, MIGRATIONS_PORT, S3_PORT, HTTP_PORT = 6432, 6433, 9000, 7600
 ACCESS_KEY = "lab"
 
 
@@ -23,9 +26,15 @@ def secret_key(lab: Lab) -> str:
     return lab.folder.secret("blobs-secret")
 
 
+def cache_url(lab: Lab, site: str) -> str:
+    """The application's."""
+    return f"redis://:{quote(lab.folder.secret('cache'), safe='')}@{lab.nodes(site, 'cache')[0].address}/1"
+
+
 def settings(lab: Lab) -> str:
     """To add to a configuration."""
-    return f'\n[gateway]\naccess_key = "{ACCESS_KEY}"\nsecret_key = "{secret_key(lab)}"\n'
+    caches = {site: cache_url(lab, site) for site in lab.config().sites}
+    return tomli_w.dumps({"gateway": {"access_key": ACCESS_KEY, "secret_key": secret_key(lab), "caches": caches}})
 
 
 @contextmanager
@@ -33,7 +42,8 @@ def serving(lab: Lab, site: str, config: Path, *, tls: bool = False) -> Iterator
     """It raises at the end if the gateway has failed in any way."""
     host, log = host_of(lab, site), lab.log(f"gateway-{site}")
     command = [sys.executable, "-m", "siteswitch", "-c", str(config), "gateway", f"--site={site}"]
-    command += [f"--sql={host}:{SQL_PORT}", f"--s3={host}:{S3_PORT}", f"--http={host}:{HTTP_PORT}"]
+    command += [f"--sql={host}:{SQL_PORT}", f"--migrations={host}:{MIGRATIONS_PORT}"]
+    command += [f"--s3={host}:{S3_PORT}", f"--http={host}:{HTTP_PORT}"]
     command += [f"--cert-file={lab.folder.cert_file}", f"--key-file={lab.folder.key_file}"] if tls else []
     with log.open("ab") as output, subprocess.Popen(command, stderr=output) as process:
         try:

@@ -4,15 +4,17 @@ import asyncio
 import itertools
 import os
 import subprocess
-import sys
 import urllib.error
 import urllib.request
 
 import psycopg
 import pytest
+import redis
 
+from siteswitch.gateway.cache import MARKER
 from siteswitch_lab import configs
 from siteswitch_lab.binaries import program
+from siteswitch_lab.gateways import HTTP_PORT, MIGRATIONS_PORT, SQL_PORT, cache_url, host_of, serving, settings
 from siteswitch_lab.waiting import wait_for
 
 SITES = ("east", "west")
@@ -33,16 +35,26 @@ INSERT INTO digests VALUES ('\x0{0}00ff', {0}), ('\x0{0}5c27', {0});
 INSERT INTO links SELECT '{0}  ', '\x00', string_agg(md5(n::text), ''), {0} FROM generate_series(1, 31) n;
 INSERT INTO lines VALUES ('twin', {0}), ('twin', {0})"""
 
+MIGRATION = """
+INSERT INTO roles (name) VALUES ('editor');
+ALTER TABLE staff ADD role int REFERENCES roles;
+UPDATE staff SET role = (SELECT id FROM roles WHERE name = 'editor'), pay = 100 * pay;
+BEGIN; ALTER TABLE staff ALTER role SET NOT NULL; DELETE FROM roles WHERE name = 'guest'; COMMIT;
+ALTER TABLE staff RENAME pay TO cents;
+CREATE TABLE staff_teams (id serial PRIMARY KEY, lead int REFERENCES staff);
+INSERT INTO staff_teams (lead) VALUES (1);"""
+"""Each step commits by itself, and needs the rows that an earlier one has changed."""
+
 
 class Gateways:
     def __init__(self, app):
-        self.hosts = {site: app.lab.nodes(site, "web")[0].host for site in SITES}
+        self.hosts = {site: host_of(app.lab, site) for site in SITES}
 
-    def url(self, site):
-        return f"postgresql://shop:secret@{self.hosts[site]}:6432/{configs.DATABASE}"
+    def url(self, site, port=SQL_PORT):
+        return f"postgresql://shop:secret@{self.hosts[site]}:{port}/{configs.DATABASE}"
 
-    def run(self, site, tool, *arguments, feed=None):
-        command = [program(tool), *arguments, self.url(site)]
+    def run(self, site, tool, *arguments, feed=None, port=SQL_PORT):
+        command = [program(tool), *arguments, self.url(site, port)]
         return subprocess.run(command, input=feed, capture_output=True, text=True, env=os.environ | {"LC_ALL": "C"})
 
     def connect(self, site, **options):
@@ -51,7 +63,7 @@ class Gateways:
     def probe(self, site, path):
         try:
             opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-            return opener.open(f"http://{self.hosts[site]}:7600{path}").status
+            return opener.open(f"http://{self.hosts[site]}:{HTTP_PORT}{path}").status
         except urllib.error.HTTPError as error:
             return error.code
 
@@ -59,25 +71,9 @@ class Gateways:
 @pytest.fixture(scope="module")
 def gateways(app):
     asyncio.run(app.everywhere(TABLES))
-    app.configure('\n[adopt]\ntables = ["halves", "notes", "early"]\n')
-    gateways, processes = Gateways(app), []
-    try:
-        for site, host in gateways.hosts.items():
-            command = [sys.executable, "-m", "siteswitch", "-c", app.path_of(site), "gateway", "--site", site]
-            if site == "west":
-                command += ["--cert-file", app.lab.folder.cert_file, "--key-file", app.lab.folder.key_file]
-            with app.lab.log(f"gateway-{site}").open("ab") as log:
-                processes.append(subprocess.Popen([*command, f"--sql={host}:6432", f"--http={host}:7600"], stderr=log))
-        for site in SITES:
-            wait_for(
-                app.lab.folder, "a gateway", lambda s=site: gateways.probe(s, "/readable") == 200, retry=(OSError,)
-            )
-        yield gateways
-    finally:
-        for process in processes:
-            process.terminate()
-        assert [process.wait() for process in processes] == [0, 0]
-    assert not any("Traceback" in app.lab.log(f"gateway-{site}").read_text() for site in SITES)
+    app.configure('\n[adopt]\ntables = ["halves", "notes", "early"]\n' + settings(app.lab))
+    with serving(app.lab, "east", app.path_of("east")), serving(app.lab, "west", app.path_of("west"), tls=True):
+        yield Gateways(app)
 
 
 async def test_it_serves_before_an_adoption_and_through_a_change_of_schema(app, gateways):
@@ -238,3 +234,58 @@ async def test_every_answer_holds_through_a_switch_a_failover_and_a_rejoin(app, 
     assert set(kept.values()) == {2}
     assert acknowledged["east"] | acknowledged["west"] <= kept.keys()
     assert refused and not refused & kept.keys()
+
+
+async def test_a_migration_runs_at_the_standby_and_then_at_the_writer_and_counts_once(app, gateways):
+    await app.everywhere("""SET ROLE shop; CREATE TABLE roles (id serial PRIMARY KEY, name text UNIQUE);
+                            CREATE TABLE staff (id int PRIMARY KEY, pay int)""")
+    await app.sql("east", "INSERT INTO roles (name) VALUES ('guest'); INSERT INTO staff VALUES (1, 5), (2, 7)")
+    app.configure('\n[adopt]\ntables = ["roles", "staff*"]\n')
+    app.must("adopt")
+
+    def migrate(site, port):
+        return gateways.run(site, "psql", "-X", "-vON_ERROR_STOP=1", feed=MIGRATION, port=port).stderr
+
+    assert "This site is the writer" in migrate("east", MIGRATIONS_PORT)
+    assert migrate("west", MIGRATIONS_PORT) == ""
+    with pytest.raises(psycopg.OperationalError, match="a migration has changed it here"):
+        gateways.connect("west")
+    app.must_refuse("switch", "--to", "west")
+    await app.write("INSERT INTO staff VALUES (3, 9); UPDATE staff SET pay = 8 WHERE id = 2")
+    assert migrate("east", SQL_PORT) == ""
+    app.must("adopt", "--overwrite-standby")
+    [(role,)] = await app.rows("east", "SELECT id FROM roles")
+    assert await app.agree("staff") == [f"(1,500,{role})", f"(2,800,{role})", f"(3,900,{role})"]
+    assert await app.agree("roles", "staff_teams") == ["(1,1)", f"({role},editor)"]
+
+
+async def test_a_new_writer_serves_neither_a_draft_nor_its_old_cache(app, gateways):
+    def cents():
+        with gateways.connect("west") as connection:
+            return connection.execute("SELECT id, cents FROM staff ORDER BY id").fetchall()
+
+    draft = "UPDATE staff SET cents = 0; INSERT INTO staff SELECT 4, 0, id FROM roles; DELETE FROM staff WHERE id = 3"
+    assert gateways.run("west", "psql", "-Xc", draft, port=MIGRATIONS_PORT).stderr == ""
+    app.must_refuse("switch", "--to", "west")
+    with redis.Redis.from_url(cache_url(app.lab, "west")) as cache:
+        # With a marker of another type, every try to empty the cache fails.
+        cache.pipeline().set("page", "old").delete(MARKER).lpush(MARKER, "jammed").execute()
+        app.fail_over()
+        wait_for(
+            app.lab.folder, "a refusal", lambda: "must be emptied" in gateways.run("west", "psql", "-Xc", "").stderr
+        )
+        assert gateways.probe("west", "/writable?site") == 503
+        cache.delete(MARKER)
+        assert wait_for(app.lab.folder, "rows", cents, retry=(psycopg.OperationalError,)) == [
+            (1, 500),
+            (2, 800),
+            (3, 900),
+        ]
+        assert cache.getset("page", "new") is None
+        wait_for(app.lab.folder, "writes", lambda: gateways.probe("west", "/writable") == 200)
+        app.rejoin()
+        assert cache.get("page") == b"new"
+        cache.set(MARKER, "as in an old snapshot")
+        wait_for(app.lab.folder, "an empty cache", lambda: not cache.exists("page"))
+    assert len(await app.agree("staff")) == 3
+    assert not app.must("status")["open_findings"]

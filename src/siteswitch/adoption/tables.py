@@ -113,6 +113,7 @@ async def adopt(job: Job, plan: Plan) -> None:
         await patiently(partial(tables.set_patterns, job.site.config.adopt.tables))
         for name, table in chosen[site].items():
             await _take(job, site, table, enforce=True, source=site == writer and name in plan.from_writer)
+        await patiently(tables.drop_drafts)
         await patiently(tables.place_again)  # A migration may just have made room.
     await job.share_numbers()
     await rewrites.put_back(job, kinds := [TABLE + name for name in chosen[writer]])

@@ -57,6 +57,7 @@ def guard(session: Session, site: str, listen: str, plain: bool) -> None:
 @click.option("--site", required=True, shell_complete=complete_site, help="The site that this process runs in.")
 @click.option("--sql", metavar="HOST:PORT", help=f"Where to serve SQL. Without --s3, the default is {_SQL}.")
 @click.option("--s3", metavar="HOST:PORT", help="Where to serve S3.")
+@click.option("--migrations", metavar="HOST:PORT", help="Where to serve SQL to a migration tool, at the standby.")
 @click.option("--http", metavar="HOST:PORT", help="Where to serve /readable, /writable and /metrics.")
 @click.option("--cert-file", type=Path, help="Require TLS even on loopback, and use this in place of `tls.cert_file`.")
 @click.option("--key-file", type=Path, help="That certificate's key.")
@@ -66,6 +67,7 @@ def gateway(
     site: str,
     sql: str | None,
     s3: str | None,
+    migrations: str | None,
     http: str | None,
     cert_file: Path | None,
     key_file: Path | None,
@@ -76,4 +78,9 @@ def gateway(
     from siteswitch.gateway.process import Addresses, run
 
     certificate = Tls(session.config.tls.ca_file, cert_file, key_file) if cert_file else None
-    run(session.config, session.site("--site", site), Addresses(sql or (None if s3 else _SQL), s3, http), certificate)
+    run(
+        session.config,
+        session.site("--site", site),
+        Addresses(sql or (None if s3 else _SQL), s3, migrations, http),
+        certificate,
+    )

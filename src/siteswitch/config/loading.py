@@ -68,6 +68,8 @@ def _contradictions(config: Config) -> Iterator[str]:
             for node_name, node in nodes.items():
                 if not all(0 < int(at.rpartition(":")[2]) < 1 << 16 for at in (node.address, node.http) if at):
                     yield f"`places.{name}.{role}s.{node_name}` has a port outside 1 to 65535."
+    if config.gateway.caches and sorted(config.gateway.caches) != config.sites:
+        yield f"`gateway.caches` must name {' and '.join(config.sites)}, and nothing else."
     for name, source in config.adopt.buckets.items():
         if name not in config.kinds or config.kinds[name].body != "blobs":
             yield f'`adopt.buckets.{name}` needs a kind of that name. Add `{name} = {{ body = "blobs" }}` to `kinds`.'

@@ -232,6 +232,8 @@ class Gateway(Section, frozen=True):
     access_key: Secret | None = None
     """With `secret_key`, what the gateway's S3 clients sign with."""
     secret_key: Secret | None = None
+    caches: dict[str, Secret] = field(default_factory=dict)
+    """By site, the URL of the application's Redis database, which that site's gateways empty after each move."""
 
 
 class Config(Section, frozen=True, dict=True):

@@ -21,6 +21,8 @@ _CANCELLING_S = 5.0
 class Guarded:
     """A session's `Host`."""
 
+    drafts = False
+
     def __init__(self, guard: Guard, primary: Database, listener: Listener, server: End) -> None:
         self._guard, self._primary, self._listener, self._server = guard, primary, listener, server
         self._url = primary.url
@@ -66,4 +68,5 @@ class Guarded:
 
     async def commit(self, transaction: transactions.Driver) -> None:
         with counted("commit"):
-            await transactions.commit(transaction, lambda step: outside(partial(step, self._guard.transactions)))
+            journal = self._guard.transactions
+            await transactions.commit(transaction, lambda step: outside(partial(step, journal)), migration=self.drafts)

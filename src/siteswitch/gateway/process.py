@@ -17,8 +17,10 @@ import uvloop
 from aiohttp import web
 
 from siteswitch.config import Config, ConfigError, Tls, split_address
+from siteswitch.gateway.cache import CacheEmptyingGuard
 from siteswitch.gateway.guarded import Guarded
 from siteswitch.gateway.listener import Listener
+from siteswitch.gateway.migrations import Drafting
 from siteswitch.gateway.s3.operations import Operations
 from siteswitch.gateway.s3.service import Service
 from siteswitch.gateway.s3.signatures import Signatures
@@ -43,6 +45,7 @@ _BACKLOG = 4096
 class Addresses(NamedTuple):
     sql: str | None = None
     s3: str | None = None
+    migrations: str | None = None
     http: str | None = None
 
 
@@ -74,9 +77,9 @@ async def _serve(config: Config, name: str, addresses: Addresses, certificate: T
         if addresses.s3:
             ON_HANGUP.append((signatures := Signatures(config)).take_in)
             await serve_http(Service(Operations(site, guard), signatures).answer, *listen("S3", addresses.s3))
-        if addresses.sql:
-            listener = Listener(*listen("SQL", addresses.sql), partial(Guarded, guard, tables.database))
-            stack.push_async_callback(listener.close)
+        for what, address, host in (("SQL", addresses.sql, Guarded), ("migrations", addresses.migrations, Drafting)):
+            if address:
+                stack.push_async_callback(Listener(*listen(what, address), partial(host, guard, tables.database)).close)
         if addresses.http:
             await serve_http(_Probes(guard, name).answer, _bind(addresses.http))
         gc.freeze()
@@ -88,7 +91,8 @@ async def _guarding(config: Config, name: str) -> AsyncIterator[tuple[Site, Tabl
     async with open_site(config, name) as site:
         if len(config.places[name].rows) != 1 or not isinstance(tables := site.stores.tables(), Tables):
             raise ConfigError("The gateway needs `rows` to name the application's PostgreSQL database, as one shard.")
-        guard = Guard(site, secrets.token_hex(8))
+        cache = config.gateway.caches.get(name)
+        guard = CacheEmptyingGuard(site, cache.reveal()) if cache else Guard(site, secrets.token_hex(8))
         try:
             await guard.wait_readable(_FIRST_LEASE_S)
             yield site, tables, guard
@@ -106,6 +110,12 @@ def _bind(address: str) -> socket.socket:
 
 class _Probes(Front):
     site_header = "Siteswitch-Site"
+
+    async def _probe(self, request: web.BaseRequest) -> web.StreamResponse:
+        response = await super()._probe(request)
+        if isinstance(self.guard, CacheEmptyingGuard) and request.path != "/metrics":
+            await self.guard.expect_read()  # A request that the cache answers never comes to the gateway.
+        return response
 
     async def route(self, request: web.BaseRequest) -> web.StreamResponse:
         raise Problem(404, "The gateway serves /readable, /writable and /metrics here.")

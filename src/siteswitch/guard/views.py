@@ -36,6 +36,8 @@ class Viewer:
         self._site, self._lease, self._holder = site, lease, lease.holder
         self._checks = Batcher(site.tasks, self._check, at_once=2)
         self._checked = -1
+        self.era = ""
+        """As the last check found it."""
 
     def is_current(self) -> bool:
         """Whether the last check still stands: the lease holds, and has brought no news since that check began.
@@ -57,7 +59,7 @@ class Viewer:
         except BaseException:
             self._checked = -1
             raise
-        self._checked = heard
+        self._checked, self.era = heard, view.era
         return [view] * len(askers)
 
     async def _look(self) -> View:

@@ -12,6 +12,8 @@ class Host(Protocol):
     """The only one that the guard protects."""
     encrypted: bool
     """Whether the client came by TLS."""
+    drafts: bool
+    """Whether the session may change adopted rows at the standby, as a migration does."""
 
     async def connect(self) -> None:
         """To the server. Raises `Unavailable`."""

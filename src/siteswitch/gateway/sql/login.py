@@ -22,7 +22,7 @@ async def log_in(channel: Channel, host: Host) -> bytes:
     if packet[4:8] == CANCEL_CODE:
         await outside(partial(host.cancel, packet))
         raise ConnectionError
-    backend, packet = channel.backend, _vetted(packet, host.database)
+    backend, packet = channel.backend, _vetted(packet, host)
     await outside(host.connect)
     backend.to_server.append(packet)
     await _authenticate(channel, encrypted=host.encrypted)
@@ -36,7 +36,7 @@ async def log_in(channel: Channel, host: Host) -> bytes:
     return key
 
 
-def _vetted(packet: bytes, database: str) -> bytes:
+def _vetted(packet: bytes, host: Host) -> bytes:
     """It is built anew, so that the server reads exactly what was checked."""
     if packet[4:6] != b"\0\3":
         raise Fatal("0A000", "The gateway speaks only version 3 of PostgreSQL's protocol.")
@@ -46,9 +46,9 @@ def _vetted(packet: bytes, database: str) -> bytes:
     given = dict(zip(words[:-2:2], words[1:-2:2], strict=True))
     if given.pop(b"replication", b"off").lower() not in (b"off", b"false", b"no", b"0"):
         raise Fatal("0A000", "The gateway serves no replication. Connect to the database itself.")
-    if (given.get(b"database") or given.get(b"user")) != database.encode():
+    if (given.get(b"database") or given.get(b"user")) != host.database.encode():
         raise Fatal("3D000", "The gateway serves only the database that its configuration names in `rows`.")
-    given[b"siteswitch.gateway"] = b"on"  # For `capture`. What is set here outlasts RESET ALL.
+    given[b"siteswitch.gateway"] = b"off" if host.drafts else b"on"  # For `capture`. It outlasts RESET ALL.
     body = packet[4:8] + b"".join(b"%b\0%b\0" % pair for pair in given.items()) + b"\0"
     return struct.pack("!i", len(body) + 4) + body
 

@@ -34,6 +34,7 @@ _SCRIPTS = (
     "watching",
     "capture",
     "placing",
+    "drafts",
     "carrying",
     "rewrites",
     "adopt",
@@ -212,7 +213,13 @@ class Tables:
             await self.place_again()
 
     async def place_again(self) -> None:
-        sql = f"SELECT {_SCHEMA}.place_again($1)"
+        await self._until_done("place_again")
+
+    async def drop_drafts(self) -> None:
+        await self._until_done("drop_drafts")
+
+    async def _until_done(self, function: str) -> None:
+        sql = f"SELECT {_SCHEMA}.{function}($1)"
         while await self.database.toil(sql, _RETRIED_AT_ONCE, timeout_s=6 * TIMEOUT_S):
             pass
 

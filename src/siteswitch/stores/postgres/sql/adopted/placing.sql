@@ -361,12 +361,15 @@ END $$;
 CREATE FUNCTION place_again(most integer) RETURNS integer LANGUAGE plpgsql WITH SETTINGS AS $$
 DECLARE
     due unplaced[];
+    dropped integer := CASE WHEN (SELECT writable FROM fence) THEN drop_drafts(most) END;
 BEGIN
-    IF EXISTS (SELECT FROM unplaced) OR EXISTS (SELECT FROM waived) THEN
+    IF dropped > 0 THEN
+        RETURN dropped;
+    ELSIF EXISTS (SELECT FROM unplaced) OR EXISTS (SELECT FROM waived) THEN
         PERFORM pg_advisory_xact_lock(21335, -20);
         PERFORM place_stuck();
         IF NOT EXISTS (SELECT FROM stuck) THEN
-            due := ARRAY(SELECT u FROM unplaced u ORDER BY tried LIMIT most);
+            due := ARRAY(SELECT u FROM unplaced u WHERE state <> 'draft' ORDER BY tried LIMIT most);
             PERFORM place(kind, array_agg(name)) FROM unnest(due) GROUP BY kind;
         END IF;
         DELETE FROM waived w WHERE NOT EXISTS (SELECT FROM unplaced u WHERE (u.kind, u.name) = (w.kind, w.name));

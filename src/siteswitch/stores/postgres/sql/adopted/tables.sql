@@ -70,6 +70,7 @@ CREATE INDEX ON pending (xid, what);
 --   absent   nothing
 --   deleted  a row that was deleted
 --   waiting  what it had before a transaction that does not fit, which holds back its own rows and all later ones
+--   draft    what a migration has made of it at the standby. See drafts.sql.
 CREATE TABLE unplaced (
     kind text,
     name text,
@@ -91,7 +92,7 @@ WHERE state <> 'partial' AND NOT EXISTS (SELECT FROM waived w WHERE (w.kind, w.n
 
 -- Those that hold back later transactions. The others are put right by rows that are yet to come, or by `adopt`.
 CREATE VIEW stuck AS
-SELECT * FROM gaps g WHERE state <> 'crowded' AND (SELECT whole AND enforced FROM adopted a WHERE a.kind = g.kind);
+SELECT * FROM gaps g WHERE state NOT IN ('crowded', 'draft') AND (SELECT whole AND enforced FROM adopted a WHERE a.kind = g.kind);
 
 -- Each backend counts in rows of its own, so that observing makes no transaction wait for another.
 CREATE TABLE bypasses (

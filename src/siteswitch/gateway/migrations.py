@@ -1,0 +1,26 @@
+"""Sessions in which an application's migration tool runs at the standby. See sql/adopted/drafts.sql."""
+
+from siteswitch.gateway.guarded import Guarded
+from siteswitch.guard import Unavailable, transactions
+
+
+class Drafting(Guarded):
+    """It needs no read check, since the standby serves no tables from its first draft on."""
+
+    drafts = True
+
+    def may_read(self) -> bool:
+        return not self._guard.writable()
+
+    async def expect_read(self) -> None:
+        if await self._guard.absence.is_writer():
+            raise Unavailable("This site is the writer. Here, run migrations through the gateway's usual address.")
+
+    async def await_opening(self) -> None:
+        pass
+
+    async def commit(self, transaction: transactions.Driver) -> None:
+        if await transaction.fetch("SELECT WHERE pg_catalog.current_setting('siteswitch.watched', true) = 'on'"):
+            await transaction.fetch("SET CONSTRAINTS ALL IMMEDIATE")  # A deferred trigger may change more rows.
+            await transaction.fetch("SELECT FROM siteswitch_tables.keep_drafts()")
+        await super().commit(transaction)
