@@ -40,6 +40,26 @@ With the counter ignored, the test of a standby that has yet to apply a delete f
 
 **Row names may have 1,024 bytes.** The old limit of 255 came from objects' names, and rows have no objects. A hash of a long key would lift the limit, but a delete travels as its name alone, so the standby could not find the row.
 
+**A migration runs at the standby first, and its rows there are drafts.** The gateway cannot see where one of a tool's migrations begins, as the Django package can.
+
+| Option | What goes wrong |
+| --- | --- |
+| The writer first, and the standby's changes undone at each commit, as for Django | The writer's rows have arrived, so an `INSERT` breaks a unique index, and the tool's own table says that it has run. With that table left out, a failover between the runs has the new writer convert the rows twice. |
+| The standby first, undone at each commit | A later step misses the row that an earlier one inserted, or the version that it wrote. |
+| Making the standby's writes do nothing | It needs a row trigger on every table, and an ORM fails when `RETURNING` gives no row. |
+| Replaying the writer's DDL | A foreign key to a new table fails, since that is empty at the standby. DDL inside a `DO` cannot be told from the rest. |
+| **The standby first, with its rows kept as drafts** | The tool sees an ordinary database. A failover between the runs leaves new definitions with the old version, which fails aloud. |
+
+Only the last was built, and the others are reasoned. A draft is one more state of an unplaced row, so the read check, `status` and a switch's checks needed no change.
+We first left it to the auditors to drop drafts after a failover. The report ran sooner, listed them, and advised `--give-up-on`, so the promotion now drops them.
+A session that is already open at the standby can read a draft until its next check, a quarter of a second later.
+
+**The cache has a marker, and eras have no order.** We had planned one, so that a gateway which lags would empty nothing. But to empty a cache once more is harmless, and only to skip that is not, so equality is enough.
+Each gateway compares the marker twice a second, which also catches a cache that comes back from an old snapshot.
+
+**Rights are granted, and the SQL is unchanged.** The trial proposed to rewrite each `SET` clause and to stop reading the replication origin. Both are part of how a deadlock or a restore is handled, and PostgreSQL can grant either.
+The trial missed `BYPASSRLS`: a table's owner is subject to a forced policy, and `adopt` would have copied only the rows that it could see.
+
 ## What the comparison with a plain server found
 
 `tests/gateway/test_like_the_server.py` sends the same random messages to the server and to the gateway. 1,500 seeds of 25 batches now agree.

@@ -111,6 +111,7 @@ def _show(info: dict[str, Any]) -> None:
     click.option("--bucket-per-shard", is_flag=True, help="Give each shard a blob cluster of its own."),
     click.option("--web", type=int, help="Web processes in each site. By default 2 to 6, by the number of cores."),
     click.option("--store-tls", is_flag=True, help="Let the stores take clients over TLS alone."),
+    click.option("--superuser/--no-superuser", default=True, help="Whether the harness is one, in PostgreSQL."),
     click.option("--stores-only", is_flag=True, help="Start the stores and the link, and no harness or Lorewiki."),
 )
 def up(folder: Path, **options: Any) -> dict[str, Any]:

@@ -12,6 +12,8 @@ from siteswitch_lab.folder import Folder, write_private
 from siteswitch_lab.plan import HARNESS_ROLES, PRODUCT_ROLES, SITES, Node, Plan
 
 USER = "siteswitch"
+PLAIN_USER = "harness"
+"""The harness's role in PostgreSQL, if it is not to be the superuser."""
 DATABASE = KEYSPACE = BUCKET = "lorewiki"
 REGION = "garage"
 
@@ -43,7 +45,8 @@ def stores(folder: Folder, site: str, at: Callable[[Node], str], secret: Callabl
 
     def url(nodes: list[Node], wanted: str = "") -> str:
         query = urlencode(({"target_session_attrs": wanted} if wanted else {}) | rows_tls(folder), quote_via=quote)
-        return f"postgresql://{USER}@{','.join(map(at, nodes))}/{DATABASE}?{query}".removesuffix("?")
+        user = USER if plan.options.superuser else PLAIN_USER
+        return f"postgresql://{user}@{','.join(map(at, nodes))}/{DATABASE}?{query}".removesuffix("?")
 
     def shard(nodes: list[Node]) -> dict[str, str]:
         if plan.has_patroni(site):

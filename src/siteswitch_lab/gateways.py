@@ -31,9 +31,9 @@ def cache_url(lab: Lab, site: str) -> str:
     return f"redis://:{quote(lab.folder.secret('cache'), safe='')}@{lab.nodes(site, 'cache')[0].address}/1"
 
 
-def settings(lab: Lab) -> str:
+def settings(lab: Lab, caches: dict[str, str] | None = None) -> str:
     """To add to a configuration."""
-    caches = {site: cache_url(lab, site) for site in lab.config().sites}
+    caches = caches or {site: cache_url(lab, site) for site in lab.config().sites}
     return tomli_w.dumps({"gateway": {"access_key": ACCESS_KEY, "secret_key": secret_key(lab), "caches": caches}})
 
 

@@ -95,6 +95,8 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     carry_bytes: CarryBytes | None = field(default_factory=_carry_bytes)
     """None leaves the product's default."""
     stores_only: bool = False
+    superuser: bool = True
+    """Without one, the harness has a role of its own in PostgreSQL, with only the rights that it needs."""
     store_tls: bool = False
     """The stores then take clients over TLS alone."""
     web: Annotated[int, Meta(ge=1, le=32)] | None = None

@@ -1,5 +1,7 @@
 """Which tables the configuration names, and whether they can be adopted."""
 
+from functools import partial
+
 from siteswitch.adoption.job import Job, Refusal, patiently
 from siteswitch.protocol.layouts import Adopted, Table, differences, obstacles
 from siteswitch.protocol.transactions import TABLE, table_of
@@ -45,4 +47,15 @@ async def chosen_tables(job: Job, *, both: bool, adding_keys: bool = False) -> d
         problems += [*obstacles(ours.tables[name], names, ours.released), *differences(name, layouts)]
     if problems:
         raise Refusal(*problems)
-    return {at: {name: layout.tables[name] for name in sorted(names)} for at, layout in layouts.items()}
+    chosen = {at: {name: layout.tables[name] for name in sorted(names)} for at, layout in layouts.items()}
+    await _expect_rights(job, chosen)
+    return chosen
+
+
+async def _expect_rights(job: Job, chosen: dict[str, dict[str, Table]]) -> None:
+    problems = []
+    for at, tables in job.sites.items():
+        grants = await patiently(partial(tables.needed_grants, [table.oid for table in chosen.get(at, {}).values()]))
+        problems += [f"At {at}, have a superuser run {grant}." for grant in grants]
+    if problems:
+        raise Refusal(*problems)

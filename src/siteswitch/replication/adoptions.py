@@ -28,6 +28,7 @@ async def distrust_rekeyed(stores: Stores, state: State) -> None:
     """Call it before a failover promotes the standby."""
     if (tables := stores.tables()) and await tables.is_upgraded():
         await tables.call("distrust_rekeyed", [kind for kind, rekeyed in state.adoptions.changed.items() if rekeyed])
+        await tables.drop_drafts()
 
 
 async def announce(site: Site, tables: Tables) -> None:

@@ -1,27 +1,23 @@
 """What `siteswitch gateway` adds to a read and to a commit, with pgbench as the client."""
 
+import asyncio
 import re
-import socket
-import subprocess
-import sys
-from collections.abc import Iterator
-from contextlib import contextmanager
 
 import click
 import psutil
 from psycopg.conninfo import make_conninfo
 
 from siteswitch.guard import connect_sync
-from siteswitch_lab import configs
+from siteswitch_lab import configs, gateways
+from siteswitch_lab.bench import gateway_files
 from siteswitch_lab.bench.adopt import Bench
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark
 from siteswitch_lab.binaries import program
-from siteswitch_lab.folder import run
+from siteswitch_lab.folder import run, write_private
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import Workload
-from siteswitch_lab.waiting import wait_for
 
-_ROWS, _PORT = 10_000, 6432
+_ROWS = 10_000
 _READ = rf"""\set id random_zipfian(1, {_ROWS}, 1.1)
 SELECT id AS found, about FROM bench_large WHERE id = :id \gset
 \set wrong_answers_stop_the_run 1 / CASE WHEN :found = :id THEN 1 ELSE 0 END
@@ -29,26 +25,7 @@ SELECT id AS found, about FROM bench_large WHERE id = :id \gset
 _UPDATE = "UPDATE bench_large SET visits = visits + 1 WHERE id = 1 + {}"
 
 
-@contextmanager
-def _serving(trial: Trial) -> Iterator[tuple[str, psutil.Process]]:
-    lab, site = trial.lab, trial.writer
-    host, config = lab.nodes(site, "web")[0].host, str(configs.path_of(lab.folder, site))
-    command = [sys.executable, "-m", "siteswitch", "-c", config, "gateway", f"--site={site}", f"--sql={host}:{_PORT}"]
-
-    def listens() -> bool:
-        with socket.create_connection((host, _PORT)):
-            return True
-
-    with lab.log("gateway").open("ab") as log, subprocess.Popen(command, stderr=log) as process:
-        try:
-            wait_for(lab.folder, "the gateway", listens, retry=(OSError,))
-            url = make_conninfo(lab.config().places[site].rows[0].primary, host=host, port=_PORT, sslmode="disable")
-            yield url, psutil.Process(process.pid)
-        finally:
-            process.terminate()
-
-
-def _measure(trial: Trial, bench: Bench, seconds: int, clients: int) -> Figures:
+def _measure(trial: Trial, bench: Bench, process: psutil.Process, seconds: int, clients: int) -> Figures:
     bench.create("bench_large", _ROWS)
     bench.adopt()
     shard, figures = trial.lab.config().places[trial.writer].rows[0], Figures()
@@ -62,13 +39,14 @@ def _measure(trial: Trial, bench: Bench, seconds: int, clients: int) -> Figures:
         cpu_us = round(1e6 * (sum(process.cpu_times()[:2]) - before_s) / count, 1)
         return {"count": count, "mean_ms": ms} | ({"gateway_cpu_us": cpu_us} if url != shard.primary else {})
 
-    with _serving(trial) as (url, process):
-        for mode in ("simple", "extended", "prepared"):
-            figures[f"{mode}_reads"] = pgbench(url, _READ, mode, clients)
-        figures["direct_reads"] = pgbench(shard.primary, _READ, "prepared", clients)
-        figures["lone_reads"] = pgbench(url, _READ, "prepared", 1)
-        figures["lone_direct_reads"] = pgbench(shard.primary, _READ, "prepared", 1)
-        many, lone = (pgbench(url, _UPDATE.format(":client_id;\n"), "prepared", count) for count in (4 * clients, 1))
+    host = gateways.host_of(trial.lab, trial.writer)
+    url = make_conninfo(shard.primary, host=host, port=gateways.SQL_PORT, sslmode="disable")
+    for mode in ("simple", "extended", "prepared"):
+        figures[f"{mode}_reads"] = pgbench(url, _READ, mode, clients)
+    figures["direct_reads"] = pgbench(shard.primary, _READ, "prepared", clients)
+    figures["lone_reads"] = pgbench(url, _READ, "prepared", 1)
+    figures["lone_direct_reads"] = pgbench(shard.primary, _READ, "prepared", 1)
+    many, lone = (pgbench(url, _UPDATE.format(":client_id;\n"), "prepared", count) for count in (4 * clients, 1))
     with bench.connect(trial.writer) as connection:
         visits = connection.execute("SELECT sum(visits) FROM bench_large").fetchone()
     trial.expect(visits == (many["count"] + lone["count"],), "each commit took effect once")
@@ -84,11 +62,18 @@ def _measure(trial: Trial, bench: Bench, seconds: int, clients: int) -> Figures:
 @benchmark
 @click.option("--seconds", type=click.IntRange(1, 600), default=5, show_default=True, help="For each figure.")
 @click.option("--clients", type=click.IntRange(1, 20), default=8, show_default=True, help="Four times as many commit.")
-def gateway(seconds: int, clients: int) -> Benchmark:
-    """Time reads and one-row commits through `siteswitch gateway`, beside the database's and the library's own."""
+@click.option("--files", type=click.IntRange(0), default=1000, show_default=True, help="Of 16 KB. With 0, only SQL.")
+@click.option("--large-mib", type=click.IntRange(1, 1024), default=1024, show_default=True, help="One large file's.")
+def gateway(seconds: int, clients: int, files: int, large_mib: int) -> Benchmark:
+    """Time reads, one-row commits and files through `siteswitch gateway`, beside the stores' and the library's own."""
 
     def script(trial: Trial) -> Figures:
-        with connect_sync(trial.lab.config(trial.writer), trial.writer) as guard:
-            return _measure(trial, Bench(trial, guard), seconds, clients)
+        lab, site = trial.lab, trial.writer
+        settings = configs.path_of(lab.folder, site).read_text() + gateways.settings(lab)
+        with gateways.serving(lab, site, write_private(configs.path_of(lab.folder, "gateway"), settings)) as started:
+            process = psutil.Process(started.pid)
+            with connect_sync(lab.config(site), site) as guard:
+                figures = _measure(trial, Bench(trial, guard), process, seconds, clients)
+            return figures | (asyncio.run(gateway_files.measure(trial, process, files, large_mib)) if files else {})
 
     return Benchmark(Workload(range(0), range(0)), script, checks_itself=True, lab_options={"content": False})

@@ -105,6 +105,8 @@ class Patroni(Database):
                 etcd.ask(self.folder, members, "kv/deleterange", {"key": first, "range_end": last})
 
     def _settings(self) -> dict[str, Any]:
+        first_sql = [f"CREATE DATABASE {DATABASE}"]
+        first_sql += [] if self.plan.options.superuser else [f"\\connect {DATABASE}", self.harness_role()]
         account = {"username": USER, "password": self.folder.secret("rows"), **rows_tls(self.folder)}
         psql = shlex.join([program("psql"), "-X", *login(self.node), "-c", _DROP_OWN_SLOTS, DATABASE])
         tidy = shlex.join(["sh", "-c", f"PGPASSWORD=$(cat {shlex.quote(str(self.folder.secrets / 'rows'))}) {psql}"])
@@ -142,7 +144,7 @@ class Patroni(Database):
                     "postgresql": {"use_pg_rewind": self.plan.options.small_disks, "parameters": self.parameters()},
                 },
                 "initdb": [{"encoding": "UTF8"}, {"locale": "C"}, {"wal-segsize": str(WAL_SEGMENT_MIB)}, *first_log],
-                "post_bootstrap": shlex.join([program("psql"), "-X", "-c", f"CREATE DATABASE {DATABASE}"]),
+                "post_bootstrap": shlex.join([program("psql"), "-X", *(f"--command={sql}" for sql in first_sql)]),
             },
             "postgresql": {
                 "listen": self.node.address,

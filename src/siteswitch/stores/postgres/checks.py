@@ -32,6 +32,7 @@ async def problems(primary: Database, replica_urls: list[str]) -> list[Problem]:
 async def _settings(primary: Database) -> list[Problem]:
     try:
         found = [Problem(primary.name, *row) for row in await primary.fetch(script("problems"), len(primary.urls) > 1)]
+        found += [Problem(primary.name, *row) for row in await primary.fetch(script("rights"))]
         if await primary.value("SELECT to_regclass('subscription') IS NULL"):
             fix = "Start this site's auditors, which create them."
             found.append(Problem(primary.name, "The harness's tables are missing.", fix))

@@ -166,6 +166,15 @@ class Tables:
         """Whether it is installed, and by a release that notices changes to the tables."""
         return bool(await self.database.value(f"SELECT to_regclass('{_SCHEMA}.changes') IS NOT NULL"))
 
+    async def needed_grants(self, oids: Sequence[int] = ()) -> list[str]:
+        """What a superuser must run before this role can adopt those tables, or anything."""
+        sql = f"""SELECT format('`ALTER ROLE %I SUPERUSER`. Only the first `adopt` needs that, for its event triggers',
+                                rolname)
+                  FROM pg_roles WHERE rolname = current_user AND NOT rolsuper AND NOT {_INSTALLED}
+                  UNION SELECT format('`GRANT %s TO %I`', relowner::regrole, current_user)
+                  FROM pg_class WHERE oid = ANY ($1) AND NOT pg_has_role(relowner, 'USAGE')"""
+        return [row[0] for row in await self.database.fetch(sql, oids)]
+
     async def install(self) -> None:
         async with self._apart() as database:
             await database.install(_script(*_SCRIPTS), _FORMAT)
@@ -216,7 +225,9 @@ class Tables:
         await self._until_done("place_again")
 
     async def drop_drafts(self) -> None:
-        await self._until_done("drop_drafts")
+        """A schema that is yet to be upgraded has none, and lacks the function."""
+        if await self.database.value(f"SELECT EXISTS (SELECT FROM {_SCHEMA}.unplaced WHERE state = 'draft')"):
+            await self._until_done("drop_drafts")
 
     async def _until_done(self, function: str) -> None:
         sql = f"SELECT {_SCHEMA}.{function}($1)"
