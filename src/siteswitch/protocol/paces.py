@@ -18,3 +18,8 @@ def confirm_every_s(relays: int) -> float:
 def read_every_s(cells: int) -> float:
     """Between an auditor's reads of the journal, once it has caught up."""
     return min(max(cells / 400, 0.05), 0.2)
+
+
+def ask_all_cells_every_s(cells: int) -> float:
+    """Between a repair's looks at the keys that its rows list. Each cell asks every other."""
+    return min(max(cells / 20, 0.25), 3)

@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from itertools import chain
 from typing import NamedTuple
 
+from siteswitch.protocol import paces
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.keys import Key, Link
 from siteswitch.runtime import clock
@@ -21,7 +22,6 @@ from siteswitch.stores.cell import Cell
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import unmet_links, verified
 
-_ROUND_S = 0.25
 _MOST_WAITING = 100_000
 _PAGE, _PAGES_AT_ONCE = 2_000, 3
 
@@ -79,11 +79,11 @@ class WaitingRoom:
         self._changed.notify()
 
     async def run(self) -> None:
-        moved_at = clock.now()
+        moved_at, round_s = clock.now(), paces.ask_all_cells_every_s(len(self._stores.cells))
         while self._patience_s is None or self._new or self._waiting:
             closed = self._patience_s is not None
             await self._changed.until(
-                lambda: self._patience_s is not None and (self._new or not self._waiting), _ROUND_S
+                lambda: self._patience_s is not None and (self._new or not self._waiting), round_s
             )
             listings, self._new = self._new, []
             awaited = await self._still_open(self._waiting)

@@ -1,5 +1,6 @@
 """What every kind of repair works with: the sites that answer, the bodies that they can supply, and the write path."""
 
+import asyncio
 import logging
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from contextlib import contextmanager
@@ -9,6 +10,7 @@ from typing import TypeVar
 
 from msgspec import structs
 
+from siteswitch.config import BodyStore
 from siteswitch.guard.errors import ConditionFailed, GuardError, Overtaken, WrongSite
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.writes import Receipt, Writer
@@ -23,12 +25,14 @@ from siteswitch.runtime.batcher import Batcher, runs_of
 from siteswitch.runtime.tasks import Tasks, together
 from siteswitch.site import Site
 from siteswitch.stores.base import Rows, Unreadable
+from siteswitch.stores.limited import share_of
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import load_body
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 _RUN_BYTES = 4 << 20
+_REPLAYS_AT_ONCE = 480
 
 
 def runs_of_rows(items: Iterable[T], writes_of: Callable[[T], Iterable[Intent | Head]]) -> list[list[T]]:
@@ -83,6 +87,13 @@ class Means:
     def peer_stores(self) -> Container[str]:
         """The other site's stores that bodies may be taken from."""
         return set(self.peer.bodies) if self.peer else self.early_from or ()
+
+    @cached_property
+    def turns(self) -> dict[BodyStore, asyncio.Semaphore]:
+        """For replays, which a store takes as it takes clients' writes. All cells replay at the same moment, and too
+        many at a store that they share would time out there, and the clients' with them."""
+        cells = len((stores := self.site.stores).cells)
+        return {store: asyncio.Semaphore(round(_REPLAYS_AT_ONCE * share_of(store, cells))) for store in stores.bodies}
 
     async def write(self, write: Write, body: Payload | None, links: Sequence[Key] = ()) -> Receipt | None:
         """None if it should be tried again later."""

@@ -120,7 +120,9 @@ async def _read_history(means: Means, key: Key, evidence: Evidence) -> None:
 async def _carry_out(means: Means, decision: Ending | Plan, replay: Replay) -> Ending:
     if isinstance(decision, Ending):
         return decision
-    ending = await (_keep_as_conflict(means, decision.write.revision) if decision.contested else replay(decision))
+    revision = decision.write.revision
+    async with means.turns[revision.body.store] if revision.body else contextlib.nullcontext():
+        ending = await (_keep_as_conflict(means, revision) if decision.contested else replay(decision))
     return ending or decision.without_body
 
 

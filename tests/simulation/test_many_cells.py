@@ -1,0 +1,81 @@
+"""What many cells' recovery asks of the content store that they share, and of each other's databases."""
+
+import asyncio
+from collections import Counter
+
+from steps import until, write
+
+from siteswitch.protocol.operations import Failover, Rejoin
+from siteswitch.recovery.repair import means
+from siteswitch.recovery.repair.listing import WaitingRoom
+from siteswitch.runtime.tasks import each
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
+
+PAGES = [("page", f"Page-{number}") for number in range(200)]
+FILES = [("media", f"File-{number}") for number in range(40)]
+
+
+async def put_all(clients, keys, site="east"):
+    await each(keys, lambda key: write(clients, key, site, links=()), 50)
+
+
+async def fail_over(faults, operator):
+    await asyncio.sleep(1)
+    with faults.stopped("east"):
+        return await operator.order(Failover("west"))
+
+
+async def replay_into_a_shared_store(world, clients, faults, operator):
+    means.share_of = lambda *_: 0.1  # As among 40 cells. The script has a process of its own.
+    with faults.lagging("rows", 60):
+        await put_all(clients, PAGES)
+        await fail_over(faults, operator)
+    usual, running, most = means.Means.write, Counter(), Counter()
+
+    async def counted(*args):
+        running[name := world.loop.current.name] += 1
+        most[name] = max(most[name], running[name])
+        try:
+            return await usual(*args)
+        finally:
+            running[name] -= 1
+
+    means.Means.write = counted
+    await asyncio.sleep(3)
+    assert (await operator.order(Rejoin("east"))).counts == {"restored": len(PAGES)}
+    assert 10 < max(most.values()) <= 50
+
+
+def test_each_cell_keeps_to_its_share_of_the_replays_in_flight():
+    assert run_script(replay_into_a_shared_store, Layout(), 0).offences == []
+
+
+async def wait_for_files_of_other_cells(world, clients, faults, operator):
+    with faults.lagging("blobs", 1000):
+        await put_all(clients, FILES)
+        await asyncio.gather(*(write(clients, page, links=(file,)) for page, file in zip(PAGES, FILES, strict=False)))
+        await fail_over(faults, operator)
+    await asyncio.sleep(3)
+    looks, stored, still_open = Counter(), asyncio.Event(), WaitingRoom._still_open
+
+    async def hold(label):
+        if label == "blobs.put":
+            await stored.wait()
+
+    async def counted(room, keys):
+        looks.update(keys := list(keys))
+        return await still_open(room, keys)
+
+    usual, world.storage.weather.hold, WaitingRoom._still_open = world.storage.weather.hold, hold, counted
+    rejoin = asyncio.create_task(operator.order(Rejoin("east")))
+    await until(lambda: looks)
+    await asyncio.sleep(4.5)
+    assert 1 < max(looks.values()) <= 5
+    stored.set()
+    assert (await rejoin).counts == {"restored": 2 * len(FILES)}
+    world.storage.weather.hold = usual
+
+
+def test_among_many_cells_a_page_looks_for_its_file_at_most_once_a_second():
+    assert run_script(wait_for_files_of_other_cells, Layout(shards=20), 0).offences == []
