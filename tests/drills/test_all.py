@@ -1,6 +1,8 @@
 import pytest
 
 from siteswitch_lab.drills.catalog import DRILLS
+from siteswitch_lab.simulation.layout import MIXED
+from siteswitch_lab.simulation.run import LOSS_PATH, run_seeds
 
 
 @pytest.mark.long
@@ -8,6 +10,15 @@ from siteswitch_lab.drills.catalog import DRILLS
 @pytest.mark.parametrize("flags", [(), ("--repair",)], ids=["no repair", "repair at once"])
 def test_the_drill_passes(judged, name, flags):
     judged("drill", name, *flags)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("name", [drill.name for drill in DRILLS if drill.name != "famished-content"])
+def test_the_drill_passes_with_its_pages_carried(siteswitch, tmp_path, name):
+    """Its files stay bare. The scenario alone may be inconclusive, since carrying prevents some of its losses."""
+    _, result = siteswitch("drill", name, "--repair", "--carry-bytes", "8192", "--runs", str(tmp_path))
+    left = [promise for promise in result["promises"] if promise["verdict"] in ("fail", "inconclusive")]
+    assert {(one["name"], one["verdict"]) for one in left} <= {("scenario", "inconclusive")}, left
 
 
 @pytest.mark.long
@@ -38,3 +49,11 @@ def test_a_crowded_seed_that_once_failed_passes(judged, seed):
 @pytest.mark.long
 def test_a_rolling_restart_fails_no_write_where_scribes_have_spares(judged):
     judged("drill", "rolling-restart", "--size", "ha")
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", LOSS_PATH)
+@pytest.mark.parametrize("way", [{"repair": True}, {"carry_bytes": MIXED}], ids=["repair at once", "carried"])
+def test_the_simulated_seeds_of_the_loss_path_hold_the_other_ways_too(seed, way):
+    [outcome] = run_seeds([seed], **way)
+    assert not outcome.offences, outcome.offences[0]

@@ -5,10 +5,10 @@ import sys
 import pytest
 
 from siteswitch_lab.simulation.layout import ALL, MIXED
-from siteswitch_lab.simulation.run import run_seeds
+from siteswitch_lab.simulation.run import LOSS_PATH, run_seeds
 
 
-@pytest.mark.parametrize("seed", range(200))
+@pytest.mark.parametrize("seed", LOSS_PATH)
 def test_the_promises_hold_and_the_sites_recover(seed):
     """To see why a seed fails: python -m siteswitch_lab.simulation --seeds SEED --trace"""
     [outcome] = run_seeds([seed])
@@ -17,8 +17,8 @@ def test_the_promises_hold_and_the_sites_recover(seed):
 
 @pytest.mark.parametrize("seed", range(200, 260))
 def test_they_hold_with_carried_puts(seed):
-    """Add `--carry all` for an odd seed, and `--carry some` for an even one."""
-    [outcome] = run_seeds([seed], carry_bytes=ALL if seed % 2 else MIXED)
+    """Add `--repair`, with `--carry all` for an odd seed and `--carry some` for an even one."""
+    [outcome] = run_seeds([seed], carry_bytes=ALL if seed % 2 else MIXED, repair=True)
     assert not outcome.offences, outcome.offences[0]
 
 

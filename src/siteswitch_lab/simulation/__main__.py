@@ -22,12 +22,13 @@ def _seeds(text: str) -> range:
 @click.option("--paths", is_flag=True, help="End with how often each path was reached, and by how many seeds.")
 @click.option("--lose-data", is_flag=True, help="Have stores lose data in every seed, not only in one of five.")
 @click.option("--carry", type=click.Choice(list(_CARRY)), default="none", help="Which puts ride in the journal.")
-def main(seeds: range, jobs: int, trace: int, paths: bool, lose_data: bool, carry: str) -> None:
+@click.option("--repair", is_flag=True, help="Repair at once in every seed, not only in half of those from 200 on.")
+def main(seeds: range, jobs: int, trace: int, paths: bool, lose_data: bool, carry: str, repair: bool) -> None:
     """Run the harness under simulated faults, and exit 1 if a promise was broken."""
     started, simulated_seconds, failed = time.monotonic(), 0.0, 0
     times: Counter[str] = Counter()
     runs: Counter[str] = Counter()
-    for outcome in run_seeds(seeds, 1 if trace else jobs, trace, lose_data, _CARRY[carry]):
+    for outcome in run_seeds(seeds, 1 if trace else jobs, trace, lose_data, _CARRY[carry], repair):
         times += outcome.reached
         runs.update(outcome.reached.keys())
         simulated_seconds += outcome.simulated_seconds

@@ -9,7 +9,7 @@ from typing import Any, Literal
 from siteswitch.guard import Condition, Found, Guard, NotFound, OutcomeUnknown, Payload, Receipt, Refused, WrongSite
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version, show
-from siteswitch_lab.simulation.layout import MIXED, SITES, render
+from siteswitch_lab.simulation.layout import MIXED, SITES, Layout, render
 from siteswitch_lab.simulation.world import Gone, World
 
 PAGES: list[Key] = [("page", f"p{number}") for number in range(12)]
@@ -40,6 +40,10 @@ class Change:
     def body(self) -> bytes:
         """Some files are too large for the cache."""
         return render(self.data) + bytes(_LARGE_BYTES if self.key in FILES and self.number % 8 == 0 else 0)
+
+    def may_be_early(self, layout: Layout) -> bool:
+        small = max(len(self.data), len(self.body) if self.key in FILES else 0) <= layout.carry_bytes
+        return small and layout.witness and layout.acknowledge_early and not (self.deleted or self.condition)
 
 
 @dataclass

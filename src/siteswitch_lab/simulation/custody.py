@@ -19,8 +19,7 @@ class Custody:
     def __init__(self, world: World, record: Record, commands: Sequence[Command]) -> None:
         self._world, self._storage, self._record, self._commands = world, world.storage, record, commands
         self._storage.on_release = self._judge_release
-        self._lost_at: dict[Version, Version] = {}
-        """Where the journal ended when a site first set each write aside."""
+        self._lost_at = self._storage.lost_at
         self._storage.on_loss = lambda version: self._lost_at.setdefault(version, world.journal_end())
 
     def _judge_release(self, site: str, version: Version) -> None:

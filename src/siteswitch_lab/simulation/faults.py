@@ -42,8 +42,10 @@ class Faults:
         self._menu: list[Fault] = []
         self.loses_data = False
         """Whether stores lose what they had made durable."""
-        self.replaced_keepers: set[str] = set()
-        """The places where a keeper has had an empty or an old disk."""
+        self.reboots = False
+        """Whether a keeper that loses power loses its bookmark too, and so cannot tell its disk from an old one."""
+        self.doubted_keepers: set[str] = set()
+        """The places where a keeper has rebooted, or has had an empty or an old disk."""
         self.before_undoing: list[Callable[[str, str], None]] = []
         """Each is told a move and its new site, just before that site is restored. Any report is finished by then."""
         self.last_copies: list[LastCopy] = []
@@ -56,6 +58,7 @@ class Faults:
         ]
         self._menu = [fault for fault in ordinary if self._dice.random() < 0.35] + [self._lag]
         self.loses_data = self._dice.random() < 0.2 or lose_data
+        self.reboots = self._world.dice("reboots").random() < 0.5
         if self.loses_data:
             self._menu += self._dice.sample([self.rows_restored, self._bodies_wiped, self._body_damaged], 2)
 
@@ -92,6 +95,10 @@ class Faults:
         with self._in_force("power loss", places):
             for name in names:
                 world.kill(name, silently=True)
+                if self.reboots and name in world.disks:
+                    world.disks[name].bookmark.erase()
+                    self.doubted_keepers.add(world.nodes[name][0])
+                    world.events.reach("a keeper's machine rebooted")
             with self._down(servers):
                 yield
             for name in names:
@@ -213,7 +220,7 @@ class Faults:
         if self._mending_keeper or any(state and len(state.voters) < 2 for state in states):
             return
         self._mending_keeper = True
-        self.replaced_keepers.add(world.nodes[name][0])
+        self.doubted_keepers.add(world.nodes[name][0])
         with self._in_force("an old disk" if backup else "an empty disk", name):
             world.kill(name)
             world.disks[name] = world.new_disk()

@@ -37,6 +37,8 @@ from siteswitch_lab.simulation.sequences import SEQUENCES, Stage
 from siteswitch_lab.simulation.servers import at_once
 from siteswitch_lab.simulation.world import World
 
+LOSS_PATH = range(200)
+"""These seeds repair at once only when asked, so that each rejoin meets the whole loss."""
 _STORM_SECONDS = 25.0
 Script = Callable[[World, Clients, Faults, Operator], Awaitable[None]]
 """What happens between a clean start and the recovery."""
@@ -55,10 +57,12 @@ class Outcome:
     """Of every answer and its time. Two runs of one seed have the same."""
 
 
-async def storm(world: World, clients: Clients, faults: Faults, operator: Operator, lose_data: bool = False) -> None:
+async def storm(
+    world: World, clients: Clients, faults: Faults, operator: Operator, lose_data: bool = False, repair: bool = False
+) -> None:
     faults.draw_menu(lose_data)
     world.events.say(f"stores lose data: {faults.loses_data}")
-    operator.repairs_at_once = world.dice("early repair").random() < 0.5
+    operator.repairs_at_once = repair or (world.seed not in LOSS_PATH and world.dice("early repair").random() < 0.5)
     background = [asyncio.create_task(work) for work in (clients.run(), faults.run(), run_application(world))]
     dice, end = world.dice("detours"), world.loop.now + _STORM_SECONDS
     if dice.random() < 0.25:
@@ -79,12 +83,18 @@ async def storm(world: World, clients: Clients, faults: Faults, operator: Operat
 
 
 def run_seeds(
-    seeds: Iterable[int], jobs: int = 1, verbosity: int = 0, lose_data: bool = False, carry_bytes: int = 0
+    seeds: Iterable[int],
+    jobs: int = 1,
+    verbosity: int = 0,
+    lose_data: bool = False,
+    carry_bytes: int = 0,
+    repair: bool = False,
 ) -> Iterator[Outcome]:
     """Each seed draws its layout and its storm. The outcomes come in the order of the seeds."""
     with multiprocessing.get_context("fork").Pool(jobs, maxtasksperchild=1) as pool:
         yield from pool.imap(
-            partial(_run, None, partial(storm, lose_data=lose_data), verbosity, carry_bytes=carry_bytes), seeds
+            partial(_run, None, partial(storm, lose_data=lose_data, repair=repair), verbosity, carry_bytes=carry_bytes),
+            seeds,
         )
 
 
@@ -97,7 +107,7 @@ def run_script(script: Script, layout: Layout, verbosity: int = 1) -> Outcome:
 def _run(layout: Layout | None, script: Script, verbosity: int, seed: int, carry_bytes: int = 0) -> Outcome:
     if carry_bytes:
         layout = replace(Layout.draw(random.Random(f"{seed} layout")), carry_bytes=carry_bytes)
-        layout = replace(layout, acknowledge_early=seed % 100 < 40)
+        layout = replace(layout, acknowledge_early=not 40 <= seed % 100 < 60)
     loop = VirtualLoop()
     events = Events(loop, verbosity)
     paths.count_endings(events)

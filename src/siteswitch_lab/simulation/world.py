@@ -11,7 +11,7 @@ from siteswitch.guard import Guard
 from siteswitch.journal.keeper import Keeper
 from siteswitch.node.answering import describing, probing
 from siteswitch.node.services import SERVICES, Service
-from siteswitch.protocol.journal import Carriage, Fate, State
+from siteswitch.protocol.journal import Carriage, State
 from siteswitch.protocol.keys import Revision, Write
 from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.site import Site
@@ -34,7 +34,7 @@ class Gone(Exception):
 
 class World:
     def __init__(self, loop: VirtualLoop, events: Events, seed: int, layout: Layout | None) -> None:
-        self.loop, self.events, self._seed = loop, events, seed
+        self.loop, self.events, self.seed = loop, events, seed
         random.seed(seed)  # The product draws from it too, and a run must repeat exactly.
         self._dice = self.dice("clocks")
         self.layout = layout = layout or Layout.draw(self.dice("layout"))
@@ -66,7 +66,7 @@ class World:
 
     def dice(self, purpose: str) -> random.Random:
         """Each part draws from its own, so that a change to one disturbs the others less."""
-        return random.Random(f"{self._seed} {purpose}")
+        return random.Random(f"{self.seed} {purpose}")
 
     def named(self, place: str | None = None, role: str | None = None) -> list[str]:
         return [name for name, (at, does) in self.nodes.items() if place in (None, at) and role in (None, does)]
@@ -100,7 +100,7 @@ class World:
             self.opened_by[epoch] = next((s.operation for s in states if s and s.epoch == epoch), "")
 
     def _note_if_applied(self, revision: Revision) -> None:
-        """An early put counts as committed once a recovery has recorded that it applies it."""
+        """An early put counts as committed once a recovery has recorded that. `Promises` judges whether it may."""
         storage, version = self.storage, revision.version
         for disk in self.disks.values():
             for records in (entry.records() for entry in disk.entries(version)):
@@ -108,9 +108,8 @@ class World:
                     storage.committed[version] = Write(replace(revision, request=None), request=revision.request)
                     if (before := disk.last(at_most=version, with_state=True)) and before.state:
                         storage.committed_at[version] = before.state.writer
-                    if (version, Fate.PRESUMED) in records.fates:
-                        storage.presumed.add(version)
         if version in storage.committed:
+            storage.applied.add(version)
             self.events.reach("an early put was applied that no database had committed")
 
     def new_disk(self) -> Disk:
