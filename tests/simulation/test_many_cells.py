@@ -5,10 +5,12 @@ from collections import Counter
 
 from steps import until, write
 
+from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch.recovery.repair import means
 from siteswitch.recovery.repair.listing import WaitingRoom
 from siteswitch.runtime.tasks import each
+from siteswitch.scribe.shards import Watermarks
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 
@@ -79,3 +81,47 @@ async def wait_for_files_of_other_cells(world, clients, faults, operator):
 
 def test_among_many_cells_a_page_looks_for_its_file_at_most_once_a_second():
     assert run_script(wait_for_files_of_other_cells, Layout(shards=20), 0).offences == []
+
+
+async def lose_sight_of_a_shard_again_and_again(world, clients, faults, operator):
+    observer, database = world.services["west-controller-0"]._observer, world.storage.sites["west"].servers["rows"]
+    usual = Watermarks.hear
+    Watermarks.hear = lambda marks, call: usual(marks, call) if call.site == "east" else 1
+    await asyncio.sleep(3)
+    ledger = observer._ledger
+    for _ in range(2):
+        with faults.hung(database):
+            await asyncio.sleep(4)
+        await asyncio.sleep(2)
+    Watermarks.hear = usual
+    assert observer._ledger is ledger
+
+
+def test_status_does_not_take_its_auditors_late_word_for_a_rollback_and_read_the_journal_again():
+    assert run_script(lose_sight_of_a_shard_again_and_again, Layout(), 0).offences == []
+
+
+async def fail_some_replays_beside_a_stuck_cell(world, clients, faults, operator):
+    with faults.lagging("rows", 60):
+        await put_all(clients, pages := PAGES[:20])
+        await fail_over(faults, operator)
+    stuck = {key for key in pages if key_hash(key) % 2}
+    usual, freed, failing = means.Means.write, asyncio.Event(), sorted(set(pages) - stuck)[:3]
+
+    async def troubled(self, replay, body):
+        if (key := replay.revision.key) in failing:
+            return failing.remove(key)
+        if key in stuck:
+            await freed.wait()
+        return await usual(self, replay, body)
+
+    means.Means.write = troubled
+    await asyncio.sleep(3)
+    rejoin = asyncio.create_task(operator.order(Rejoin("east")))
+    await until(lambda: {f.key for f in world.storage.sites["west"].findings() if f.state == "open"} == stuck)
+    freed.set()
+    assert not failing and (await rejoin).counts == {"restored": len(pages)}
+
+
+def test_a_cell_makes_its_next_pass_while_another_is_stuck_in_its_first():
+    assert run_script(fail_some_replays_beside_a_stuck_cell, Layout(shards=2), 0).offences == []

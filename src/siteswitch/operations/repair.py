@@ -98,15 +98,26 @@ class Repairs:
         self._done, self._total = {}, self._done_before
         abandoned = site.journal.state.sites[site.peer_name].standing == "abandoned"
 
+        unfinished: set[int] = set()
+
+        async def go_over(cell: int) -> int:
+            # A site that could not be asked may have the data.
+            task = Repair(cell in self.peer_cells, give_up and (abandoned or cell in self.peer_cells), seen, unlink)
+            await together(self._work(share, task) for share in self._workers.shares(cell))
+            return (await self._count(cell))["open"]
+
         async def in_cell(cell: int) -> tuple[int, int]:
+            """A cell that has made headway goes on, rather than wait for one that may be stuck."""
             if not (before := (await self._count(cell))["open"]):
                 return 0, 0
             run.step(REPAIR)
             self._total += before
-            # A site that could not be asked may have the data.
-            task = Repair(cell in self.peer_cells, give_up and (abandoned or cell in self.peer_cells), seen, unlink)
-            await together(self._work(share, task) for share in self._workers.shares(cell))
-            return before, (await self._count(cell))["open"]
+            unfinished.add(cell)
+            last, left = before, await go_over(cell)
+            unfinished.remove(cell)
+            while unfinished and 0 < left < last and (cell in self.peer_cells or not only_with_peer):
+                last, left = left, await go_over(cell)
+            return before, left
 
         counts = await together(
             map(in_cell, sorted(self.peer_cells) if only_with_peer else range(len(site.stores.cells)))
@@ -136,5 +147,5 @@ class Repairs:
 
     def _hear(self, share: Share, tally: Tally) -> None:
         self.operations |= tally.operations
-        self._done[share] = tally.done
+        self._done[share] = max(tally.done, self._done.get(share, 0))
         self._run.advance(min(self._done_before + sum(self._done.values()), self._total), self._total)

@@ -67,6 +67,8 @@ class _Backlog:
         self._spilled: deque[tuple[Version, int, int]] = deque()
         """Each lot's newest version, its keys, and those of them that are bare."""
         self.mark: Version = 0
+        self.published: Version = 0
+        """The highest mark that the journal has shown. This site's databases may have shown a higher one since."""
         self.moved_at = clock.now()
 
     def add(self, intents: list[Intent], elapsed_ms: int) -> None:
@@ -184,10 +186,13 @@ class Observer:
         """False if a store has gone backwards, so that what was forgotten is needed again."""
         start = self._journal.tip.start
         for site, backlogs in self._backlogs.items():
-            marks = self._marks(site)
+            marks, published = self._marks(site), self._journal.state.sites[site].marks
+            # While a database of this site is silent, the marks are the auditors' last word, which may only be old.
+            may_be_old = site == self._site.name and clock.now() - self._own_marks[0] >= _SILENT_S
             for store, backlog in backlogs.items():
-                mark = marks.get(store, 0)
-                if start <= mark < backlog.mark and clock.now() - backlog.moved_at > _SILENT_S:
+                mark, backlog.published = marks.get(store, 0), max(backlog.published, published.get(store, 0))
+                expected = min(backlog.mark, backlog.published) if may_be_old else backlog.mark
+                if start <= mark < expected and clock.now() - backlog.moved_at > _SILENT_S:
                     return False
                 backlog.prune(mark if mark >= start else 0)
         return True
