@@ -92,7 +92,9 @@ def send(target: Target, calls: list[Call]) -> None:
     uvloop.run(main())
 
 
-async def _sweep(target: Target, site: str, phase: Phase, keys: list[Key], deadline: float) -> list[Call]:
+async def read_each(
+    target: Target, site: str, phase: Phase, keys: list[Key], deadline: float, width: int
+) -> list[Call]:
     client, calls, waiting = Client(target), [], iter(keys)
 
     async def read_some() -> None:
@@ -104,14 +106,14 @@ async def _sweep(target: Target, site: str, phase: Phase, keys: list[Key], deadl
             calls.append(call)
 
     try:
-        await asyncio.gather(*(read_some() for _ in range(max(SWEEP_WIDTH, 3 * target.cells))))
+        await asyncio.gather(*(read_some() for _ in range(width)))
     finally:
         await client.close()
     return calls
 
 
 def _run_sweep(target: Target, site: str, phase: Phase, keys: list[Key], deadline: float) -> list[Call]:
-    return uvloop.run(_sweep(target, site, phase, keys, deadline))
+    return uvloop.run(read_each(target, site, phase, keys, deadline, max(SWEEP_WIDTH, 3 * target.cells)))
 
 
 def sweep(target: Target, site: str, phase: Phase, keys: list[Key]) -> list[Call]:

@@ -50,7 +50,7 @@ class Trial:
         urls, options = {name: site["urls"] for name, site in self.info["sites"].items()}, lab.folder.plan.options
         self.target = Target(urls, time.monotonic(), options.shards * (options.cells and workload.on_loaded_keys))
         self._keys = Written(lab.folder, folder).keys if workload.on_loaded_keys else workload.keys
-        self.now = self.target.now
+        self.now, self.sweep = self.target.now, clients.sweep
         self.writer = ""
         self.failovers: list[Step] = []
         self._tell = tell
@@ -194,7 +194,7 @@ class Trial:
         for attempt in range(REREADS):
             time.sleep(attempt * 0.5)
             for site in sites:
-                reads = clients.sweep(self.target, site, phase, keys)
+                reads = self.sweep(self.target, site, phase, keys)
                 record.append(self.folder / "calls-sweeps.jsonl", reads, Call)
                 for read in reads:
                     last.setdefault((read.kind, read.key), {})[site] = read

@@ -16,7 +16,7 @@ def main(folder: Folder, job: str, which: str) -> None:
     plan = folder.plan
     if job == "uploads":
         return uvloop.run(uploads.work(folder, int(which)))
-    gc.disable()  # These make no cycles, so looking for them only takes time.
+    gc.disable()  # These make few cycles, so looking for them mostly wastes time.
     [node] = plan.targets(which)
     if job == "rows":
         return uvloop.run(rows.load(folder, node.place, plan.shard_of(node)))

@@ -4,6 +4,7 @@ The rows are loaded frozen. Otherwise their first readers would write every page
 """
 
 import asyncio
+import gc
 import io
 import itertools
 from collections.abc import Iterator
@@ -85,6 +86,7 @@ async def load(folder: Folder, site: str, shard: int) -> None:
                 await store(*batch)
                 making = asyncio.to_thread(next, batches, None)
                 _, batch = await asyncio.gather(_take_staged(connection), making)
+                gc.collect(0)  # The driver's futures keep each batch in a cycle.
             await connection.execute(";".join(create for _, create in indexes))
     finally:
         connection.terminate()

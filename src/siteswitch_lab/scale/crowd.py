@@ -19,11 +19,12 @@ import uvloop
 
 from siteswitch_lab.errors import UsageError
 from siteswitch_lab.judge import record
-from siteswitch_lab.judge.record import Call, Key
+from siteswitch_lab.judge.client import Target
+from siteswitch_lab.judge.record import Call, Key, Phase
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import key_at
 from siteswitch_lab.plan import SITES, Node, Plan, peer_of
-from siteswitch_lab.scale import service
+from siteswitch_lab.scale import service, sweeps
 from siteswitch_lab.scale.demand import MOST_HOT
 from siteswitch_lab.scale.reader import ABSENT, STEPS_PER_DOUBLING
 
@@ -45,8 +46,9 @@ class _Reader:
     peers: int
     """How many readers share these parts, and `team` how many read its sites."""
     team: int
-    news: list[tuple[int, int, int]] = field(default_factory=list)
-    heard: int = 0
+    news: dict[int, tuple[int, int, int]] = field(default_factory=dict)
+    """The latest of each key, for when it starts again."""
+    unheard: set[int] = field(default_factory=set)
     life: str = ""
     turn: int = 0
     obeys: int = -1
@@ -123,6 +125,16 @@ class Crowd:
         self._setting = (number := self._setting[0] + 1), dict.fromkeys(sites, rate / len(sites)), zipf
         self._trial.wait_until(lambda: all(r.obeys >= number or r.is_silent for r in self._readers), 10, 0.05)
 
+    def sweep(self, target: Target, site: str, phase: Phase, keys: list[Key]) -> list[Call]:
+        """Like `clients.sweep`, also after the block."""
+
+        def reader_of(turn: int, key: Key) -> str:
+            fit = [reader for reader in self._own_readers(key) if site in reader.sites]
+            return fit[turn % len(fit)].node.address
+
+        readers = [(key, reader_of(turn, key)) for turn, key in enumerate(keys)]
+        return sweeps.sweep(self._folder, sweeps.Order(target, site, phase, keys), readers)
+
     def figures(self, since: float, until: float) -> dict[str, Any]:
         """Of the reads that were due in the whole seconds between two moments of the wall clock."""
         first, end = int(since) + 1, int(until)
@@ -161,28 +173,36 @@ class Crowd:
         number = int(call.key.rpartition("-")[2])
         state = ABSENT if call.method == "DELETE" or call.status == 404 else (call.version, call.write)
         news = number << 1 | (call.kind == "media"), *state
-        part = zlib.crc32(f"{call.kind}/{call.key}".encode()) % len(self._readers_of)
-        for reader in self._readers if number < MOST_HOT else self._readers_of[part]:
-            reader.news.append(news)
+        for reader in self._readers if number < MOST_HOT else self._own_readers((call.kind, call.key)):
+            reader.news[news[0]] = news
+            reader.unheard.add(news[0])
+
+    def _own_readers(self, key: Key) -> list[_Reader]:
+        return self._readers_of[zlib.crc32("/".join(key).encode()) % len(self._readers_of)]
 
     async def _tend(self, session: aiohttp.ClientSession, reader: _Reader) -> None:
         last = False
+        answer: Any = True
         while not last:
             last, began = self._stopping, time.monotonic()
             number, rates, zipf = self._setting
             duty = {name: getattr(reader, name) for name in ("sites", "parts", "peers")}
             order = {"life": reader.life, "turn": reader.turn, "now": self._trial.now()}
-            order |= {"news": (news := reader.news[reader.heard :]), "duty": duty | {"rates": rates, "zipf": zipf}}
+            # A silent one gets no news, or its growing backlog would take the time that the others need.
+            told = set(reader.unheard if answer else ())
+            reader.unheard -= told
+            order |= {"news": [reader.news[key] for key in told], "duty": duty | {"rates": rates, "zipf": zipf}}
             answer = await service.ask(session, reader.node.address, order)
             with self._counting:
                 reader.is_silent = answer is None or answer["life"] != reader.life
                 if not reader.is_silent:
-                    reader.heard, reader.turn, reader.obeys = reader.heard + len(news), reader.turn + 1, number
+                    reader.turn, reader.obeys = reader.turn + 1, number
                     self._take(reader, answer)
                 else:
+                    reader.unheard |= told
                     self._charge(reader, sum(rates.get(site, 0) for site in reader.sites))
                     if answer:  # It has started again, and knows nothing.
-                        reader.life, reader.heard = answer["life"], 0
+                        reader.life, reader.unheard = answer["life"], set(reader.news)
                         for at in list(reader.owed):
                             self._counts[at].update(reader.owed.pop(at))
             while not last and self._setting[0] == number and time.monotonic() < began + _TRADE_S:

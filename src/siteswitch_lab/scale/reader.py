@@ -22,6 +22,7 @@ from siteswitch_lab.folder import Folder
 from siteswitch_lab.judge import bodies
 from siteswitch_lab.judge.record import NO_ANSWER, NO_VERSION, SEED, SHED, UNTRACED, parse_version
 from siteswitch_lab.plan import SITES, Node
+from siteswitch_lab.scale import sweeps
 from siteswitch_lab.scale.balancer import Read, Site
 from siteswitch_lab.scale.demand import Demand, Drawn
 from siteswitch_lab.scale.service import serve
@@ -69,6 +70,8 @@ class Reader:
 
     def __call__(self, order: dict[str, Any]) -> Any:
         """A caller that does not know this reader's `life` has begun a new run, or has missed its restart."""
+        if "sweep" in order:
+            return sweeps.obey(order["sweep"])
         if order["life"] != self._life:
             self._life, self._turn, self._duty, self._streams = secrets.token_hex(8), -1, {}, []
             self._newest, self._doubtful, self._heard = {}, {}, deque([(0, 0)], maxlen=self._heard.maxlen)

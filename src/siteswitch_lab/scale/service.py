@@ -1,6 +1,7 @@
 """How one machine reaches the readers, meters and links on the others: one JSON call, under the operator's token."""
 
 import asyncio
+import inspect
 import secrets
 import sys
 from collections.abc import Callable, Collection
@@ -27,7 +28,8 @@ async def listen(folder: Folder, host: str, port: int, answer: Answer) -> asynci
         if not secrets.compare_digest(request.headers.get("Authorization", "").encode(), expected):
             return web.Response(status=401)
         question = msgspec.json.decode(await request.clone(client_max_size=_MOST_BYTES).read())
-        return web.Response(body=msgspec.json.encode(answer(question)))
+        found = answer(question)
+        return web.Response(body=msgspec.json.encode(await found if inspect.isawaitable(found) else found))
 
     return await asyncio.get_running_loop().create_server(web.Server(handle), host, port)
 
