@@ -1,7 +1,7 @@
 # Runs at the full size
 
 The brief's site has 40 cells: 40 million pages, 400 million files, 2,000 edits and 400,000 reads a second. [Four cells](../the-climb.md) have run. This page has the steps for the four runs that
-lead to the whole, and what was done to the lab so that they waste no machine time. [A and B have been made](first-runs.md), and **C and D have not.** Run C burns 18.1 core-hours a minute.
+lead to the whole, and what was done to the lab so that they waste no machine time. [A and B](first-runs.md) and [most of C](run-c.md) have been made, and **D has not.** Run C burns 18.1 core-hours a minute.
 
 | Run | Its question | Machines, as count x cores | Options of the run |
 | --- | --- | --- | --- |
@@ -89,7 +89,7 @@ The machines of the climb took 1.3 to 2.4 times as long as this one over an inde
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | Minutes | 2 | 2 | 6.5 | 2.5 | 4 | 7.5 | 2 | 4 | **About 30**, or 500 core-hours |
 
-These are the times of runs A and B. Run D's one-core machines will probably be saturated, as run B's two-core ones were.
+These are the times of runs A and B. [Run C took half as long again](run-c.md). Run D's one-core machines will probably be saturated, as run B's two-core ones were.
 
 ## The rehearsal
 
