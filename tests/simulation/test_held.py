@@ -577,6 +577,26 @@ def test_the_readers_of_a_busy_key_share_the_look_up_and_the_load_after_its_edit
     assert run_script(edit_a_busy_key, Layout()).offences == []
 
 
+async def crowd_a_page_whose_content_trails(world, clients, faults, operator):
+    await hold(clients, "west")
+    with faults.lagging("content", 60):
+        version, reads = await write(clients), []
+        await asyncio.sleep(3)
+        assert (await clients.read(PAGE, "west")).outcome == "unavailable"
+        for _ in range(20):
+            reads.append(asyncio.create_task(clients.read(PAGE, "west")))
+            await asyncio.sleep(0.001)
+        await asyncio.gather(*reads)
+        for read in await asyncio.gather(*(clients.read(PAGE, "west") for _ in range(10))):
+            assert read.found and read.found.version == version and read.end - read.start < 0.1
+        await asyncio.sleep(2)
+        assert (await clients.read(PAGE, "west")).outcome == "unavailable"  # Nothing has kept what the store lacks.
+
+
+def test_the_standby_renders_a_busy_page_whose_content_is_on_its_way():
+    assert run_script(crowd_a_page_whose_content_trails, Layout()).offences == []
+
+
 async def lose_the_primary(world, clients, faults, operator):
     for key in PAGES[:3]:
         await hold(clients, "east", key)

@@ -31,6 +31,8 @@ _LARGE_AT_ONCE = 4
 class Parts(Struct, gc=False):
     data: bytes
     body: Payload | None
+    stored: bool = True
+    """False if the body was rendered because its store lacks it. Then nothing may keep it."""
 
 
 async def _revisions(rows: Rows, versions: list[Version]) -> Sequence[Revision | None]:
@@ -84,13 +86,17 @@ class Loader:
             if clock.now() > turn_ends:
                 await asyncio.sleep(0)
                 turn_ends = clock.now() + _RENDERING_TURN_S
-            if is_recorded and head.body:
-                with suppress(Exception):  # It is the application's code, and this process may not even have it.
-                    if (body := render(self._site.config, Revision(head.key, 0, data=data))) and body.matches(
-                        head.body
-                    ):
-                        made[head.key] = body
+            if is_recorded and (body := self.render(head, data)):
+                made[head.key] = body
         return made
+
+    def render(self, head: Head, data: bytes) -> Payload | None:
+        """None unless it comes out the same again."""
+        with suppress(Exception):  # It is the application's code, and this process may not even have it.
+            body = render(self._site.config, Revision(head.key, 0, data=data)) if head.body else None
+            if body and head.body and body.matches(head.body):
+                return body
+        return None
 
     def is_on_record(self, head: Head) -> Awaitable[bool]:
         return self._records[self._stores.shard_index(head.key)].submit(head)

@@ -226,9 +226,10 @@ class Reader:
             if pointer.ticket:
                 self._tasks.spawn(self._vouch(pointer))
             return copy
-        if not (parts := await self._parts(pointer, filling)):
+        if not (parts := await self._parts(pointer, form, filling)):
             return None
-        self.freshness.fill(pointer, CachedRow(head) if filling else _entry(head, parts))
+        if parts.stored:
+            self.freshness.fill(pointer, CachedRow(head) if filling else _entry(head, parts))
         return self.keep(head, parts, form, checked, drops)
 
     def keep(self, head: Head, parts: Parts, form: Form[T], checked: Moment, drops: int) -> Copy[T]:
@@ -237,13 +238,13 @@ class Reader:
         found = Found.of(head, parts.data, parts.body)
         value = form.make(name, found)
         copy = Copy((sys.intern(kind), name), form, head.version, value, _marks(head), checked, 0)
-        if len(parts.data) + found.size <= MOST_HELD_BYTES:
+        if parts.stored and len(parts.data) + found.size <= MOST_HELD_BYTES:
             copy.size = form.size(value)
             self.held.keep(copy, drops)
         self.held.drop_others(copy.key, head.version)
         return copy
 
-    async def _parts(self, pointer: Pointer, filling: bool) -> Parts | None:
+    async def _parts(self, pointer: Pointer, form: Form[Any], filling: bool) -> Parts | None:
         head, data = pointer.row.head, pointer.row.data
         if pointer.body or not head.body:
             data = await self.loader.data(head) if data is None else data
@@ -254,7 +255,18 @@ class Reader:
         await self._missed(pointer)
         if filling:
             raise Missing("Its content or file is missing at this site.")
-        return await self._wait_for(head, partial(self.loader.load, head, data))
+
+        def render() -> Parts | None:
+            """A busy key's newest row is always ahead of its body, so its readers would all wait, all the time."""
+            busy = self._transit.is_busy(head.key, head.version, overlapping=self.has_next_read(head.key, form))
+            if busy and data is not None and (body := self.loader.render(head, data)):
+                return Parts(data, body, stored=False)
+            return None
+
+        async def look() -> Parts | None:
+            return render() or await self.loader.load(head, data)
+
+        return render() or await self._wait_for(head, look)
 
     async def _missed(self, pointer: Pointer) -> None:
         """If it may have been whole here, other processes may hold rows that list it, and have to be told.
@@ -280,7 +292,7 @@ class Reader:
         return [None] * len(keys)
 
     async def _wait_for(self, head: Head, look: Callable[[], Awaitable[T | None]]) -> T | None:
-        """For this very version, which may be on its way or may be fetched. A busy key's newest is always ahead."""
+        """For this very version, which may be on its way or may be fetched."""
         if arrived := await self._transit.arrival(head.version, look):
             return arrived
         return await look() if await self._misses.fetch(head, self._holder.state) else None

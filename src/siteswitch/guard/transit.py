@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from siteswitch.protocol.journal import Lane
+from siteswitch.protocol.keys import Key
 from siteswitch.protocol.leases import Holder
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
@@ -19,6 +20,7 @@ _PAUSES_S = (0.02, 0.04, 0.09, 0.1, 0.1, 0.15, 0.2, 0.3)
 _LAGGING_S = 3.0
 """After a wait in vain no read waits, since each would tie up a connection for a second. One trial at a time waits in
 the background instead, so a lag that goes on delays only the first reads."""
+_BUSY_S = 1.0
 
 
 class Transit:
@@ -27,6 +29,17 @@ class Transit:
         self._stores: tuple[Lane, ...] = ("rows", *site.stores.bodies)
         self._tasks, self._lagging_until = site.tasks, 0.0
         self._trial: asyncio.Task[object] | None = None
+        self._busy_until: dict[Key, float] = {}
+
+    def is_busy(self, key: Key, version: Version, *, overlapping: bool) -> bool:
+        """Whether this write is on its way, and reads of its key have lately overlapped."""
+        busy, now = self._busy_until, clock.now()
+        while busy and busy[oldest := next(iter(busy))] < now:
+            del busy[oldest]
+        if overlapping:
+            busy.pop(key, None)
+            busy[key] = now + _BUSY_S
+        return key in busy and self._is_due(version)
 
     async def arrival(self, version: Version, look: Callable[[], Awaitable[T | None]]) -> T | None:
         """The first thing that `look` finds, for as long as some part of this write may be about to arrive."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.holds import LARGE_BYTES
@@ -15,6 +16,7 @@ from siteswitch.scribe.settling import settle
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 
+log = logging.getLogger(__name__)
 _STRAGGLERS_S = 0.02
 """A write that is cut off is only sent on to the new site, so it is not worth every other writer's waiting for."""
 _TRANSACTIONS_S = 0.1
@@ -80,7 +82,9 @@ async def hand_over(site: Site, term: Term) -> Handoff:
         await site.stores.rows[shard].fence(term.state.epoch, writable=False)
 
     await regardless(map(fence, range(len(site.stores.rows))))
-    await settle(site, term, [intent for intent, _ in term.open.values()])
+    fenced, unsettled = clock.now(), [intent for intent, _ in term.open.values()]
+    await settle(site, term, unsettled)
+    log.info("fenced in %.3f s, and settled %d writes in %.3f", fenced - started, len(unsettled), clock.now() - fenced)
     return Handoff(term.close(), clock.now() - started)
 
 
