@@ -5,6 +5,7 @@ from collections import Counter
 
 from steps import until, write
 
+from siteswitch.journal.client import Journal
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch.recovery.repair import means
@@ -125,3 +126,38 @@ async def fail_some_replays_beside_a_stuck_cell(world, clients, faults, operator
 
 def test_a_cell_makes_its_next_pass_while_another_is_stuck_in_its_first():
     assert run_script(fail_some_replays_beside_a_stuck_cell, Layout(shards=2), 0).offences == []
+
+
+async def lose_rows_and_then_their_content_too(world, clients, faults, operator):
+    content, looked_for, read_back = world.storage.sites["west"].content, [], Counter()
+    digests, follow = content.digests, Journal.follow
+
+    async def counted_looks(objects):
+        if (state := world.state()).failover and state.promoted:
+            looked_for.extend(objects)
+        return await digests(objects)
+
+    async def counted_losses(journal, ledger, **options):
+        async for batch in follow(journal, ledger, **options):
+            read_back[options.get("for_cell")] += len(batch.losses)
+            yield batch
+
+    content.digests, Journal.follow = counted_looks, counted_losses
+    later = [("page", f"later-{number}") for number in range(360)]
+    with faults.lagging("rows", 60):
+        await put_all(clients, earlier := PAGES[:40])
+        await asyncio.sleep(1)
+        with faults.lagging("content", 60):
+            await put_all(clients, later)
+            await fail_over(faults, operator)
+            absent = set(later) - {key for key, _ in content.objects}
+    at_fault = {line.key: line.stores for line in world.storage.sites["west"].findings() if line.finding == "lost"}
+    assert at_fault.keys() == {*earlier, *later}
+    assert {at_fault[key] for key in earlier} == {("rows",)}
+    assert {at_fault[key] for key in absent} == {("rows", "content")}
+    assert len(earlier) <= len(looked_for) < len(later) / 2
+    assert read_back[0, 2] + read_back[1, 2] == 2 * len(at_fault)  # Once to promote its cell, and once to report it.
+
+
+def test_a_report_reads_only_its_own_cells_losses_and_few_of_the_bodies_that_a_stall_has_lost():
+    assert run_script(lose_rows_and_then_their_content_too, Layout(shards=2), 0).offences == []

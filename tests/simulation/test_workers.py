@@ -7,7 +7,7 @@ import pytest
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.node.services import RecoveringAuditor
-from siteswitch.protocol.messages.recovery import Promote, Repair, Report, Work
+from siteswitch.protocol.messages.recovery import Promote, Repair, Report, Vouch, Work
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
 from siteswitch.protocol.versions import epoch_of
 from siteswitch.recovery.repair import cell as passes
@@ -71,7 +71,7 @@ async def lose_and_repair_every_key(mishap, world, clients, faults, operator):
     [rows] = world.storage.sites["west"].rows
     for key in KEYS:
         assert sum(epoch_of(revision.version) == failover.epoch for revision in await rows.history(key)) == 1
-    assert set(asked) == {Promote, Report, Repair}
+    assert set(asked) - {Vouch} == {Promote, Report, Repair}  # One that has just failed is not asked to vouch.
 
 
 @pytest.mark.parametrize("mishap", ["none", "refuses", "dies before", "dies after", "its answer is lost"])

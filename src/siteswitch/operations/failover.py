@@ -21,7 +21,6 @@ from siteswitch.protocol.messages.scribes import Reported
 from siteswitch.protocol.tips import remembering
 from siteswitch.protocol.versions import ORIGIN
 from siteswitch.recovery.report.unchecked import Reports
-from siteswitch.replication.trust import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
@@ -70,7 +69,6 @@ async def _fail_over(
         run.step(operations.CHECK)
         if not order.no_repair:
             operation.repairs_at_once = True
-        site.tasks.spawn(watch.look_at_all(site))  # The stores connect while the keepers answer.
         if order.accept_backup and await _goes_on_from_backup(run, order):
             if order.dry_run:
                 return Ended("done", f"{site.name} would go on from its data. Later writes and deletes would be lost.")

@@ -9,10 +9,10 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from siteswitch.guard.errors import WrongSite
-from siteswitch.protocol.messages.recovery import Promote, Repair, Report, Share, Tally, Work
+from siteswitch.protocol.messages.recovery import Promote, Repair, Report, Share, Tally, Task, Vouch, Work
 from siteswitch.recovery.promote import Promotion
 from siteswitch.recovery.repair.cell import repair_share
-from siteswitch.recovery.report.cell import report_share
+from siteswitch.recovery.report.cell import report_share, vouch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS, Fault, in_plain_words
 from siteswitch.site import Site
@@ -61,6 +61,8 @@ class CellWorker:
                     await Promotion(self._site, call.attempt, call.share, call.task, tally).run()
                 case Report():
                     await report_share(self._site, call.share, call.task, tally)
+                case Vouch():
+                    await vouch(self._site, call.share, call.task)
                 case Repair():
                     await repair_share(self._site, call.share, call.task, tally)
         except (WrongSite, *FAULTS) as error:
@@ -87,9 +89,7 @@ class Workers:
         cells = len(self._site.stores.cells)
         return Share(cell, cells).split(max(1, min(len(self._auditors) // cells + self._takes_a_share, _MOST_PARTS)))
 
-    async def do(
-        self, share: Share, task: Promote | Report | Repair, hear: Callable[[Tally], object], attempt: str = ""
-    ) -> Tally:
+    async def do(self, share: Share, task: Task, hear: Callable[[Tally], object], attempt: str = "") -> Tally:
         """One attempt, to its end. After a fault, the next passes over an auditor that did not answer."""
         call = Work(attempt or new_attempt(), share, task)
         is_own = self._takes_a_share and share.part == len(self._auditors)

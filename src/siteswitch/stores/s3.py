@@ -254,7 +254,8 @@ class S3Bodies:
         await s3_listing.in_ranges(page_after, take_page)
 
     async def beacon(self, name: str = "") -> Version:
-        found, _ = await self._read(_BEACON + name)
+        await self.ownership.vet(self.owner)
+        found = await self._small.get(_BEACON + name) or (await self._read(_BEACON + name))[0]
         return int(found) if isinstance(found, bytes) and found.isdigit() else 0
 
     async def set_beacon(self, version: Version, name: str = "") -> None:
@@ -265,7 +266,7 @@ class S3Bodies:
             response = await _open(store, _OWNER)
             return bytes(await response.bytes_async()).decode(errors="replace") if response else ""
 
-        # A guard may need nothing else of the library for another cell's bucket, whose clients take 7 ms each to make.
+        # A process may need no more of the library for another cell's bucket, whose clients take 7 ms each to make.
         if record := await self._small.get(_OWNER):
             return record.decode(errors="replace")
         return await patiently(partial(self._nodes.call, read))

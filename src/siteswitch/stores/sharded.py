@@ -22,7 +22,6 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 R = TypeVar("R")
-_CONNECTIONS = 5
 
 
 def cache_name(index: int) -> str:
@@ -143,12 +142,6 @@ class Stores:
 
     async def fence(self, epoch: int, *, writable: bool) -> bool:
         return all(await regardless(rows.fence(epoch, writable=writable) for rows in self.rows))
-
-    async def warm_up(self) -> None:
-        """Open the connections that a burst of work will need, while there is something else to wait for."""
-        probes = (bodies.beacon() for bodies in self.bodies.values())
-        calls = [*probes, self.casebook.operations(0), *(self.marks() for _ in range(_CONNECTIONS))]
-        await asyncio.gather(*calls, return_exceptions=True)
 
     async def evict(self, objects: Sequence[ObjectId], failed: set[str] | None = None) -> list[Key]:
         """The keys that were dropped. With `failed`, a node that does not answer is added to it and passed over."""

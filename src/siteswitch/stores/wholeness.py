@@ -11,7 +11,7 @@ from siteswitch.protocol.keys import Body, Head, Key, Link, Revision
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import runs_of
 from siteswitch.runtime.tasks import each
-from siteswitch.stores.base import Bodies, Busy, ObjectId, StoreError, Unreadable
+from siteswitch.stores.base import NEAREST_BYTES, Bodies, Busy, ObjectId, StoreError, Unreadable
 from siteswitch.stores.sharded import Stores
 
 Flaw = Literal["absent", "corrupt", "unreadable"]
@@ -26,6 +26,13 @@ _AGAIN_S = 0.3
 async def load_body(stores: Stores, object_: ObjectId, body: Body) -> Payload | None:
     """None if it is absent or corrupt."""
     payload = await stores.bodies[body.store].get(object_)
+    return payload if payload and payload.matches(body) else None
+
+
+async def load_nearest(stores: Stores, object_: ObjectId, body: Body) -> Payload | None:
+    """The digest vouches for any one replica's copy. None proves nothing."""
+    get_nearest = getattr(stores.cell(object_[0]).bodies[body.store], "get_nearest", None)
+    payload: Payload | None = (await get_nearest([object_]))[0] if get_nearest and body.size <= NEAREST_BYTES else None
     return payload if payload and payload.matches(body) else None
 
 
@@ -138,7 +145,7 @@ async def unmet_links(stores: Stores, links: Iterable[Link]) -> dict[Link, Store
         head = heads.get(link.key)
         if head is None or head.version < link.version:
             broken[link] = "rows"
-        elif head.last_delete < link.version and not await is_whole(stores, (head.key, head.version), head.body):
+        elif head.last_delete < link.version and not await _can_be_served(stores, head):
             for older in (
                 (await stores.shard(link.key).history(link.key, data=False))[1:] if link.version < head.version else ()
             ):
@@ -148,6 +155,11 @@ async def unmet_links(stores: Stores, links: Iterable[Link]) -> dict[Link, Store
 
     await each(listed, check, at_once=64)
     return broken
+
+
+async def _can_be_served(stores: Stores, head: Head) -> bool:
+    object_, body = (head.key, head.version), head.body
+    return bool(body and await load_nearest(stores, object_, body)) or await is_whole(stores, object_, body)
 
 
 async def with_broken_links(stores: Stores, heads: Iterable[Head]) -> dict[Key, set[Store]]:

@@ -21,6 +21,11 @@ class Share(Struct, frozen=True, array_like=True):
         """Its number among the site's shares, which chooses its auditor."""
         return self.part * self.cells + self.cell
 
+    @property
+    def among_several(self) -> tuple[int, int] | None:
+        """For `Read.for_cell`."""
+        return (self.cell, self.cells) if self.cells > 1 else None
+
     def has(self, key: Key) -> bool:
         whole = self.cells * self.parts
         return whole == 1 or key_hash(key) % whole == self.turn
@@ -39,6 +44,14 @@ class Report(Struct, tag=True):
     """It may be asked for while the cell is still being promoted, and then reads ahead."""
 
     state: State
+
+
+class Vouch(Struct, tag=True):
+    """Once every part of a cell's report has ended, moves its body stores' watermarks up to the failover's opening."""
+
+    opened: Version
+    checked: dict[Store, tuple[str, Version]]
+    """What the parts' `Tally.checked` have in common."""
 
 
 class Repair(Struct, tag=True):
@@ -81,9 +94,12 @@ class Tally(Struct):
     """Why a repair has left some findings open."""
 
 
+Task = Promote | Report | Vouch | Repair
+
+
 class Work(Call[Tally]):
     """Starts the task, or asks how it stands. It is dropped once nobody asks. Each task is safe to do twice."""
 
     attempt: str
     share: Share
-    task: Promote | Report | Repair
+    task: Task

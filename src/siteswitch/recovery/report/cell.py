@@ -12,7 +12,7 @@ from typing import TypeVar
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import PendingFailover, Store
 from siteswitch.protocol.keys import Key
-from siteswitch.protocol.messages.recovery import Report, Share, Tally
+from siteswitch.protocol.messages.recovery import Report, Share, Tally, Vouch
 from siteswitch.protocol.transactions import table_of
 from siteswitch.protocol.trust import Copying, Empty, Trust
 from siteswitch.protocol.versions import Version
@@ -22,7 +22,7 @@ from siteswitch.replication.losses import declare_moot
 from siteswitch.replication.trust import watch
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import FAULTS, in_plain_words
-from siteswitch.runtime.tasks import each
+from siteswitch.runtime.tasks import each, together
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.cell import Cell
@@ -70,10 +70,22 @@ async def report_share(site: Site, share: Share, task: Report, tally: Tally) -> 
     unfilled = "" if share.cell or share.part else await insist(partial(_check_tables, site, failover.operation))
     after = await insist(partial(_look, site, cell))
     if changed := [store for store in cell.bodies if not after[store].continues(before[store])]:
-        raise StoreError(f"the {changed[0]} may have gone backwards while they were checked")
+        raise gone_backwards(changed[0])
     whole = [store for store in cell.bodies if (after[store].through or 0) >= since]
     tally.checked = {store: (after[store].state.incarnation, since) for store in whole}
     tally.doubt = _doubt(site, failover, after) or unfilled
+
+
+async def vouch(site: Site, share: Share, task: Vouch) -> None:
+    cell = site.stores.cells[share.cell]
+    stores = [store for store in cell.bodies if store in task.checked]
+    moved = await together(watch.vouch(cell, store, *task.checked[store], task.opened) for store in stores)
+    if not all(moved):
+        raise gone_backwards(stores[moved.index(False)])
+
+
+def gone_backwards(store: Store) -> StoreError:
+    return StoreError(f"its store for {store} may have gone backwards while it was checked")
 
 
 async def _look(site: Site, cell: Cell) -> dict[Store, Trust]:

@@ -1,6 +1,6 @@
 """Holds one page of a report's keys against the stores. It changes only what it takes from the journal."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -20,7 +20,10 @@ from siteswitch.replication.tombstones import undeleted
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
-from siteswitch.stores.wholeness import flaws, verified, with_broken_links
+from siteswitch.stores.base import Bodies
+from siteswitch.stores.wholeness import Flaw, flaws, verified, with_broken_links
+
+_SAMPLE = 30
 
 
 def _findings_for(
@@ -83,6 +86,18 @@ async def _restore_listed(site: Site, keys: set[Key]) -> None:
             await restore(site, cell, store, puts)
 
 
+async def _flaws_of_lost(bodies: Bodies, intents: Iterable[Intent]) -> dict[Version, Flaw]:
+    """A lost write is listed whatever became of its body, which only adds a store to its line. A stall loses thousands
+    in a row, so if a sample shows no body from some version on, the others from there on are not read."""
+    ordered = sorted(intents, key=lambda intent: intent.version)
+    stride = max(len(ordered) // _SAMPLE, 1)
+    found = await flaws(bodies, sample := ordered[::stride])
+    doubtful = stride * max((n for n, one in enumerate(sample, 1) if found.get(one.version) != "absent"), default=0)
+    found |= await flaws(bodies, [intent for n, intent in enumerate(ordered[:doubtful]) if n % stride])
+    found.update((intent.version, "absent") for intent in ordered[doubtful:])
+    return found
+
+
 async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -> list[Finding]:
     """The lines of these keys of one cell. Losses that turn out not to matter are added to the window's `moot`."""
     stores = site.stores
@@ -113,7 +128,14 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
         # One beneath a bare write is what the key falls back to, if that is lost.
         carried = [put for put in map(window.carried.get, keys) if put and put.body and put.body.store == store]
         cell = stores.cell(keys[0]).at(Priority.RECOVERY)
-        flawed = await flaws(cell.bodies[store], intents + [put for put in carried if put is not newest.get(put.key)])
+        rowless = {i.version: i for i in intents if i.key in lost and i is lost[i.key][0].intent}
+        wanted = [intent for intent in intents if intent.version not in rowless]
+        wanted += [put for put in carried if put is not newest.get(put.key)]
+        for put in carried:
+            rowless.pop(put.version, None)
+        bodies = cell.bodies[store]
+        flawed, read = await together([_flaws_of_lost(bodies, rowless.values()), flaws(bodies, wanted)])
+        flawed |= read
         if lacking := [put for put in carried if put.version in flawed]:
             needed = await uncollected(site, await undeleted(stores, lacking))
             for version in await restore(site, cell, store, needed, {v for v in flawed if flawed[v] != "absent"}):

@@ -82,7 +82,7 @@ async def read_window(site: Site, share: Share, failover: PendingFailover, since
     start = max(since, min((tip.start for tip in journal.tips.values()), default=0))
     past, ledger = await site.feed.recall(start, share.cell, failover.opened)
     known = max(journal.tip.safe, failover.opened)
-    async for batch in chained(past, journal.follow(ledger, pace_s=_PACE_S)):
+    async for batch in chained(past, journal.follow(ledger, pace_s=_PACE_S, for_cell=share.among_several)):
         for intents in batches(batch.committed, _BETWEEN_PAUSES):
             for intent in intents:
                 if intent.version < failover.opened and share.has(intent.key):
