@@ -22,12 +22,7 @@ def run(app, site, name, *words, feed=None):
 
 
 async def restore(app, site, dump):
-    """The runbook says to run it again if it exits with errors, as it may after a deadlock with an auditor."""
-    once = partial(asyncio.to_thread, run, app, site, "pg_restore", "--clean", "--if-exists", feed=dump)
-    for _ in range(2):
-        with contextlib.suppress(subprocess.CalledProcessError):
-            return await once()
-    return await once()
+    await asyncio.to_thread(run, app, site, "pg_restore", "--clean", "--if-exists", feed=dump)
 
 
 async def is_refused_for_the_dump(attempt):
