@@ -14,7 +14,7 @@ These come from parts of the suite, each run once on a machine that was doing ot
 | Tests without labs have their own cores | 1,644 tests, with the 200 seeds and the models, passed in 558 s on 8 cores. They used 3,930 s of processor time, which no lab now competes with. They are given 6 cores, and the labs take those when they end. |
 | Each seed is a test, and any test that shares no fixture is scheduled alone | Those 8 cores were busy 88% of the time, with no recorded times yet. |
 | No Cassandra for most adoption tests | Such a lab started in 11 s, an adoption included. Labs with Cassandra took 18 to 21 s. |
-| No optimising compiler where there is no load | Not measured apart. The 18 to 21 s are without it. |
+| No optimising compiler where there is no load | Nothing: [the option never arrived](#where-the-processor-time-goes). |
 | The tests that share the stores' lab run in one worker | One such lab, in place of one for each worker that met such a test. Each had stayed up to the end. |
 | Installed packages and old releases are compiled once | Where Python writes no bytecode, each process of the packaged demo had compiled all that it imports. A node's imports take 1.5 s of processor time with no bytecode at all, and 0.45 s with it. |
 | Everything is fetched first | 36 s, with the main servers already there. The packaged demos then passed with pip's index turned off. |
@@ -37,6 +37,23 @@ We then tried twelve labs, five of them under load. Beside about 20 cores' worth
 So eight labs run at once, and three under load. The first whole run so took 1,493 s, again beside other work and with half of the times unrecorded: 1,389 s for the labs, and 1,072 s for the rest.
 Twelve labs on a quiet machine have not been tried.
 
+## Where the processor time goes
+
+The run had grown to 33 minutes. The option that turns Cassandra's optimising compiler off was in the environment, which stores do not inherit. It is now on the command line, for drills too, and a test looks for it there.
+These are single runs at load averages of 25 to 180, in seconds of processor time. [races/spending.py](races/spending.py) samples a run.
+
+| Starting a small lab | Cassandra | All nodes |
+| --- | --- | --- |
+| As before | 85 | 109 |
+| No optimising compiler | 37 | 60 |
+| That, with an archive of classes (not kept) | 34 | 63 |
+| That, with the serial collector and no verifying of classes (not kept) | 35 | 61 |
+
+The drill `dangling-rows` took 721 with that compiler. Without it, it took 564, 463 and once 1,768, which we cannot explain.
+An idle lab takes 1.9 cores, and the tests' labs live for about 13,000 s, so idling is most of what is left. The other pool needs about 7,800 s, and now has seven cores.
+
+Labs also keep their disks in memory where there is room, since the refused run had spent 5.6% of five minutes wholly stalled on its disk. We have not measured that by itself.
+
 ## The checks that had been eased
 
 | Check | Now |
@@ -45,4 +62,6 @@ Twelve labs on a quiet machine have not been tried.
 | `test_restored_database` | Its first form needs outcomes that are safe before the answer, and came back with those. |
 | `test_moves` | The four old limits are strict expected failures. They conflict with [waiting for a quicker round](when-to-fence.md#waiting-for-a-quicker-round), which we chose. |
 | The starved drill | It [still fails at 12%](bugs/auditors-starve-a-weak-store.md), which was already an expected failure. |
-| `test_dumps` | The three tries stay, beside [a test with one](bugs/restore-races-auditors.md). |
+| `test_dumps` | Each restore has [one try](bugs/restore-races-auditors.md). |
+| `test_haproxy_cells` | A new case runs the shipped count for each server, with bounds on both sides. It stretches the two seconds to two hours, so that it does not time the machine. |
+| `test_shedding` | Its 500 reads are the design. It demands again that nothing more is admitted once the places are full. |

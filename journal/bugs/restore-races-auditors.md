@@ -1,11 +1,12 @@
-# A restore from a dump can deadlock with an auditor (open)
+# A restore from a dump can fail beside the auditors (partly fixed)
 
-**How it showed.** `pg_restore --clean` beside running auditors can exit with errors. The runbook says to run it again, and tests/adoption/test_dumps.py gives it three tries.
+**How it showed.** `pg_restore --clean` beside running auditors could exit with errors. We had blamed a deadlock, and have seen none in 227 restores with nodes stopped at random.
+One of the first 34 on a writer failed, and for another reason: it could not make the primary key of `sealing_keys`.
 
-**Cause.** A deadlock with an auditor, by that test's account. We have not reproduced it: 20 restores in a row on a standby, with a write before each, all succeeded.
+**Cause.** A connection counts as vetted for 5 s, which can outlast a restore's dropping and making of the tables. An auditor then added a key to a table that had no index yet.
 
-**Fix.** None. A shorter `deadlock_timeout` for the harness's connections would usually make them the ones that give way. We did not try it, since no test would show its effect, and it would also fail commits that now win such a race.
+**Fix.** Each insert that Python sends with `ON CONFLICT` now names its index, so PostgreSQL refuses it until that exists. None of the next 126 restores failed, which is too few to prove much.
 
-**Cost.** None.
+**What is left.** The inserts inside SQL functions still name no index, so the runbook still says to run a failed restore again.
 
-**Test.** `test_a_restore_beside_the_auditors_needs_only_one_try` makes those 20 restores. It is an expected failure that is not strict, as it usually passes.
+**Test.** `test_a_connection_that_was_vetted_before_a_restore_puts_no_second_key_into_its_table`. Each restore in test_dumps.py has one try again. Its run of 20 restores stays an expected failure that is not strict.
