@@ -6,6 +6,7 @@ import gc
 import weakref
 from urllib.parse import urlsplit
 
+import obstore
 import pytest
 from msgspec.structs import replace
 
@@ -46,7 +47,14 @@ async def test_one_failed_request_does_not_fail_it(stores_lab, kind):
         assert await store.digests([object_]) == [payload.digest]
 
 
-async def test_one_that_fails_lets_go_of_its_body_without_the_collector(stores_lab, kind):
+async def test_one_that_fails_lets_go_of_its_body_without_the_collector(stores_lab, kind, monkeypatch):
+    def put_async(*arguments, real=obstore.put_async, **options):
+        """By itself the library keeps about one future in a hundred."""
+        futures.append(real(*arguments, **options))
+        return futures[-1]
+
+    futures = []
+    monkeypatch.setattr(obstore, "put_async", put_async)
     payload = type("Watched", (Payload,), {})(bytes(9 << 20))
     kept = weakref.ref(payload)
     gc.disable()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import hashlib
 import math
 import os
@@ -298,14 +299,13 @@ class S3Bodies:
 
         async def send(store: S3Store) -> str | None:
             source = payload.chunks() if in_parts else payload.read()
-            result = await obstore.put_async(
-                store,
-                name,
-                source,
-                use_multipart=in_parts,
-                chunk_size=_PART_BYTES,
-                max_concurrency=_PARTS_AT_ONCE,
-            )
+            try:
+                result = await obstore.put_async(
+                    store, name, source, use_multipart=in_parts, chunk_size=_PART_BYTES, max_concurrency=_PARTS_AT_ONCE
+                )
+            except _errors() as error:
+                # The library may keep its error until it is next called, and the traceback would keep the body.
+                raise copy.copy(error.with_traceback(None)) from None
             return result["e_tag"]
 
         await self.ownership.vet(self.owner)
