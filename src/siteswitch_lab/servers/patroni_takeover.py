@@ -25,6 +25,7 @@ from urllib.parse import urlsplit
 import patroni.__main__  # type: ignore[import-untyped]
 from patroni import global_config, psycopg
 from patroni.dcs import Cluster  # type: ignore[import-untyped]
+from patroni.dcs.etcd3 import Etcd3  # type: ignore[import-untyped]
 from patroni.postgresql.misc import PostgresqlRole, PostgresqlState, parse_lsn  # type: ignore[import-untyped]
 from patroni.version import __version__  # type: ignore[import-untyped]
 
@@ -336,8 +337,14 @@ def _with(cluster: Any, **changes: object) -> Any:
     return Cluster(*(changes.get(field, getattr(cluster, field)) for field in Cluster._fields))
 
 
+def _send_at_once(dcs: Any, connection: socket.socket, options: object, usual: Any = Etcd3.set_socket_options) -> None:
+    """Patroni leaves Nagle's algorithm on, which holds each request to etcd for 40 ms. A takeover makes five."""
+    usual(dcs, connection, options)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+
+
 if __name__ == "__main__":
     if not __version__.startswith("4.1."):
         sys.exit(f"This script extends the control loop of Patroni 4.1, and {__version__} is installed.")
-    patroni.ha.Ha = Ha
+    patroni.ha.Ha, Etcd3.set_socket_options = Ha, _send_at_once
     patroni.__main__.main()
