@@ -34,11 +34,18 @@ def url_of(balancer, kind, name):
 
 
 @pytest.fixture
-async def routed(haproxy, request):
+def failing():
+    """Pairs of a server and a check that it fails."""
+    return set()
+
+
+@pytest.fixture
+async def routed(haproxy, request, failing):
     """A way to ask which stand-in server gets a request, and those servers. Only east's are writable."""
 
     async def answer(server, request):
-        return web.json_response(server, status=503 if request.path == "/writable" and server[0] == "west" else 200)
+        fails = (request.path == "/writable" and server[0] == "west") or (server, request.path_qs) in failing
+        return web.json_response(server, status=503 if fails else 200)
 
     async def goes_to(method, kind, name):
         async with session.request(method, url_of(balancer, kind, name)) as response:
@@ -71,6 +78,23 @@ async def test_a_dead_servers_keys_go_to_their_second_home_and_then_to_the_other
         async with asyncio.timeout(30):  # Until it notices, each read is answered by any other server.
             while [await goes_to("GET", "page", "a") for _ in range(5)] != [heir] * 5:
                 await asyncio.sleep(0.1)
+
+
+async def test_an_editors_reads_leave_a_slow_server_but_not_a_cell_that_has_lost_a_store(routed, failing):
+    goes_to, _ = routed
+    cell, first, second = homes(("page", "a"), CELLS, MEMBERS)
+
+    async def until(method, is_right):
+        async with asyncio.timeout(30):
+            while not all([is_right(await goes_to(method, "page", "a")) for _ in range(10)]):
+                await asyncio.sleep(0.1)
+
+    failing.add((("east", cell, first), "/writable?prompt"))
+    for method in ("PUT", "GET"):
+        await until(method, ("east", cell, second).__eq__)
+    failing.update((("east", cell, member), "/writable?prompt") for member in range(MEMBERS))
+    await until("PUT", lambda server: server[1] != cell)
+    await until("GET", ("east", cell, first).__eq__)
 
 
 @pytest.mark.parametrize("routed", [{"div(100)": "div(5)"}], indirect=True, ids=["a server for each 50 reads a second"])
