@@ -60,11 +60,14 @@ def test_away_times_each_stores_return(bench, module_lab):
 
 @pytest.mark.skipif(not shutil.which("haproxy", path=f"{os.environ['PATH']}:/usr/sbin"), reason="needs HAProxy")
 def test_death_measures_the_gaps_that_a_dead_or_slow_web_process_leaves_behind_the_balancer(bench):
-    result = bench("death", *SMALL_LOAD, "--role", "web", "--fault", "killed", "--fault", "slow", "--down-s", "2")
+    faults = "--fault", "killed", "--fault", "slow"
+    result = bench("death", *SMALL_LOAD, "--role", "web", *faults, "--down-s", "3", "--warm-s", "0")
     assert set(result["without"]) == {"nothing", "web killed", "web slow"}
     for [row] in result["without"].values():
         assert row["writes_failed"] < row["writes"] and row["reads_failed"] < row["reads"]
         assert all(row["gap_seconds"][kind][0] > 0 for kind in ("page", "media", "delete"))
+    [killed] = result["without"]["web killed"]
+    assert killed["node"].replace("web", "0") in killed["dropped_by_balancer"]
     assert result["without"]["web slow"][0]["slowest_write_seconds"] > 0.4
 
 

@@ -14,7 +14,7 @@ import click
 from siteswitch.protocol.shares import homes
 from siteswitch_lab import http
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark, is_error, latency_ms
-from siteswitch_lab.bench.haproxy import balancers
+from siteswitch_lab.bench.haproxy import balancers, dropped
 from siteswitch_lab.drills.base import NO_FAILOVER, NO_MOVE, expect_writes
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.pauses import Span, gaps, kind_of
@@ -24,6 +24,7 @@ from siteswitch_lab.judge.verdicts import PLANNED
 from siteswitch_lab.judge.worker import PROMPT_RESENDS
 from siteswitch_lab.judge.workload import named_load
 from siteswitch_lab.plan import SITE_ROLES, Node
+from siteswitch_lab.processes import is_paused
 from siteswitch_lab.servers import server_for
 from siteswitch_lab.servers.patroni import Patroni
 
@@ -32,6 +33,7 @@ FAULTS = ("killed", "frozen", "slow")
 _STOPS = {"slow": (0.45, 0.05), "hiccups": (0.3, 0.7)}
 """For how many seconds the node is stopped, and then runs, in turn."""
 _AROUND_SECONDS = 1.5
+_NOTICED_SECONDS = 2.0
 _IN_FLIGHT_SECONDS = 0.5  # A request that began so shortly before the fault may be caught by it.
 
 
@@ -42,6 +44,8 @@ class _Episode:
     node: str = ""
     replaced: list[str] = dataclasses.field(default_factory=list)
     move: Step | None = None
+    dropped: list[str] = dataclasses.field(default_factory=list)
+    """The servers that a balancer took out because they refused its check, or did not answer it."""
 
 
 @benchmark
@@ -61,6 +65,7 @@ class _Episode:
 @click.option("--move", type=click.Choice(["switch", "failover"]), help="Move to the standby during each fault.")
 @click.option("--repeats", type=click.IntRange(1, 100), default=1, show_default=True, help="Of each row.")
 @click.option("--down-s", type=Finite(1, 1500), default=4.0, show_default=True, help="How long each fault lasts.")
+@click.option("--warm-s", type=Finite(0, 600), default=20.0, show_default=True, help="Of load before the first row.")
 @click.option("--pages", type=click.IntRange(100, 1_000_000), default=2000, show_default=True, help="To edit.")
 def death(
     load: str,
@@ -71,6 +76,7 @@ def death(
     move: str | None,
     repeats: int,
     down_s: float,
+    warm_s: float,
     pages: int,
 ) -> Benchmark:
     """Kill, freeze and slow one node of each role in turn, behind HAProxy, with clients that resend.
@@ -95,14 +101,16 @@ def death(
                     time.sleep(_AROUND_SECONDS)
 
             with balanced_load():
-                time.sleep(_AROUND_SECONDS + min(down_s, 4))
+                time.sleep(warm_s + min(down_s, 4))
                 episodes.append(_Episode("nothing", (trial.now() - min(down_s, 4), trial.now())))
             for role, fault, _ in itertools.product(roles or ROLES, faults, range(repeats)):
                 with balanced_load():
                     if not (node := _victim(trial, trial.writer if at == "writer" else trial.standby, role)):
                         trial.premise(not roles, f"a lab that has a {role}")
                         continue
+                    before = dropped(trial.folder)
                     episodes.append(_go_without(trial, f"{role} {fault}", node, fault, down_s, move))
+                episodes[-1].dropped = sorted(dropped(trial.folder) - before)
                 _mend(trial, node, fault, episodes[-1].move)
 
     def figures(record: Record) -> Figures:
@@ -147,12 +155,16 @@ def _primaries(trial: Trial, site: str) -> list[str]:
 
 def _go_without(trial: Trial, row: str, node: Node, fault: str, down_s: float, move: str | None) -> _Episode:
     primaries, epoch, start, moved = _primaries(trial, trial.writer), trial.status().get("epoch"), trial.now(), None
+    trial.premise(bool(trial.lab.pid(node.name)), f"{node.name} running before its fault")
     if fault in _STOPS:
         trial.note(Step("fault", "pause", [node.name], start, start))
     else:
         trial.fault("kill" if fault == "killed" else "pause", node.name)
     with trial.lab.fitful(node.name, *_STOPS[fault]) if fault in _STOPS else nullcontext():
         time.sleep(down_s)
+        if fault not in _STOPS:
+            pid = trial.lab.pid(node.name)
+            trial.premise(not pid if fault == "killed" else bool(pid and is_paused(pid)), f"{node.name} {fault}")
         if move == "switch":
             moved = trial.command("switch", "--to", trial.standby)
         elif move:
@@ -198,6 +210,7 @@ def _figures(record: Record, episode: _Episode) -> Figures:
             tries[call.write].append(call)
     writes = [each for each in tries.values() if start <= each[0].start < end]
     reads = [call for call in record.calls if call.method == "GET" and start <= call.start < end]
+    later_reads = [call for call in reads if call.start > start + _IN_FLIGHT_SECONDS + _NOTICED_SECONDS]
     acknowledged = sorted((each[-1] for each in tries.values() if each[-1].acknowledged), key=lambda call: call.end)
     plan = next(step.result["quorums"] for step in record.steps if step.role == "plan")
     cells = sum(quorum["role"] == "rows" for quorum in plan) // 2
@@ -211,6 +224,7 @@ def _figures(record: Record, episode: _Episode) -> Figures:
     kinds = "page", "media", "delete"
     found: Figures = {
         "node": episode.node,
+        "dropped_by_balancer": episode.dropped,
         "gap_seconds": {kind: [longest_gap(c, kind, episode.span) for c in by_cell(acknowledged)] for kind in kinds},
         "writes": len(writes),
         "writes_resent": sum(len(each) > 1 for each in writes),
@@ -220,6 +234,7 @@ def _figures(record: Record, episode: _Episode) -> Figures:
         "reads_resent": sum(call.attempt == 1 for call in reads),
         "reads_failed": sum(call.attempt == PROMPT_RESENDS and call.status not in (200, 404) for call in reads),
         "read_p99_ms": [latency_ms(calls).get("p99") for calls in by_cell(reads)],
+        "read_p99_ms_after_2_s": [latency_ms(calls).get("p99") for calls in by_cell(later_reads)],
     }
     if not (moved := episode.move):
         return found | {"replaced": episode.replaced}

@@ -5,6 +5,7 @@ import re
 import shutil
 import socket
 import subprocess
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -50,3 +51,9 @@ def balancers(plan: Plan, folder: Path) -> Iterator[dict[str, str]]:
             stack.callback(running.terminate)
             urls[site] = f"http://127.0.0.1:{listener.getsockname()[1]}"
         yield urls
+
+
+def dropped(folder: Path) -> Counter[str]:
+    """How often the balancers have taken each server out for refusing a check, or not answering it."""
+    logs = "".join(log.read_text(encoding="utf-8") for log in folder.glob("haproxy-*.log"))
+    return Counter(re.findall(r"Server \w+/(\S+) is DOWN, reason: (?:Layer4|Layer7 timeout)", logs))
