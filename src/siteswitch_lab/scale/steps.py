@@ -248,7 +248,7 @@ class Steps:
         lost = [node for node in self._victims() if node.role != "meter"]
         self._resume()
         at = time.monotonic() + max(self._power.notice_s, _SWITCHING_BEFORE_S)
-        cut, unrecorded = self._cut_power([node.name for node in lost], at), []
+        cut, struck = self._cut_power([node.name for node in lost], at), []
         wait([cut], max(0, at - _SWITCHING_BEFORE_S - time.monotonic()))
         with self.phases.measured("lost_machines") as figures:
             figures["lost"] = [node.name for node in lost]
@@ -256,21 +256,27 @@ class Steps:
             trial.lift_lags()
             while not cut.done():
                 # A site that has lost every database cannot record a refusal, and must then answer "unknown".
+                # One that loses a whole shard just after it took over must say that it takes no write.
+                shards = (self._plan.shard(trial.standby, number) for number in range(self._plan.options.shards))
+                cannot_write = any(all(node in lost for node in shard) for shard in shards)
                 cannot_record = all(node in lost for node in self._plan.select(trial.standby, "rows"))
                 step = trial.command("switch", "--to", trial.standby, "--drain-timeout-s", "15")
-                says_so = "could not be recorded" in str(step.result.get("reason"))
-                if cannot_record and says_so and step.result.get("outcome") == "unknown":
-                    unrecorded.append(step)
+                outcome, reason = step.result.get("outcome"), str(step.result.get("reason"))
+                if cannot_record and outcome == "unknown" and "could not be recorded" in reason:
+                    struck.append(step)
+                elif cannot_write and outcome == "needs_attention" and "took over, but cannot take" in reason:
+                    struck.append(step)
+                    trial.writer = trial.standby
                 else:
                     trial.require(step, "done", "aborted", "refused")
             cut_at = cut.result()
-            for step in unrecorded:
-                trial.expect(step.end > cut_at, f"`{step}` is unknown only once the power has gone", step.end)
+            for step in struck:
+                trial.expect(step.end > cut_at, f"`{step}` is struck only once the power has gone", step.end)
             time.sleep(_DOWN_S)
         with self.phases.measured("machines_return"):
             self._restore_power()
             trial.settle()
-            if unrecorded:  # That order must stand in no later one's way.
+            if struck:  # That order must stand in no later one's way.
                 wait_for(trial.lab.folder, "the standby to be ready", self._standby_is_ready, seconds=RECOVERY_SECONDS)
                 trial.switch()
             trial.draw_lags()
