@@ -74,3 +74,7 @@ What to follow next, worst first. None has been profiled.
 4. **The pages' read p99 is 0.6 to 1.1 s.** We guess that it is the standby waiting for lagging content, since each page is edited a hundred times as often as at the full size.
 5. The comparison found the five planted losses, but had not ended at its limit of 120 s.
 6. Each auditor still has a session with all forty Cassandra nodes. The record took 36 MiB for 12 minutes of edits.
+
+## Run B a fourth time
+
+**Question.** Do the changes that followed [run C](run-c.md) shorten the report and the repair among forty real cells? Do the readers' surveys work there, and which half of the fence is slow?

@@ -70,7 +70,8 @@ def _measure(lab: Lab, cells: int, relays: int, seconds: float) -> Figures:
         writes = [write for part in guards for write in part.result()]
         following.result()
         journal = at_standby.result()
-        if unseen := [write.version for write in writes if not write.error and write.version not in journal]:
+        last = max(journal, default=0)
+        if unseen := [write.version for write in writes if not write.error and write.version > last]:
             journal |= pool.submit(storeless.read_back, west, SITES[1], min(unseen), max(unseen)).result()
     errors = Counter(write.error for write in writes if write.error)
     missing = sum(journal.get(write.version) != write.key for write in writes if not write.error)
