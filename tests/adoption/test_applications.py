@@ -151,22 +151,24 @@ class MediaWiki(Application):
     async def install(self):
         for site, host in self.hosts.items():
             (self.folder / site).mkdir()
-            options = {"dbtype": "postgres", "dbserver": host, "dbport": gateways.SQL_PORT, "dbname": configs.DATABASE}
-            options |= {"dbschema": "site", "dbuser": "site", "dbpass": PASSWORD, "pass": PASSWORD}
+            database = self.app.lab.nodes(site, "rows")[0]
+            options = {"dbtype": "postgres", "dbserver": database.host, "dbport": database.port()}
+            options |= {"dbname": configs.DATABASE, "dbschema": "site", "dbuser": "site", "dbpass": PASSWORD}
             options |= {"confpath": self.folder / site, "server": f"http://{host}:{WEB_PORT}", "scriptpath": ""}
             given = [f"--{name}={value}" for name, value in options.items()]
-            self.run(site, "php", self.code / "maintenance/install.php", *given, "Lab", "Alice")
+            self.run(site, "php", self.code / "maintenance/install.php", *given, f"--pass={PASSWORD}", "Lab", "Alice")
             self.configure(
                 site,
                 f"""$wgPingback = $wgUseInstantCommons = $wgEnableEmail = false; $wgRateLimits = [];
-                $wgSecretKey = 'alike'; $wgCacheDirectory = false; $wgDBport = getenv('PORT') ?: $wgDBport;
+                $wgSecretKey = 'alike'; $wgCacheDirectory = false;
+                $wgDBserver = '{host}'; $wgDBport = getenv('PORT') ?: {gateways.SQL_PORT};
                 $wgObjectCaches['redis'] = ['class' => 'RedisBagOStuff', 'servers' => ['{host}:{CACHE_PORT}']];
                 $wgMainCacheType = $wgParserCacheType = $wgSessionCacheType = 'redis';""",
             )
 
     async def migrate(self, site, port):
         extension = self.code / "extensions-core/OATHAuth/extension.json"
-        self.configure(site, f"if (getenv('PORT')) wfLoadExtension('OATHAuth', '{extension}');")
+        self.configure(site, f"wfLoadExtension('OATHAuth', '{extension}');")
         self.run(site, "env", f"PORT={port}", "php", self.code / "maintenance/update.php", "--quick")
         assert await self.app.rows(site, "TABLE site.oathauth_users") == []
 
@@ -188,7 +190,7 @@ class MediaWiki(Application):
 
 
 def text_of(title):
-    return f"[[{title} and more]] " + "é" * 50_000
+    return f"[[{title} and more]] " + "é" * (10_000_000 if title == "Large" else 5_000)
 
 
 @pytest.fixture(
@@ -286,6 +288,9 @@ async def test_every_save_outlives_an_upgrade_a_switch_a_failover_and_a_rejoin(d
         for title, (_, name) in saved.items():
             assert await application.patiently(application.read, name) == text_of(title)
 
+    if drill[0] is Gitea:  # It goes in parts.
+        saved["Large"] = app.writer, await application.patiently(application.save, "Large")
+    print(len(saved), "saves were acknowledged, of", next(numbers))
     await expect_every_save()
     tables = await app.rows("east", "SELECT format('site.%I', tablename) FROM pg_tables WHERE schemaname = 'site'")
     await app.agree(*(name for (name,) in tables))

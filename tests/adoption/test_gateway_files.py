@@ -10,6 +10,7 @@ import os
 import random
 import runpy
 import subprocess
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -212,12 +213,24 @@ def test_an_upload_takes_effect_once_and_only_with_the_right_parts(media):
     ]
     assert [part["Size"] for part in media.list_parts("parted", **upload)["Parts"]] == [4, 5]
 
-    def complete(chosen, name="parted"):
-        return code_of(media.complete_multipart_upload, name, MultipartUpload={"Parts": chosen}, **upload)
+    def complete(chosen, name="parted", **whole):
+        return code_of(media.complete_multipart_upload, name, MultipartUpload={"Parts": chosen}, **upload, **whole)
 
     assert [complete(parts[::2]), complete(parts[:0:-1])] == ["InvalidPart", "InvalidPartOrder"]
     assert (complete(parts[1:], "another"), code_of(media.read, "parted")) == ("NoSuchUpload", "NoSuchKey")
-    assert (complete(parts[1:]), media.read("parted")) == (None, b"one three")
+    assert complete(parts[1:], MpuObjectSize=8) == "InvalidRequest"
+    whole = {
+        "ChecksumType": "FULL_OBJECT",
+        "ChecksumCRC32": base64.b64encode(zlib.crc32(b"one three").to_bytes(4)).decode(),
+    }
+    impatient = through_gateway(media.lab, "east", tries=1).complete_multipart_upload
+
+    def wrongly_completed():
+        code = code_of(impatient, "parted", MultipartUpload={"Parts": parts[2:]}, **upload, **whole)
+        return code != "ServiceUnavailable" and [code]
+
+    assert wait_for(media.lab.folder, "an answer", wrongly_completed) == ["BadDigest"]
+    assert (complete(parts[1:], **whole), media.read("parted")) == (None, b"one three")
     media.delete_object("parted")
     assert (complete(parts[1:]), code_of(media.read, "parted")) == (None, "NoSuchKey")
     upload = {"UploadId": media.create_multipart_upload("parted")["UploadId"]}

@@ -17,12 +17,13 @@ _RANGE = re.compile(r"bytes=([0-9]{0,18})-([0-9]{0,19})")
 _CONDITIONS = ("if-match", "if-none-match", "if-modified-since", "if-unmodified-since")
 _SIGNING = "algorithm credential date expires signedheaders signature security-token content-sha256"
 _OTHERS = "decoded-content-length sdk-checksum-algorithm checksum-algorithm checksum-mode checksum-type copy-source"
-_KNOWN = {f"x-amz-{name}" for name in f"{_SIGNING} {_OTHERS} user-agent api-version te".split()}
+_KNOWN = {f"x-amz-{name}" for name in f"{_SIGNING} {_OTHERS} mp-object-size user-agent api-version te".split()}
 _KNOWN |= {*CHECKSUMS, *(OF_THE_SOURCE + name for name in ("range", *_CONDITIONS))}
 _KNOWN_VALUES = {
     "x-amz-acl": ("private", "bucket-owner-full-control"),
     "x-amz-storage-class": ("STANDARD",),
     "x-amz-metadata-directive": ("COPY", "REPLACE"),
+    "x-amz-tagging-directive": ("COPY", "REPLACE"),
     "x-amz-trailer": tuple(CHECKSUMS),
 }
 

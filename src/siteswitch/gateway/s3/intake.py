@@ -1,5 +1,6 @@
 """A request's body. It ends without an error only if it is whole, and matches every signature and checksum given."""
 
+import asyncio
 import base64
 import hashlib
 import re
@@ -61,25 +62,37 @@ class Intake:
             raise Error(411, "MissingContentLength", f"The request needs {name}.")
         return expect_size(number(self._call.headers.get(name, "0"), name, range(10**18)), limit)
 
-    async def pieces(self) -> AsyncIterator[bytes]:
-        sent, left = self._call.sent, self.size()
-        promised = {name for name in (*sent, sent.get("x-amz-trailer", "").lower()) if name in CHECKSUMS}
-        hashes: dict[str, _Hash] = {name: CHECKSUMS[name]() for name in promised} | {"content-md5": self.md5}
-        async for piece in self._signed(bodies.pieces(self._call.request, 2 * left + (1 << 16))):
+    def pieces(self) -> AsyncIterator[bytes]:
+        return self.checksummed(self._whole())
+
+    async def document(self, name: str, *, checksummed: bool = True) -> Element:
+        self.size(_DOCUMENT_BYTES)
+        return parse(b"".join([piece async for piece in (self.pieces() if checksummed else self._whole())]), name)
+
+    async def checksummed(self, pieces: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
+        """The checksums are of the body, or else of the file that the request completes."""
+        sent = self._call.sent
+        hashes = {name: CHECKSUMS[name]() for name in (*sent, sent.get("x-amz-trailer", "")) if name in CHECKSUMS}
+        async for piece in watched(pieces, *(hash_.update for hash_ in hashes.values())) if hashes else pieces:
+            yield piece
+        for name, hash_ in hashes.items():
+            self._expect(name, hash_)
+
+    async def _whole(self) -> AsyncIterator[bytes]:
+        left = self.size()
+        raw = bodies.pieces(self._call.request, 2 * left + (1 << 16))
+        async for piece in watched(self._signed(raw), self.md5.update):
             if (left := left - len(piece)) < 0:
                 break
-            for hash_ in hashes.values():
-                hash_.update(piece)
             yield piece
         if left:
             raise Error(400, "IncompleteBody", "The body does not have the length that was declared.")
-        for name in promised | ({"content-md5"} & sent.keys()):
-            if (sent.get(name) or self._trailers.get(name)) != base64.b64encode(hashes[name].digest()).decode():
-                raise Error(400, "BadDigest", f"The body does not match its {name}.")
+        if "content-md5" in self._call.sent:
+            self._expect("content-md5", self.md5)
 
-    async def document(self, name: str) -> Element:
-        self.size(_DOCUMENT_BYTES)
-        return parse(b"".join([piece async for piece in self.pieces()]), name)
+    def _expect(self, name: str, hash_: _Hash) -> None:
+        if (self._call.sent.get(name) or self._trailers.get(name)) != base64.b64encode(hash_.digest()).decode():
+            raise Error(400, "BadDigest", f"The bytes do not match their {name}.")
 
     def _signed(self, raw: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
         if self._form in (_UNSIGNED_CHUNKS, _SIGNED_CHUNKS, _SIGNED_TRAILER) and self._chain:
@@ -90,8 +103,7 @@ class Intake:
 
     async def _hashed(self, raw: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
         digest = hashlib.sha256()
-        async for piece in raw:
-            digest.update(piece)
+        async for piece in watched(raw, digest.update):
             yield piece
         if digest.hexdigest() != self._form:
             raise Error(400, "XAmzContentSHA256Mismatch", "The body is not the one that was signed.")
@@ -145,6 +157,14 @@ class _Lines:
         taken = bytes(memoryview(self._held)[:most])
         del self._held[:most]
         return taken
+
+
+async def watched(pieces: AsyncIterator[bytes], *watchers: Callable[[bytes], None]) -> AsyncIterator[bytes]:
+    async for piece in pieces:
+        for watch in watchers:
+            watch(piece)
+        yield piece
+        await asyncio.sleep(0)  # A source on disk never waits, and the lease must keep renewing.
 
 
 def expect_size(size: int, limit: int = bodies.MAX_BODY_BYTES) -> int:

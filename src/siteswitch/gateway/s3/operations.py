@@ -13,7 +13,7 @@ from aiohttp import web
 from siteswitch.gateway.s3 import documents, headers, listings
 from siteswitch.gateway.s3.calls import Call, key_in
 from siteswitch.gateway.s3.documents import FAILURES, Error, Fields, number, respond, unsupported
-from siteswitch.gateway.s3.intake import Intake, expect_size
+from siteswitch.gateway.s3.intake import Intake, expect_size, watched
 from siteswitch.gateway.s3.listings import timestamp
 from siteswitch.gateway.s3.uploads import PART_NUMBERS, Uploads, etag_of
 from siteswitch.guard import Condition, Guard, Key, NotFound
@@ -92,7 +92,7 @@ class Operations:
         source, md5 = await self._source(call, ""), hashlib.md5(usedforsecurity=False)
         if call.headers.get("x-amz-metadata-directive") != "REPLACE":
             stored = source.file.description.headers
-        pieces = _watched(source.content, md5.update)
+        pieces = watched(source.content, md5.update)
         description = await self._store(call, pieces, lambda: f'"{md5.hexdigest()}"', stored, condition)
         return {"ETag": description.etag, "LastModified": timestamp(description.modified)}
 
@@ -122,7 +122,7 @@ class Operations:
         stored: dict[str, str],
         condition: Condition | None,
     ) -> Description:
-        payload = await bodies.gather(_watched(pieces, (blocks := BlockDigests()).update))
+        payload = await bodies.gather(watched(pieces, (blocks := BlockDigests()).update))
         description = Description(payload.digest, etag(), int(time.time()), stored, blocks.digest())
         resent = f"{invocation} {payload.digest.hex()}" if (invocation := _invocation(call)) else None
         data = description.data()
@@ -177,12 +177,14 @@ class Operations:
 
         async def copy() -> Fields:
             source = await self._source(call, call.headers.get(f"{headers.OF_THE_SOURCE}range", ""))
-            part = await upload.add(place, len(source.span), source.content)
+            md5 = hashlib.md5(usedforsecurity=False)
+            part = await upload.add(place, len(source.span), watched(source.content, md5.update), md5.digest)
             return {"ETag": part.etag, "LastModified": timestamp(time.time())}
 
         if "x-amz-copy-source" in call.headers:
             return await self._at_length(call, "CopyPartResult", copy())
-        return web.Response(headers={"ETag": (await upload.add(place, body.size(), body.pieces())).etag})
+        part = await upload.add(place, body.size(), body.pieces(), body.md5.digest)
+        return web.Response(headers={"ETag": part.etag})
 
     async def list_parts(self, call: Call, body: Intake) -> web.StreamResponse:
         upload = self._uploads.find(name := call.query["uploadId"], call.key)
@@ -202,7 +204,7 @@ class Operations:
                 number(one.findtext("{*}PartNumber", ""), "PartNumber", PART_NUMBERS),
                 one.findtext("{*}ETag", "").strip('"'),
             )
-            for one in (await body.document("CompleteMultipartUpload")).iterfind("{*}Part")
+            for one in (await body.document("CompleteMultipartUpload", checksummed=False)).iterfind("{*}Part")
         )
         name, completed = call.query["uploadId"], self._uploads.completed
 
@@ -211,7 +213,13 @@ class Operations:
                 await self._guard.expect_write()
                 upload, condition = self._uploads.find(name, call.key), await self._condition(call)
                 etag = etag_of(parts := upload.chosen(named))
-                await self._store(call, upload.joined(parts), lambda: etag, upload.headers, condition)
+                size = str(sum(len(part.span) for part in parts))
+                if call.sent.get("x-amz-mp-object-size", size) != size:
+                    raise Error(400, "InvalidRequest", f"The parts have {size} bytes in all.")
+                # A checksum of the parts' checksums adds nothing, since each part has matched its own.
+                is_of_bytes = call.sent.get("x-amz-checksum-type") == "FULL_OBJECT"
+                pieces = body.checksummed(upload.joined(parts)) if is_of_bytes else upload.joined(parts)
+                await self._store(call, pieces, lambda: etag, upload.headers, condition)
                 completed[order] = etag
                 self._uploads.end(name)
             return {"Bucket": call.key[0], "Key": call.key[1], "ETag": etag}
@@ -249,13 +257,6 @@ async def _outcome(work: Awaitable[Fields]) -> Fields | Error:
         return await work
     except FAILURES as error:
         return Error.of(error)
-
-
-async def _watched(pieces: AsyncIterator[bytes], watch: Callable[[bytes], None]) -> AsyncIterator[bytes]:
-    async for piece in pieces:
-        watch(piece)
-        yield piece
-        await asyncio.sleep(0)  # A source on disk never waits, and the lease must keep renewing.
 
 
 async def _stream(call: Call, response: web.StreamResponse, pieces: AsyncIterator[bytes]) -> web.StreamResponse:

@@ -5,7 +5,8 @@ import hashlib
 import os
 import secrets
 import tempfile
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import IO
@@ -41,17 +42,14 @@ class Upload:
         self._file: IO[bytes] = tempfile.TemporaryFile()  # noqa: SIM115 - closed once no request has the upload
         self._end = 0
 
-    async def add(self, number: int, size: int, pieces: AsyncIterator[bytes]) -> Part:
+    async def add(self, number: int, size: int, pieces: AsyncIterator[bytes], md5: Callable[[], bytes]) -> Part:
         expect_size(size + sum(len(part.span) for other, part in self.parts.items() if other != number))
-        span, md5 = range(self._end, self._end + size), hashlib.md5(usedforsecurity=False)
+        span = range(self._end, self._end + size)
         offset, self._end = span.start, expect_size(span.stop, _MOST_STAGED_BYTES)
         async for piece in pieces:
-            md5.update(piece)
-            self._file.seek(offset)
-            offset += self._file.write(piece)
-            self._file.flush()
-            self.used_at = clock.now()
-        self.parts[number] = Part(span, md5.digest())
+            self._write(offset, piece)
+            offset, self.used_at = offset + len(piece), clock.now()
+        self.parts[number] = Part(span, md5())
         return self.parts[number]
 
     def chosen(self, named: Sequence[tuple[int, str]]) -> list[Part]:
@@ -68,6 +66,12 @@ class Upload:
         for part in parts:
             for offset in part.span[::CHUNK_BYTES]:
                 yield await asyncio.to_thread(self._read, offset, min(CHUNK_BYTES, part.span.stop - offset))
+
+    def _write(self, offset: int, piece: bytes) -> None:
+        with suppress(OSError):
+            if os.pwrite(self._file.fileno(), piece, offset) == len(piece):
+                return
+        raise Error(503, "ServiceUnavailable", "The gateway's temporary directory cannot hold the part.")
 
     def _read(self, offset: int, size: int) -> bytes:
         return os.pread(self._file.fileno(), size, offset)
