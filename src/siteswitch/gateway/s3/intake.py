@@ -5,7 +5,9 @@ import base64
 import hashlib
 import re
 from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from itertools import product
 from typing import Protocol
 from xml.etree.ElementTree import Element
 
@@ -17,6 +19,8 @@ from siteswitch.gateway.s3.signatures import UNSIGNED, Chain
 from siteswitch.guard.http import bodies
 
 _DOCUMENT_BYTES = 2 << 20
+_BATCH_BYTES = 512 << 10
+_HASHERS = ThreadPoolExecutor(8)
 _LINE_BYTES = 256
 _TRAILER_LINES = 8
 _UNSIGNED_CHUNKS = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
@@ -160,11 +164,23 @@ class _Lines:
 
 
 async def watched(pieces: AsyncIterator[bytes], *watchers: Callable[[bytes], None]) -> AsyncIterator[bytes]:
-    async for piece in pieces:
-        for watch in watchers:
+    """By its end, the watchers have had every piece. They get a large body's in a thread, a batch behind."""
+
+    def show(batch: list[bytes]) -> None:
+        for watch, piece in product(watchers, batch):
             watch(piece)
+
+    batch, size, showing = list[bytes](), 0, None
+    async for piece in pieces:
+        batch.append(piece)
+        if (size := size + len(piece)) >= _BATCH_BYTES:
+            if showing:
+                await showing
+            batch, size, showing = [], 0, asyncio.get_running_loop().run_in_executor(_HASHERS, show, batch)
         yield piece
-        await asyncio.sleep(0)  # A source on disk never waits, and the lease must keep renewing.
+    if showing:
+        await showing
+    show(batch)
 
 
 def expect_size(size: int, limit: int = bodies.MAX_BODY_BYTES) -> int:
