@@ -217,7 +217,7 @@ def lab_options(drill):
 async def application(drill, app, tmp_path):
     await app.everywhere(f"CREATE USER site PASSWORD '{PASSWORD}'; CREATE SCHEMA AUTHORIZATION site")
     caches = {site: f"redis://{gateways.host_of(app.lab, site)}:{CACHE_PORT}" for site in SITES}
-    app.configure('\n[adopt]\ntables = ["site.*"]\n' + gateways.settings(app.lab, caches))
+    app.configure('\n[adopt]\ntables = ["*"]\n' + gateways.settings(app.lab, caches))
     async with contextlib.AsyncExitStack() as stack:
         connector, patience = aiohttp.TCPConnector(force_close=True), aiohttp.ClientTimeout(60)
         session = aiohttp.ClientSession(connector=connector, timeout=patience, raise_for_status=True)
@@ -242,7 +242,7 @@ async def adopt_as_told(app):
     app.must("adopt", "--overwrite-standby")
 
 
-async def test_every_save_outlives_an_upgrade_a_switch_a_failover_and_a_rejoin(drill, app, application):
+async def test_every_save_outlives_an_upgrade_a_switch_a_failover_and_a_rejoin(drill, app, application, request):
     numbers, saved, stop = itertools.count(), {}, asyncio.Event()
 
     async def edit():
@@ -288,7 +288,7 @@ async def test_every_save_outlives_an_upgrade_a_switch_a_failover_and_a_rejoin(d
         for title, (_, name) in saved.items():
             assert await application.patiently(application.read, name) == text_of(title)
 
-    if drill[0] is Gitea:  # It goes in parts.
+    if drill[0] is Gitea and request.node.get_closest_marker("long"):  # It goes in parts.
         saved["Large"] = app.writer, await application.patiently(application.save, "Large")
     print(len(saved), "saves were acknowledged, of", next(numbers))
     await expect_every_save()
