@@ -153,6 +153,14 @@ def test_a_file_is_stored_copied_listed_and_deleted_under_its_exact_name(media, 
     assert media.names(Prefix=name) == ([], [])
 
 
+def test_a_resent_delete_of_an_absent_file_spares_a_later_put(app, media):
+    url = f"{media.url}/media/late"
+    headers, _ = sign(app.lab, "DELETE", url, "UNSIGNED-PAYLOAD", {"amz-sdk-invocation-id": "once"})
+    assert send(app.lab, "DELETE", url, headers)[0] == 204
+    media.put_object("late", Body=b"late")
+    assert (send(app.lab, "DELETE", url, headers)[0], media.read("late")) == (204, b"late")
+
+
 def test_conditions_hold(media):
     etag = media.put_object("guarded", Body=b"", IfNoneMatch="*")["ETag"]
     modified = media.head_object("guarded")["LastModified"]

@@ -16,9 +16,9 @@ from siteswitch.guard.guard import Guard
 from siteswitch.guard.listing import Listed, cursor_after
 from siteswitch.guard.reads import AS_FOUND
 from siteswitch.payload import Payload
-from siteswitch.protocol.keys import MAX_NAME_BYTES, Head, Key
+from siteswitch.protocol.keys import MAX_NAME_BYTES, Condition, Head, Key
 from siteswitch.protocol.objects import BLOCK_BYTES, DIGEST_BYTES, Description, described
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime.tasks import chained
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError, Unreadable
@@ -30,6 +30,7 @@ Choice = Callable[["File"], range]
 _EMPTY = Payload()
 _LAST = "\U0010ffff" * (MAX_NAME_BYTES // 4 + 1)
 """It sorts after any ending that a name can have."""
+_EVEN_IF_ABSENT = Condition(below=NEWER_THAN_ANY)
 _LEARNED_FILES = 1024
 _FEWEST_HEADS, _MOST_HEADS = 8, 1000
 
@@ -178,6 +179,15 @@ class Files:
             cursor = max(listing.next, cursor_after(folder + _LAST)) if folder and listing.next else listing.next
             heads = min(max(2 * (len(entries) - had if folder else heads), _FEWEST_HEADS), _MOST_HEADS)
         return entries
+
+
+async def erase(guard: Guard, key: Key, condition: Condition | None, idempotency_key: str | None) -> None:
+    """A delete that succeeds though the key is absent. It leaves a tombstone all the same, since `NotFound` is only a
+    refusal: the other site may have a write that this one has not seen."""
+    try:
+        await guard.delete(*key, condition=condition, idempotency_key=idempotency_key)
+    except NotFound:
+        await guard.delete(*key, condition=condition or _EVEN_IF_ABSENT, idempotency_key=idempotency_key)
 
 
 def _if_unchanged(version: Version, span: range, file: File) -> range:

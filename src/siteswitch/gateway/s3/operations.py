@@ -4,7 +4,6 @@ import asyncio
 import hashlib
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
-from contextlib import suppress
 from typing import Any
 from urllib.parse import unquote
 
@@ -16,8 +15,8 @@ from siteswitch.gateway.s3.documents import FAILURES, Error, Fields, number, res
 from siteswitch.gateway.s3.intake import Intake, expect_size, watched
 from siteswitch.gateway.s3.listings import timestamp
 from siteswitch.gateway.s3.uploads import PART_NUMBERS, Uploads, etag_of
-from siteswitch.guard import Condition, Guard, Key, NotFound
-from siteswitch.guard.files import BlockDigests, File, Files, Opened
+from siteswitch.guard import Condition, Guard, Key
+from siteswitch.guard.files import BlockDigests, File, Files, Opened, erase
 from siteswitch.guard.http import bodies
 from siteswitch.protocol.keys import MAX_NAME_BYTES
 from siteswitch.protocol.objects import Description
@@ -145,8 +144,7 @@ class Operations:
         return web.Response(status=204)
 
     async def _delete(self, call: Call, key: Key, condition: Condition | None = None) -> None:
-        with suppress(NotFound):
-            await self._guard.delete(*self.expect_valid(key), condition=condition, idempotency_key=_invocation(call))
+        await erase(self._guard, self.expect_valid(key), condition, _invocation(call))
 
     async def delete_many(self, call: Call, body: Intake) -> web.StreamResponse:
         async def delete(name: str) -> dict[str, object]:
