@@ -34,7 +34,7 @@ MEANINGS = {
 class Story:
     def __init__(self, console: Console) -> None:
         self._console = console
-        self._chapter = 0
+        self._chapter, self._rows_stalled_at = 0, 0.0
         self._examples: dict[str, Finding] = {}
 
     def chapter(self, title: str, text: str) -> None:
@@ -85,6 +85,7 @@ class Story:
             trial.fault("stall", "blobs")
             time.sleep(5)
             trial.fault("stall", "rows")
+            self._rows_stalled_at = trial.now()
             time.sleep(4)
             at_risk = trial.command("status").result.get("at_risk_keys")
             self.say(f"$ siteswitch status: {at_risk} keys are at risk", "cyan")
@@ -118,7 +119,11 @@ class Story:
                     self._examples[finding] = line
                     self.say(f"      {line.key} at {line.version}: {read.site} answers {_answer(read)}", "dim")
                     break
-        trial.premise("resurrected" in self._examples, "a delete that had not arrived when the site was lost")
+        stalled = (c for c in trial.calls() if self._rows_stalled_at < c.start and c.end < failover.start)
+        deleted = {(call.kind, call.key) for call in stalled if call.method == "DELETE" and call.acknowledged}
+        gone = sum(read.status == 404 for key, read in answers.items() if key in deleted)
+        self.say(f"{gone:5,} keys were deleted after the rows had stopped, and stay deleted.")
+        trial.premise(gone > 0, "a delete that only the journal brought")
 
     def _repair(self, trial: Trial, failover: Step) -> None:
         old = trial.standby

@@ -139,6 +139,21 @@ def test_a_failover_loses_no_carried_put(trouble, shape):
     assert offences(partial(destroy_the_writer, trouble), replace(CARRYING, **shape)) == []
 
 
+async def delete_in_a_stall(scene):
+    scene.stall()
+    await scene.put()
+    await scene.put(deleted=True)
+    later = await scene.put(PAGE)
+    await asyncio.sleep(3)
+    assert min(scene.world.state().sites["west"].marks.values()) >= later.version
+    async with scene.failed_over():
+        assert scene.world.storage.sites["west"].findings() == []
+
+
+def test_a_delete_holds_back_no_watermark_while_the_journal_brings_the_puts():
+    assert offences(delete_in_a_stall) == []
+
+
 async def lose_a_large_put_over_a_small_one(scene):
     scene.world.kill("west-auditor-0")
     scene.ending.callback(scene.world.start, "west-auditor-0")

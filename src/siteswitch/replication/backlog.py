@@ -19,7 +19,7 @@ from siteswitch.protocol.messages.scrubbing import Suspect
 from siteswitch.protocol.messages.transfers import Copied, Wanted
 from siteswitch.protocol.versions import Version, show
 from siteswitch.replication.bodies import is_superseded, record_dangling, uncollected
-from siteswitch.replication.parcels import restore
+from siteswitch.replication.parcels import is_in_journal, restore
 from siteswitch.replication.prefetch import Prefetch
 from siteswitch.replication.progress import Tally
 from siteswitch.replication.rendering import Rendering, is_rendered_here
@@ -353,10 +353,10 @@ class Backlog:
 
     def _to_copy(self, writes: list[Queued], missing: dict[Version, bool], tasks: Tasks) -> list[Wanted]:
         site, writes = self._site, [write for write in writes if write.intent.version in missing]
-        if carried := [write for write in writes if write.intent.carriage]:
+        if carried := [write for write in writes if is_in_journal(site, write.intent)]:
             self._copying.update(write.intent.version for write in carried)
             tasks.spawn(self._restore(carried, {version for version, corrupt in missing.items() if corrupt}))
-            writes = [write for write in writes if not write.intent.carriage]
+            writes = [write for write in writes if not is_in_journal(site, write.intent)]
         standing = site.journal.state.sites[site.peer_name].standing
         # A failover does not wait for the old site's rows, and nor does a writer that is restored before that rejoins.
         if writes and standing == "fenced" and not (self._store == "rows" and site.journal.state.writer == site.name):

@@ -7,6 +7,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from siteswitch.journal.parcels import fetch_parcels
+from siteswitch.protocol.basis import tombstone_of
 from siteswitch.protocol.early import Known, Rulings, may_apply, rule_on
 from siteswitch.protocol.journal import Carriage, Fate, Intent, Loss, State
 from siteswitch.protocol.keys import Key, Revision
@@ -61,11 +62,19 @@ class _Unpacked:
         return [one.revision if wanted[0].store == "rows" else one.body for one in found]
 
 
+def is_in_journal(site: Site, write: Intent) -> bool:
+    """A client's delete needs no parcel. Where nothing is carried, its row may as well wait with the others."""
+    return bool(write.carriage or (site.config.carry_bytes and write.deleted and not (write.origin or write.part)))
+
+
 async def restore(
     site: Site, cell: Cell, store: Copied, committed: Iterable[Intent], corrupt: Container[Version] = ()
 ) -> set[Version]:
-    """Gives the store its part of those of these puts whose parcels can be had, and returns their versions."""
-    carried, restored = (put for put in committed if put.carriage), set[Version]()
+    """Gives the store its part of those of these writes that the journal has, and returns their versions."""
+    writes = [write for write in committed if is_in_journal(site, write)]
+    if tombstones := [tombstone_of(write) for write in writes if write.deleted]:
+        await cell.rows.copy_in(tombstones)
+    carried, restored = (put for put in writes if put.carriage), {row.version for row in tombstones}
     for run in runs_of(carried, lambda put: _ROW_BYTES + body_size(put), _RUN_BYTES):
         found, _ = await _unpack(site, cell, site.journal.state, run)
         puts = [put for put in run if put.version in found]
