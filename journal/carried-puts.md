@@ -42,7 +42,7 @@ A failover that cannot know every safe refusal applies nothing, since it might a
 
 ## What we got wrong
 
-- **The old site never got an applied put** that lay beneath a delete which the failover had overruled. Its lane for rows saw the tombstone, and passed on before the lane for tombstones had undone it. A script found that, and 100 seeds had not. Every lane now undoes such deletes first.
+- While an early put could still overrule a delete, **the old site never got an applied put** that lay beneath a delete which the failover had overruled. Its lane for rows saw the tombstone, and passed on before the lane for tombstones had undone it. A script found that, and 100 seeds had not. Every lane now undoes such deletes first.
 - **"No outcome means acknowledged to nobody"** was still believed by the rejoin. After an incomplete failover and a restore of the old site, it closed an early put's line, or made none. An independent check found both silent losses. Those lines now stay open.
 - Seed 20200 lost an acknowledged early put, which was listed. Its row arrived from the old site between the failover's two looks, and the second took it for another try of the same put. A row that arrives so late now counts for nothing.
 - Seeds 1107 and 1130 failed over to a site that had been given up on. The keepers had erased parcels that it lacked. They now keep them as long as the journal.
@@ -51,7 +51,7 @@ A failover that cannot know every safe refusal applies nothing, since it might a
 ## What it costs
 
 - A small put that is in flight as its site is cut off gets 504 after up to 12 s, where it got 503. The scribe refuses new ones after 2 s.
-- After an incomplete failover with a witness, early puts that were in flight and that the old site never committed need `--give-up-on`. An unanswered conditional delete above such a put is applied, and the put becomes a conflict.
+- After an incomplete failover with a witness, early puts that were in flight and that the old site never committed need `--give-up-on`. So do those whose parcels had not left when two places lost power, since rebooted keepers cannot deny having had them (seed 22600).
 - An early put whose guard dies just as its database goes back beyond the journal is listed, and not applied.
 - A guard makes three calls for a put, not two.
 
@@ -78,7 +78,4 @@ With every link at 2.2 Mbit/s, `drill thin-link` failed no put. `bench centre` t
 
 Of the first 290 seeds with carried puts, three failed. Two are above, and the third found [a bug of the repair](bugs/presumed-replay-taken-for-done.md).
 
-## Not done
-
-- **The journal in place of the stores' own replication** was not built or run. Of the 5.9 KB to the standby, the journal and the other calls are 2.2 KB, so it would more than halve the link's traffic. Beside it stays the default, since bare puts need no auditor then.
-- A delete's row is still fetched from the other site. In a stall each holds a place in the window for copies, and the first holds the cache's lane, so the report lists most keys as `stale`. At the full rate that window should fill in about 20 s, which leaves the later rows to the failover. The lane could make those rows from their intents.
+The stores' own replication stays on, though [the journal could take its place](journal-or-replication.md).

@@ -21,6 +21,8 @@ The puts' times mostly follow the shared disk. `protocol/paces.py` derives each 
 **A longer beat capped the parcels.** A shipment holds 256 KiB, and even a full one waited for the next beat. At 120 cells that allowed 3,600 puts a second, and the queue grew without end. What does not fit now follows at once.
 
 **6,000 writes a second from 120 cells have not been shown.** Both runs since that fix failed, with puts of 2 to 4 s and 40 and 301 writes refused, at loads of 63 and 78. The first also missed 217 acknowledged writes in the journal. Its reader stops 5 s after the load, and writes took up to 9 s. The second read for 20 s, and missed none.
+That count was unsound. The reader stopped by the clock, whether or not it had caught up, so it could miss a write that was numbered late, or any that it trailed behind. The benchmark killed no keeper and cut no link, and a guard gets a version only once two places hold it.
+The run's journal is gone, so the 217 cannot be checked one by one. The benchmark now reads back whatever its reader has missed.
 
 | Not kept | Why |
 | --- | --- |
