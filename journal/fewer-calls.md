@@ -22,7 +22,7 @@ The puts' times mostly follow the shared disk. `protocol/paces.py` derives each 
 
 **6,000 writes a second from 120 cells have not been shown.** Both runs since that fix failed, with puts of 2 to 4 s and 40 and 301 writes refused, at loads of 63 and 78. The first also missed 217 acknowledged writes in the journal. Its reader stops 5 s after the load, and writes took up to 9 s. The second read for 20 s, and missed none.
 That count was unsound. The reader stopped by the clock, whether or not it had caught up, so it could miss a write that was numbered late, or any that it trailed behind. The benchmark killed no keeper and cut no link, and a guard gets a version only once two places hold it.
-The run's journal is gone, so the 217 cannot be checked one by one. The benchmark now reads back whatever its reader has missed.
+The run's journal is gone, so the 217 cannot be checked one by one. The benchmark now reads back what came after its reader stopped.
 
 | Not kept | Why |
 | --- | --- |

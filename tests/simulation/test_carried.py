@@ -505,6 +505,37 @@ def test_a_put_outlives_a_failed_delete_after_an_incomplete_failover(changes, mo
         offences(script)
 
 
+async def go_on_alone_with_no_outcome_anywhere(scene):
+    async def hold_deletes(node, message, real):
+        reply = await real()
+        await asyncio.sleep(0.3 * any(intent.deleted for intent in message.intents))
+        return reply
+
+    condition = Condition(one_of=((await scene.put()).version,))
+    await asyncio.sleep(1)
+    scene.stall()
+    scene.lose_outcomes()
+    scene.intercept(Intend, hold_deletes)
+    put = scene.put()
+    await asyncio.sleep(0.02)
+    scene.put(deleted=True, condition=condition)
+    await asyncio.sleep(0.6)
+    with scene.faults.stopped("east", "witness"):
+        scene.ending.close()
+        await scene.operator.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
+    await asyncio.sleep(5)
+    await scene.operator.order(Rejoin("east"))
+    assert (await put).outcome == "acknowledged"
+    assert await scene.shown() != "absent", "the delete has removed it"
+
+
+def test_so_does_an_early_put_whose_outcome_no_scribe_has_heard(monkeypatch):
+    assert offences(go_on_alone_with_no_outcome_anywhere) == []
+    monkeypatch.setattr(*DELETES_PASS)
+    with pytest.raises(AssertionError, match="the delete has removed it"):
+        offences(go_on_alone_with_no_outcome_anywhere)
+
+
 async def bring_the_row_amid_the_promotion(scene):
     async def bring(node, message, real):
         east, west = (site.rows[0] for site in scene.world.storage.sites.values())

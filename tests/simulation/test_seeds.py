@@ -15,10 +15,17 @@ def test_the_promises_hold_and_the_sites_recover(seed):
     assert not outcome.offences, outcome.offences[0]
 
 
-@pytest.mark.parametrize("seed", range(200, 260))
+@pytest.mark.parametrize("seed", range(200, 250))
 def test_they_hold_with_carried_puts(seed):
     """Add `--repair`, with `--carry all` for an odd seed and `--carry some` for an even one."""
     [outcome] = run_seeds([seed], carry_bytes=ALL if seed % 2 else MIXED, repair=True)
+    assert not outcome.offences, outcome.offences[0]
+
+
+@pytest.mark.parametrize("seed", range(250, 260))
+def test_they_hold_when_bare_losses_are_repaired_at_once(seed):
+    """Add `--repair`."""
+    [outcome] = run_seeds([seed], repair=True)
     assert not outcome.offences, outcome.offences[0]
 
 

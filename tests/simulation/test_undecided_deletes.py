@@ -50,7 +50,8 @@ async def fail_over_while_east_hears_nothing(kinds, answers, world, clients, fau
     ],
 )
 def test_resent_deletes_succeed_only_if_all_of_them_could_have(kinds, answers, monkeypatch):
-    monkeypatch.setattr(office, "follows_puts", lambda _: False)  # Up to 0.5.0 a delete could pass an open put.
+    if "put if" in kinds:  # Up to 0.5.0 a delete could pass an open put.
+        monkeypatch.setattr(office, "follows_puts", lambda _: False)
     assert run_script(partial(fail_over_while_east_hears_nothing, kinds, answers), Layout()).offences == []
 
 

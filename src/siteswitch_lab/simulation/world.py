@@ -11,7 +11,7 @@ from siteswitch.guard import Guard
 from siteswitch.journal.keeper import Keeper
 from siteswitch.node.answering import describing, probing
 from siteswitch.node.services import SERVICES, Service
-from siteswitch.protocol.journal import Carriage, State
+from siteswitch.protocol.journal import Carriage, Fate, State
 from siteswitch.protocol.keys import Revision, Write
 from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.site import Site
@@ -108,6 +108,8 @@ class World:
                     storage.committed[version] = Write(replace(revision, request=None), request=revision.request)
                     if (before := disk.last(at_most=version, with_state=True)) and before.state:
                         storage.committed_at[version] = before.state.writer
+                    if (version, Fate.PRESUMED) in records.fates:
+                        storage.presumed.add(version)
         if version in storage.committed:
             storage.applied.add(version)
             self.events.reach("an early put was applied that no database had committed")
