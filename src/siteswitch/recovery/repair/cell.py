@@ -16,6 +16,7 @@ from siteswitch.protocol.findings import Ending, by_key, end
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages.recovery import Repair, Share, Tally
 from siteswitch.protocol.transactions import is_row
+from siteswitch.protocol.versions import Version
 from siteswitch.recovery.repair.bulk import put_back, source_for
 from siteswitch.recovery.repair.early import is_awaiting_rejoin
 from siteswitch.recovery.repair.links import unlink
@@ -168,7 +169,8 @@ class _Pass:
         """The other site must have set aside every write that is known lost, or one would pass for never committed."""
         async with self._asking:
             if not self._vetted:
-                self._tally.peer_behind = not await has_set_aside(self._site, self._cell.index, self._task.seen)
+                through = _end_of_losses(self._site, self._task.seen)
+                self._tally.peer_behind = not await has_set_aside(self._site, self._cell.index, through)
                 self._vetted = True
         return not self._tally.peer_behind
 
@@ -176,6 +178,17 @@ class _Pass:
         with contextlib.suppress(*FAULTS):
             await persist(partial(self._cell.findings.record, ended), _FAULTS_S)
         self._tally.done += dealt_with
+
+
+def _end_of_losses(site: Site, seen: Version) -> Version:
+    """Between here and `seen`, the journal has no loss. That is most of it, after a long outage.
+
+    No entry names the losses in a void range, nor the rows of a transaction that was left out.
+    """
+    state = site.journal.state
+    if state.voids or site.config.adopt.tables:
+        return seen
+    return min(seen, max(state.opened, state.last_loss, *(one.rolled_back for one in state.sites.values())))
 
 
 async def _open_kinds(casebook: Casebook) -> list[str]:
