@@ -10,6 +10,7 @@ from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch.recovery.repair import means
 from siteswitch.recovery.repair.listing import WaitingRoom
+from siteswitch.replication.follower import Follower
 from siteswitch.runtime.tasks import each
 from siteswitch.scribe.shards import Watermarks
 from siteswitch_lab.simulation.layout import Layout
@@ -161,3 +162,53 @@ async def lose_rows_and_then_their_content_too(world, clients, faults, operator)
 
 def test_a_report_reads_only_its_own_cells_losses_and_few_of_the_bodies_that_a_stall_has_lost():
     assert run_script(lose_rows_and_then_their_content_too, Layout(shards=2), 0).offences == []
+
+
+async def rejoin_with_much_of_the_journal_unread(world, clients, faults, operator):
+    with faults.lagging("rows", 60):
+        await put_all(clients, pages := PAGES[:10])
+        await fail_over(faults, operator)
+    await put_all(clients, FILES, "west")
+    usual, reached = Follower._advance, [world.state().last_loss - 1]
+
+    async def held_back(lane, to, incarnation):
+        held = (world.loop.current.place, lane.lane) == ("east", "tombstones")
+        return await usual(lane, min(to, reached[0]) if held else to, incarnation)
+
+    def still_open():
+        return {line.key for line in world.storage.sites["west"].findings() if line.state == "open"}
+
+    Follower._advance = held_back
+    await asyncio.sleep(3)
+    rejoin = asyncio.create_task(operator.order(Rejoin("east")))
+    await asyncio.sleep(5)
+    assert still_open() == set(pages)
+    reached[0] += 1
+    await until(lambda: not still_open())
+    Follower._advance = usual
+    assert (await rejoin).counts == {"restored": len(pages)}
+
+
+def test_replays_wait_until_the_old_site_has_passed_the_last_loss_and_no_longer():
+    assert run_script(rejoin_with_much_of_the_journal_unread, Layout(), 0).offences == []
+
+
+async def rejoin_after_every_key_was_edited(world, clients, faults, operator):
+    with faults.lagging("rows", 60):
+        await put_all(clients, PAGES)
+        await fail_over(faults, operator)
+    await put_all(clients, PAGES, "west")
+    await asyncio.sleep(3)
+    calls = Counter()
+
+    async def count(label):
+        calls[label] += (world.loop.current.place == "west") / 2  # It is awaited before and after each.
+
+    usual, world.storage.weather.hold = world.storage.weather.hold, count
+    assert (await operator.order(Rejoin("east"))).counts == {"conflict": len(PAGES)}
+    world.storage.weather.hold = usual
+    assert calls["rows.copy_in"] + calls["rows.revisions"] < len(PAGES)
+
+
+def test_conflicts_share_their_calls_to_the_database():
+    assert run_script(rejoin_after_every_key_was_edited, Layout(), 0).offences == []

@@ -109,6 +109,25 @@ class Means:
         self.written[:] = [max([receipt.version, *self.written])]
         return receipt
 
+    @cached_property
+    def newest(self) -> Batcher[Key, Revision | None]:
+        async def look(keys: list[Key]) -> list[Revision | None]:
+            heads = await self.site.stores.heads(keys)
+            found = await self.site.stores.revisions((key, head.version) for key, head in heads.items())
+            return list(map({revision.key: revision for revision in found}.get, keys))
+
+        return Batcher(self.site.tasks, look, at_once=2, size=100, sheds=True)
+
+    @cached_property
+    def copies(self) -> Batcher[Revision, None]:
+        """Of stranded writes, into this site's rows."""
+
+        async def copy_in(revisions: list[Revision]) -> list[None]:
+            await self.site.stores.copy_in(revisions)
+            return [None] * len(revisions)
+
+        return Batcher(self.site.tasks, copy_in, at_once=2, size=50, weigh=lambda one: len(one.data), sheds=True)
+
     async def stranded(self, keys: Iterable[Key]) -> dict[Key, dict[Version, Revision]]:
         """At the sites that answer."""
 

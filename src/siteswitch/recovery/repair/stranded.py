@@ -137,7 +137,7 @@ async def replay_write(means: Means, plan: Plan) -> Ending | None:
             return Ending(
                 "restored", "it was only a copy of the adopted bucket's file, and the key has a later version"
             )
-        if (current := await means.site.stores.newest(revision.key)) and lost_writes.is_same(revision, current):
+        if (current := await means.newest.submit(revision.key)) and lost_writes.is_same(revision, current):
             return Ending("restored", f"{show(current.version)} has written the same again")
         return await _keep_as_conflict(means, revision, body)
     return Ending("restored", f"{show(revision.version)} was replayed") if receipt else OPEN
@@ -149,7 +149,7 @@ async def _keep_as_conflict(means: Means, revision: Revision, body: Payload | No
         if (body := body or await means.body_of(revision)) is None:
             return None
         await stores.bodies[revision.body.store].put((revision.key, revision.version), body)
-    await stores.copy_in([revision])
+    await means.copies.submit(revision)
     return conflict_over(revision.version)
 
 
@@ -159,7 +159,11 @@ async def _write_over_original(means: Means, write: Write, body: Payload | None)
         return await means.write(write, body)
     except ConditionFailed:
         stores, key = means.site.stores, write.revision.key
-        if is_original(write.revision.data) or not (newest := await stores.newest(key)) or not is_original(newest.data):
+        if (
+            is_original(write.revision.data)
+            or not (newest := await means.newest.submit(key))
+            or not is_original(newest.data)
+        ):
             raise
         copies = [revision.version for revision in await stores.shard(key).history(key) if is_original(revision.data)]
         return await means.write(replace(write, waived=(*write.waived, *copies)), body)
