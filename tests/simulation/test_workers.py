@@ -72,6 +72,7 @@ async def lose_and_repair_every_key(mishap, world, clients, faults, operator):
     for key in KEYS:
         assert sum(epoch_of(revision.version) == failover.epoch for revision in await rows.history(key)) == 1
     assert set(asked) - {Vouch} == {Promote, Report, Repair}  # One that has just failed is not asked to vouch.
+    assert Vouch in asked or mishap != "none"
 
 
 @pytest.mark.parametrize("mishap", ["none", "refuses", "dies before", "dies after", "its answer is lost"])

@@ -76,6 +76,16 @@ async def test_each_name_goes_to_the_next_host_that_has_answered():
         assert {next((h for h in "abc" if token_of(name) <= tokens[h][0]), "a") for name in part} == {host}
 
 
+async def test_a_long_listing_goes_to_the_host_that_holds_its_next_names():
+    tokens = {"a": [-100], "b": [0], "c": [100], "d": [200]}
+    ring = Ring(list(tokens), lambda host: asyncio.sleep(0, tokens[host]))
+    assert ring.host_after(0, 1_000) is None
+    for _ in range(100):
+        ring.host_after(0, 1_000)
+        await asyncio.sleep(0)
+    assert [ring.host_after(token, 1_000) for token in (-101, -100, 0, 199, 200)] == list("abcda")
+
+
 async def test_most_small_objects_come_from_the_quickest_node():
     asked = []
 

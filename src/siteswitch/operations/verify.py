@@ -121,7 +121,8 @@ async def _verify(site: Site, operation: Operation) -> bool:
         operation.rolled_back = site.journal.state.sites[site.name].rolled_back
     horizon = pack(operation.epoch or site.journal.state.epoch, 0)
     walks = await _compare(site, operation.id, horizon, operation.cursors, save)
-    await walks.take(["unstamped"], [site.name])  # Last, since after an upgrade or a bulk load it reads every file.
+    if not 0 < walks.total("size") == walks.total("stamp"):  # Otherwise every file had a recorded ETag.
+        await walks.take(["unstamped"], [site.name])  # Last, since after an upgrade or a bulk load it reads every file.
     if walks.total("spoiled"):
         await Walks(site, walks.terms, {}, save).take(["links"], [site.name])
     counts = cases.by_finding(await casebook.counts(operation.id))

@@ -5,16 +5,17 @@ sample is read too, and everything if that fails. Only a read confirms a differe
 nothing.
 """
 
+import asyncio
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 
 from siteswitch.config import BodyStore
-from siteswitch.protocol.keys import Head
+from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.naming import shard_name
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.retry import Headway
-from siteswitch.runtime.tasks import together
+from siteswitch.runtime.tasks import each_streamed, together
 from siteswitch.scrub.compare import RANGES, Sampler
 from siteswitch.scrub.listing import has_stamps, take_inventory
 from siteswitch.scrub.pace import Pace
@@ -26,6 +27,7 @@ log = logging.getLogger(__name__)
 _READING = "reading "
 """Begins the cursor of a comparison whose sample has failed."""
 _READ_PAGE = 500
+_PAGES_AT_ONCE = 3
 
 
 @dataclass
@@ -102,21 +104,32 @@ async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDa
         job.compared.update(bytes=len(wanted))
         return set(listed).isdisjoint(damage.gone + damage.unreadable)
 
-    while not cursor.startswith(_READING):
-        inventory, keys, believed = await take_inventory(job, store, int(cursor or 0)), 0, True
-        pace = Pace(job.busy, len(job.site.stores.cells), site=job.site)
-        async for _, outlines in outlined(job, store, None, headway):
-            same, changed, absent = inventory.sort(outlines)
+    async def one_round(low: int) -> tuple[int, int, bool]:
+        """Where its range of hashes stops, how many keys it had, and whether the listing can be believed."""
+        inventory, keys, believed = await take_inventory(job, store, low), 0, True
+        at_once = _PAGES_AT_ONCE if job.busy >= _PAGES_AT_ONCE else 1
+        pace = Pace(job.busy, len(job.site.stores.cells), at_once, job.site)
+
+        async def take(page: tuple[Key, list[Outline]]) -> None:
+            nonlocal keys, believed
+            await asyncio.sleep(0)  # The next page is asked for first, so that the database works meanwhile.
+            same, changed, absent = inventory.sort(page[1])
             keys += (count := len(same) + len(changed) + len(absent))
             job.compared.update(name=count)
             if has_stamps(job.cell, store):
                 job.compared.update(size=count - len(absent), stamp=sum(one[3] != b"" for one in same + changed))
-            believed &= await headway.step(check, sampler.pick(same), absent, changed)
+            if not await headway.step(check, sampler.pick(same), absent, changed):
+                believed = False
             await pace.rest(job.page_size)
+
+        await each_streamed(outlined(job, store, None, headway), take, at_once)
+        return inventory.high, keys, believed
+
+    while not cursor.startswith(_READING):
+        high, keys, believed = await one_round(int(cursor or 0))
         if not believed:
             log.warning("the %s of %s list bodies that they lack, so all are read", store, shard_name(job.cell.index))
-        cursor = str(inventory.high) if believed else _READING
-        del inventory
+        cursor = str(high) if believed else _READING
         if cursor == str(RANGES):
             yield None, keys
             return

@@ -12,8 +12,8 @@ from siteswitch.site import Site
 
 URGENT = math.inf
 """For an audit, which has a rate of its own, and a full copy."""
-AFTER_FAILOVER = 3.0
-"""The application and the repair come first, though the report is not verified until it ends."""
+AFTER_FAILOVER = 6.0
+"""The report is not verified until it ends. So it rests only for a repair, or once a page takes three times as long."""
 MOST_WHEN_SHARED = 0.4
 """Of a store that every cell lists a part of."""
 ALARMED = 0.25

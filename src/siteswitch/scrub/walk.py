@@ -25,7 +25,7 @@ from siteswitch.runtime import clock
 from siteswitch.runtime.faults import Fault
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import together
-from siteswitch.scrub.pace import URGENT
+from siteswitch.scrub.pace import AFTER_FAILOVER, URGENT
 from siteswitch.site import Site
 from siteswitch.stores.base import Having, Outline, Rows
 from siteswitch.stores.cell import Cell
@@ -33,7 +33,7 @@ from siteswitch.stores.cell import Cell
 Walk = AsyncGenerator[tuple[str | None, int]]
 """After each page, the cursor that resumes behind it, and how many keys it had. The last cursor may be None."""
 
-_PAGE = 2_500
+_PAGE, _MOST_PASSED_OVER = 2_500, 20_000
 _STEP_S = 1.0
 _AT = "at "
 
@@ -155,11 +155,14 @@ def key_of(cursor: str) -> Key | None:
 async def outlined(
     job: Job, having: Having, after: Key | None = None, headway: Headway | None = None
 ) -> AsyncIterator[tuple[Key, list[Outline]]]:
-    """Each page's last key, and its outlines, which cost a fraction of what heads do."""
+    """Each page's last key, and its outlines, which cost a fraction of what heads do. A walk that is in a hurry
+    takes longer pages while they have none, as when it looks for pages among ten times as many files."""
+    size, hurried = job.page_size, job.keys_per_s == math.inf and job.busy >= AFTER_FAILOVER
     while True:
-        after, outlines = await (headway or Headway()).step(job.cell.rows.outlines, after, job.page_size, having)
+        after, outlines = await (headway or Headway()).step(job.cell.rows.outlines, after, size, having)
         if after is None:
             return
+        size = min(2 * size, _MOST_PASSED_OVER) if hurried and not outlines else job.page_size
         yield after, [outline for outline in outlines if outline[1] <= job.horizon]
 
 

@@ -69,7 +69,16 @@ class Ring(Generic[Host]):
         self._due_at = -math.inf if len(hosts) > _USUAL_REPLICAS else math.inf
 
     def host_of(self, name: str) -> Host | None:
-        return self._hosts[bisect_left(self._tokens, token_of(name)) % len(self._hosts)] if self._hosts else None
+        return self._host_at(token_of(name)) if self._hosts else None
+
+    def host_after(self, token: int, names: int) -> Host | None:
+        """For a listing of so many names. Any other host would be sent each of their bodies."""
+        self._named += names
+        self._learn_if_due()
+        return self._host_at(token + 1) if self._hosts else None
+
+    def _host_at(self, token: int) -> Host:
+        return self._hosts[bisect_left(self._tokens, token) % len(self._hosts)]
 
     async def split(self, names: Sequence[str], most: int) -> list[tuple[Host | None, Sequence[str]]]:
         """In parts of like size, in an order that spreads them over the hosts."""

@@ -6,6 +6,7 @@ library lists only the harness's own prefix, and a slower client lists the rest 
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
 from os.path import commonprefix
@@ -15,7 +16,8 @@ import obstore
 import obstore.exceptions
 from obstore.store import S3Store
 
-from siteswitch.runtime.tasks import together
+from siteswitch.runtime import clock
+from siteswitch.runtime.tasks import Signal, together
 from siteswitch.stores.adopted_bucket import ExactBucket, Listed, is_regular
 from siteswitch.stores.object_names import PREFIX, object_of
 
@@ -24,8 +26,9 @@ T = TypeVar("T")
 PAGE = 1000
 END = "\U0010ffff"
 _PAST_OURS = f"{PREFIX}~"
-_RANGES_AT_ONCE = 4
-_NO_MORE = END, END
+_LEAST_AT_ONCE, _MOST_AT_ONCE, _STEP = 3.0, 16.0, 0.1
+_QUEUING = 2.4
+"""A store whose pages take so many times their best has no use for more requests, and its readers wait behind them."""
 
 
 async def next_page(store: S3Store, exact: ExactBucket, after: str) -> tuple[str, list[str]]:
@@ -39,6 +42,23 @@ async def next_page(store: S3Store, exact: ExactBucket, after: str) -> tuple[str
     return names[-1] if names and names[-1] == listed[-1] > after else bound, names
 
 
+class _Width:
+    """How many listings go side by side. A cluster spends most of a page's time waiting for its own nodes, and gains
+    from many. One busy node gains nothing."""
+
+    def __init__(self) -> None:
+        self.limit, self._usual_s, self._best_s = _LEAST_AT_ONCE, 0.0, math.inf
+
+    async def timed(self, request: Awaitable[T]) -> T:
+        began = clock.now()
+        page = await request
+        self._usual_s += (clock.now() - began - self._usual_s) * (0.1 if self._usual_s else 1)
+        self._best_s = min(self._best_s * (1.001 if self.limit == _LEAST_AT_ONCE else 1), self._usual_s)
+        self.limit += _STEP if self._usual_s < _QUEUING * self._best_s else -_STEP
+        self.limit = min(max(self.limit, _LEAST_AT_ONCE), _MOST_AT_ONCE)
+        return page
+
+
 async def in_ranges(
     page_after: Callable[[str], Awaitable[dict[str, T]]], take: Callable[[dict[str, T]], Awaitable[None]]
 ) -> None:
@@ -47,30 +67,37 @@ async def in_ranges(
     Nobody knows beforehand where the names lie. So whenever a listing ends, another hands over the far part of its
     range. It cuts where the names that share most of its last page's prefix end, which is some tens of pages on.
     """
-    ranges: asyncio.Queue[tuple[str, str]] = asyncio.Queue()
-    ranges.put_nowait((PREFIX, _PAST_OURS))
-    unfinished = 1
+    ranges, width, changed, walking = [(PREFIX, _PAST_OURS)], _Width(), Signal(), 0
 
     async def walk(after: str, through: str) -> None:
-        nonlocal unfinished
-        while names := list(page := await page_after(after)):
+        while names := list(page := await width.timed(page_after(after))):
             await take({name: page[name] for name in names if name <= through})
             if (after := names[-1]) >= through:
                 break
+            if walking > width.limit + 1:
+                ranges.append((after, through))
+                break
             cut = commonprefix([names[0], after])[:-1] + "~"  # noqa: RUF071
-            if unfinished < _RANGES_AT_ONCE and after < cut < through:
-                ranges.put_nowait((cut, through))
-                unfinished, through = unfinished + 1, cut
+            if walking + len(ranges) + 1 <= width.limit and after < cut < through:
+                ranges.append((cut, through))
+                through = cut
+            changed.notify()
+
+    def has_room() -> bool:
+        return bool(ranges) and walking + 1 <= width.limit
 
     async def work() -> None:
-        nonlocal unfinished
-        while unfinished:
-            if (bounds := await ranges.get()) != _NO_MORE:
-                await walk(*bounds)
-                unfinished -= 1
-        ranges.put_nowait(_NO_MORE)
+        nonlocal walking
+        while ranges or walking:
+            await changed.until(lambda: has_room() or not walking, math.inf)  # noqa: B023
+            if has_room():
+                walking += 1
+                # `take` may time each task's requests, and must not take the wait for a range for one of them.
+                await asyncio.create_task(walk(*ranges.pop()))
+                walking -= 1
+                changed.notify()
 
-    await together(work() for _ in range(_RANGES_AT_ONCE))
+    await together(work() for _ in range(int(_MOST_AT_ONCE)))
 
 
 async def our_page(store: S3Store, exact: ExactBucket, after: str) -> "dict[str, obstore.ObjectMeta]":
