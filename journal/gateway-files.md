@@ -31,3 +31,28 @@ Every `x-amz-` header must be signed: with an unsigned `x-amz-copy-source`, the 
 Version 2 signs no listing's prefix, so it is taken only in a URL, and only for a file. It is there because boto3 still presigns with it by default.
 
 **CRC-32C and CRC-64 come from `anycrc`.** `awscrt` has them too, but botocore changes its signers when it finds that package, also in an application that only imports the guard.
+
+## What we got wrong
+
+An independent check with boto3 found that signatures, names, listings and ranges held, and that these did not. All are fixed.
+
+- The [delete of an absent file](bugs/s3-acknowledged-a-refused-delete.md) was acknowledged with no tombstone.
+- A write's idempotency key had its body's digest. So a copy that was resent after its source had changed took effect again, even after a delete.
+- A resent conditional delete got 404, since the gateway looked for the ETag before the guard saw the resend.
+- A checksum in a presigned URL's query was signed, and never compared.
+
+Rereading also showed that the checksum of a completed upload was compared with its XML.
+
+## Cost
+
+One run of `bench gateway`, on 32 cores at a load of 57 to 64, so the ratios are rough. The client is obstore, with 32 small files at a time, or four parts.
+
+| | Garage alone | The guard | The gateway | Of the guard's (target 70%) | The gateway's CPU |
+| --- | --- | --- | --- | --- | --- |
+| Puts of 16 KB a second | 226 | 147 | 159 | 108% | 3.9 ms each |
+| First reads of 16 KB a second | 607 | 807 | 446 | 55% | 1.35 ms each |
+| A put of 1 GiB, in MiB/s | 93 | 72 | 55 | 76% | 12.7 ms a MiB |
+| A read of 1 GiB, in MiB/s | 204 | 144 | 137 | 95% | 3.1 ms a MiB |
+
+The gateway's memory peaked at 183 MiB. One core here does 473 MiB/s of MD5 and 1,325 of SHA-256. A signed upload needs one pass of the first and three of the second, which is 4.4 ms a MiB, and a read needs 0.75.
+All but one of an upload's passes run in threads, so that parts are hashed side by side and SQL is not held up. What that gains by itself was not measured.

@@ -84,6 +84,11 @@ Stock MediaWiki 1.39 went through `adopt --add-keys`, a switch, a failover and a
 The median edit took 2.4 s, against 0.3 s before adoption. Four edits were refused and left no page. Two got 500 at the site that was cut off, and left their pages, with no links yet: an edit is about a dozen transactions.
 node-postgres, postgres.js, JDBC 42.5 in four modes and `pg_dump` also worked.
 
+## The drills
+
+`tests/adoption/test_applications.py` takes each application through a migration by its own tool, a switch, a failover and a rejoin, on a lab whose harness is no superuser.
+Under four editors MediaWiki acknowledged 141 of 146 saves. Gitea, which must start after a move, acknowledged 139 of 173 while nodes were paused at random. Each of those was then read at both sites.
+
 ## Cost
 
 These are from a machine of 32 cores at a load of 30 to 90, so they are rough. Nothing has been tuned.
@@ -97,6 +102,7 @@ These are from a machine of 32 cores at a load of 30 to 90, so they are rough. N
 | The target | 50 |
 
 In `bench gateway`, simple and extended reads took 159 and 170 us. A one-row commit took 2.8 ms of CPU, against a target of 2, and 201 ms in all, against the library's 207.
+A second run, at a load of 57, gave 129 us for a prepared read, and 3.0 ms of CPU and 205 ms for a commit, against the library's 205.
 
 The third read and write are the Sync, which must wait for the probe. So the roofline of this design is about 33 us, and the target needs the Python below 17. What is left to try:
 passing runs of plain messages as one slice; keeping the guard's statements prepared; and repeating the read check only when a renewal changes something, since each renewal now stops every session for one query.

@@ -161,6 +161,18 @@ def test_a_resent_delete_of_an_absent_file_spares_a_later_put(app, media):
     assert (send(app.lab, "DELETE", url, headers)[0], media.read("late")) == (204, b"late")
 
 
+def test_a_resent_copy_or_conditional_delete_gets_its_first_answer_and_has_no_effect(app, media):
+    def status(method, headers):
+        url, headers = f"{media.url}/media/resent", headers | {"amz-sdk-invocation-id": "once"}
+        return send(app.lab, method, url, sign(app.lab, method, url, "UNSIGNED-PAYLOAD", headers)[0])[0]
+
+    copy, delete = {"x-amz-copy-source": "media/source"}, {"If-Match": media.put_object("source", Body=b"1")["ETag"]}
+    wait_for(app.lab.folder, "a copy", lambda: status("PUT", copy) == 200 and not code_of(media.read, "resent"))
+    assert [status("DELETE", delete), status("DELETE", delete)] == [204, 204]
+    media.put_object("source", Body=b"2")
+    assert (status("PUT", copy), code_of(media.read, "resent")) == (200, "NoSuchKey")
+
+
 def test_conditions_hold(media):
     etag = media.put_object("guarded", Body=b"", IfNoneMatch="*")["ETag"]
     modified = media.head_object("guarded")["LastModified"]
@@ -281,6 +293,9 @@ def test_a_presigned_url_allows_only_what_was_signed(app, media, version):
         ("GET", signer.presign("get_object", "shared é", seconds=0)),
     ]
     assert [send(lab, *request)[0] for request in refused] == [403] * len(refused)
+    checksum = base64.b64encode(hashlib.sha256(b"meant").digest()).decode()
+    exact = signer.presign("put_object", "shared é", ChecksumSHA256=checksum)
+    assert send(lab, "PUT", exact, {"x-amz-checksum-sha256": checksum} if version == "s3v4" else {}, b"other")[0] == 400
     assert send(lab, "GET", get) == (200, b"shared")
 
 

@@ -21,6 +21,7 @@ from siteswitch.guard.http import bodies
 _DOCUMENT_BYTES = 2 << 20
 _BATCH_BYTES = 512 << 10
 _HASHERS = ThreadPoolExecutor(8)
+_EMPTY_CRC = "AAAAAA=="
 _LINE_BYTES = 256
 _TRAILER_LINES = 8
 _UNSIGNED_CHUNKS = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
@@ -75,8 +76,10 @@ class Intake:
 
     async def checksummed(self, pieces: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
         """The checksums are of the body, or else of the file that the request completes."""
-        sent = self._call.sent
-        hashes = {name: CHECKSUMS[name]() for name in (*sent, sent.get("x-amz-trailer", "")) if name in CHECKSUMS}
+        call = self._call
+        # Some SDKs presign the checksum of no bytes, whatever the body will be.
+        given = [name for name, value in call.headers.items() if name in call.sent or value != _EMPTY_CRC]
+        hashes = {name: CHECKSUMS[name]() for name in (*given, call.sent.get("x-amz-trailer", "")) if name in CHECKSUMS}
         async for piece in watched(pieces, *(hash_.update for hash_ in hashes.values())) if hashes else pieces:
             yield piece
         for name, hash_ in hashes.items():
@@ -95,7 +98,7 @@ class Intake:
             self._expect("content-md5", self.md5)
 
     def _expect(self, name: str, hash_: _Hash) -> None:
-        if (self._call.sent.get(name) or self._trailers.get(name)) != base64.b64encode(hash_.digest()).decode():
+        if (self._call.headers.get(name) or self._trailers.get(name)) != base64.b64encode(hash_.digest()).decode():
             raise Error(400, "BadDigest", f"The bytes do not match their {name}.")
 
     def _signed(self, raw: AsyncIterator[bytes]) -> AsyncIterator[bytes]:

@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from contextlib import suppress
 from typing import Any
 from urllib.parse import unquote
 
@@ -15,7 +16,7 @@ from siteswitch.gateway.s3.documents import FAILURES, Error, Fields, number, res
 from siteswitch.gateway.s3.intake import Intake, expect_size, watched
 from siteswitch.gateway.s3.listings import timestamp
 from siteswitch.gateway.s3.uploads import PART_NUMBERS, Uploads, etag_of
-from siteswitch.guard import Condition, Guard, Key
+from siteswitch.guard import Condition, Guard, Key, NotFound
 from siteswitch.guard.files import BlockDigests, File, Files, Opened, erase
 from siteswitch.guard.http import bodies
 from siteswitch.protocol.keys import MAX_NAME_BYTES
@@ -123,7 +124,8 @@ class Operations:
     ) -> Description:
         payload = await bodies.gather(watched(pieces, (blocks := BlockDigests()).update))
         description = Description(payload.digest, etag(), int(time.time()), stored, blocks.digest())
-        resent = f"{invocation} {payload.digest.hex()}" if (invocation := _invocation(call)) else None
+        what = call.headers.get("x-amz-copy-source", payload.digest.hex())  # A source may change between two tries.
+        resent = f"{invocation} {what}" if (invocation := _invocation(call)) else None
         data = description.data()
         await self._guard.put(*call.key, data=data, body=payload, condition=condition, idempotency_key=resent)
         return description
@@ -135,9 +137,10 @@ class Operations:
         if match is None:
             return Condition(exists=False) if none_match else None
         await self._guard.expect_write()
-        file = (await self._files.open(call.key, lambda _: range(0))).file
-        # The guard still answers a resend whose first try is what changed the file.
-        return Condition(one_of=(file.version,) if headers.matches(match, file) else ())
+        with suppress(NotFound):
+            if headers.matches(match, file := (await self._files.open(call.key, lambda _: range(0))).file):
+                return Condition(one_of=(file.version,))
+        return Condition(one_of=())  # The guard still answers a resend whose first try is what changed the file.
 
     async def delete(self, call: Call, body: Intake) -> web.StreamResponse:
         await self._delete(call, call.key, await self._condition(call))
