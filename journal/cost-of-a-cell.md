@@ -22,3 +22,17 @@ Not tried:
 | Skip the cache on a key's first read in its own cell | 0.1 cores | Its second read asks the primary. |
 | Ask the cache for its evictions since the last round, not for each key's version | 0.2 | It changes a checked rule. |
 | A native module from the parser to the write | 0.3 | The quick path would be written twice. |
+
+## In alternating runs
+
+Three runs of each commit in turn, on a quiet 32-thread machine. The third pair had a starved host. The later commit carries puts, with two round trips each.
+
+| | `796ab58` | `a13935e` | Target |
+| --- | --- | --- | --- |
+| `bench cell`: cores | 2.88, 2.58, 2.66 | 2.77, 2.80, 3.18 | 2.4 |
+| Its read p99 at Zipf 0.8, ms | 27, 27, 25 | 27, 25, 29 | 25 |
+| `bench centre`: the scribe's cores | 0.52, 0.54, 0.50 | 0.40, 0.39, 0.51 | 0.35 |
+| The busiest keeper's | 0.34, 0.35, 0.37 | 0.27, 0.27, 0.34 | 0.35 |
+| A put's p50, ms | 204, 205, 364 | 247, 246, 392 | |
+
+So the cell is no cheaper, and the centre has traded 40 ms a put for a quarter of its processor time.

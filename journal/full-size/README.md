@@ -5,7 +5,7 @@ lead to the whole, and what was done to the lab so that they waste no machine ti
 
 | Run | Its question | Machines, as count x cores | Options of the run |
 | --- | --- | --- | --- |
-| A. One full cell | Do its p99 and its comparison hold with cold disks and a real network? Do its disks fit? | 10, with 36 cores. Each site 4 x 4; witness 1 x 1; clients 1 x 3 | `--rate 50 --reads 10000` |
+| A. One full cell | Do its p99 and its comparison hold with cold disks and a real network? Do its disks fit? | 10, with 38 cores. Each site 1 x 6, 2 x 4 and 1 x 3; witness 1 x 1; clients 1 x 3 | `--rate 50 --reads 10000` |
 | B. Forty thin cells, with 1% of the data | Do the central roles and a move hold at 40 shards? What does a cell pay for having 39 neighbours? | 90, with 367 cores. Each site 3 x 6 and 40 x 4; witness 3 x 1; clients 1 x 8 | `--reads 4000 --step steady --step switches --step emergency` |
 | C. The whole data and load | Does the brief's site move? | 250, with 1,087 cores. Each site 43 x 6, 40 x 4 and 40 x 3; witness 3 x 1; clients 1 x 8 | `--limit-s comparing 330` |
 | D. A machine for each role, with 1% of the data | Does a move depend on the number of machines? | 998, with 1,039 cores. Each site 17 x 2 and 480 x 1; witness 3 x 1; clients 1 x 8 | `--reads 40000` |

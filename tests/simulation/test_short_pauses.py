@@ -18,7 +18,9 @@ def pause(world, process, seconds):
 async def move_to_a_paused_scribe(order, world, clients, faults, operator):
     await asyncio.sleep(5)
     pause(world, world.process("west-scribe-0"), 10)
-    assert (await operator.order(order)).reason.startswith("No scribe at west answers")
+    refusal = await operator.order(order)
+    assert refusal.outcome == "refused"
+    assert refusal.reason.removeprefix("west cannot take over. west: ").startswith("No scribe at west answers")
     await asyncio.sleep(10)
     pause(world, world.process("west-scribe-0"), 1.5)
     assert (await operator.order(order)).outcome == "done"
