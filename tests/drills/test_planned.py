@@ -3,4 +3,4 @@ import pytest
 
 @pytest.mark.parametrize("name", ["busy-housekeeping", "preflight", "harmless-commands"])
 def test_the_drill_passes(judged, name):
-    judged("drill", name, "--rate", "50")
+    judged("drill", name, "--rate", "50", "--carry-bytes", "8192")
