@@ -78,4 +78,22 @@ With every link at 2.2 Mbit/s, `drill thin-link` failed no put. `bench centre` t
 
 Of the first 290 seeds with carried puts, three failed. Two are above, and the third found [a bug of the repair](bugs/presumed-replay-taken-for-done.md).
 
+About 690 fresh seeds then ran with early puts, half of them with `--lose-data`, and six failed. One lost a put (20200), one gave a false alarm (20806), and one needs `--give-up-on` (22600). In three the judge was wrong.
+
+## At the full rate
+
+On a quiet machine at `21cbc210`, with 2,000 writes a second. The pauses alternated with `35bcc30`, and the others are one run each, with every put carried and none lost.
+
+| | Target | `35bcc30` | `21cbc210` |
+| --- | --- | --- | --- |
+| All served after a stall of 30 s, s | 3 | never | **8.6** |
+| After a cut of 30 s, s | 15 | never | 8.2 |
+| The rough load's worst pause in each of three runs, s | 0.3 | 0.59, 0.61, 0.38 | **0.44, 0.34, 0.33** |
+
+**The stall.** A delete's row was still fetched from the other site. So the first delete of a stall held back the watermarks of rows and cache, and the failover went through every write since. The auditors now make that row from its intent.
+In one run since, those two trailed by 18 and 26 keys after 30 s, and all was served in 2.6 s. That machine had a load of 118, and acknowledged under 400 writes a second, so the time does not compare.
+
+**The standby's stores down for 30 s** misses its 15 s by far: 30 s at only 1,000 writes a second, in one run at a load of about 60, with none lost. The rows took 5.4 s, and the bodies 23.9 s.
+By py-spy, the auditor and the controller each ran for only about 16 s of the 55 around it, and spent under 5% of that on parcels. So they wait for the stores, which have just started. Cassandra took up to 6.4 cores, but we did not time it apart from Garage.
+
 The stores' own replication stays on, though [the journal could take its place](journal-or-replication.md).
